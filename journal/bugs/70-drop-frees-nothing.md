@@ -22,7 +22,10 @@
 
 **Cost.** Steps run one at a time and rewrite rows more often, so a nearly full server takes writes more slowly (not measured).
 
-**Left.** A step needs room for one table file, up to a write buffer. A few deletes that are spread over more data than fits free nothing until there is more room:
-RocksDB cuts a file only between blocks, and one block holds some hundred deletes.
+**Thin deletes.** A few deletes that were spread over more data than fits freed nothing. RocksDB cuts a file only between blocks, and one block holds some hundred deletes. A cut of a small file now sets the family's
+block size to that of its pieces, down to one entry. It does so only if each file below then fits, or it would fill the disk with crumbs. The Java binding's builder lacks that option, so it is made by reflection.
+A flush that begins during such a cut gets small blocks too. Freeing a few rows all over a table rewrites all of it (not timed).
 
-**Test.** `ReclaimTest`, and `CrampedStoreTest`, which has the thin deletes as a known bug.
+**Left.** A step needs room for one table file, up to a write buffer, which the reserve is there for.
+
+**Test.** `ReclaimTest`, and `CrampedStoreTest`, whose `aFewDeletesAllOverATableFreeTheirSpace` was expected to fail before.

@@ -19,7 +19,20 @@ What no other replica can do for it (opening the store, and the reads of applyin
 
 **Cost.** A real bad sector keeps its server idle for a minute before it is rebuilt. RocksDB tells reads from writes only in the words of its messages, so a new version needs a look at them.
 
-**Left.** Read errors that last over a minute on every replica still set every store aside, and mending needs room for a second copy. If a flush or compaction meets a passing error, RocksDB takes no more writes,
-so the server ends with 70 once the file reads again, and recovers from its log when it is started. Under steady writes, two seconds of errors on all three servers ended all three. No test shows that, as it takes a fault inside RocksDB's own threads.
+**Long errors on crowded disks.** Errors that lasted over a minute on every replica still set every store aside, with no room to mend them. A store is now given up for read errors only if its disk has room for a second one.
+Otherwise the server goes on trying, logs what to do, and counts as silent for the controllers. After 90 s of errors on all three servers, whose disks were 60% full, the table was readable within 3 s and nothing was set aside (one run).
+The cost is that a real bad sector on such a disk waits for an operator. Before, the server filled its disk with part of a copy, and then did too.
 
-**Test.** `UnreadableFilesTest` hands the store RocksDB's errors, `HungStoreTest` has the leaders, and `TabletQueryTest` has the query.
+**Errors in a flush or compaction.** RocksDB takes no more writes after one, and the server ended with 70. Under steady writes, two seconds of errors ended all three. The node now replaces its process with a new run of
+its command line once the file reads again, which is the crash recovery that is tested most. So does one whose store has not resumed after a full disk. All the node's roles are down for the seconds of a start. That needs Linux 5.11 and glibc 2.34; elsewhere it still ends with 70.
+
+| option | why not |
+| --- | --- |
+| resume the database | RocksDB counts the error as fatal, and the Java binding has no call for it. |
+| turn `paranoid_checks` off | It would also hide missing files, and corruption that a compaction meets. |
+| reopen the store alone | It has no write-ahead log, so it would fall behind the replicas in memory. |
+
+**The first script.** It spoils a sector on a stopped server, and then restarts the others until that one leads. That now never happens: the server meets the sector, and declines to lead.
+A copy fails every read of one file of the server that leads already. All 21 exact queries in 90 s were right, the store was set aside and fetched again, and a new sample became ready (one run).
+
+**Test.** `UnreadableFilesTest` hands the store RocksDB's errors, `HungStoreTest` has the leaders, `TabletQueryTest` the query, and `RestartTest` the new start. No test has an error inside RocksDB's own threads, which takes a preloaded library.

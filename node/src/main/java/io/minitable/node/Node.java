@@ -1,5 +1,6 @@
 package io.minitable.node;
 
+import com.google.common.base.Throwables;
 import com.sun.net.httpserver.HttpServer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -16,10 +17,12 @@ import io.minitable.gateway.GatewayRole;
 import io.minitable.node.console.Console;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.RestartNeeded;
 import io.minitable.rpc.Role;
 import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.sample.SampleRole;
 import io.minitable.tablet.TabletRole;
+import io.minitable.tablet.storage.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -108,7 +111,10 @@ final class Node {
     }
 
     private static void halt(String reason, Throwable cause) {
-        if (MinitableException.comesFromFullDisk(cause)) {
+        if (Throwables.getCausalChain(cause).stream().anyMatch(Node::endsWithARestart)) {
+            LOG.error("Starting again, to recover from the log: {}", reason);
+            Restart.inPlace();
+        } else if (MinitableException.comesFromFullDisk(cause)) {
             LOG.error("Halting: {}, because the disk is full. Free some space, and start the node again", reason);
         } else if (MinitableException.from(cause).is(SqlState.CONFIGURATION_ERROR)) {
             LOG.error("Halting: {} ({})", reason, cause.getMessage());
@@ -116,6 +122,12 @@ final class Node {
             LOG.error("Halting: {}", reason, cause);
         }
         Runtime.getRuntime().halt(HALT_STATUS);
+    }
+
+    /** A store that is being opened waits for its read errors to pass. */
+    private static boolean endsWithARestart(Throwable cause) {
+        return cause instanceof RestartNeeded
+                || (cause instanceof StoreException failure && failure.kind() == StoreException.Kind.UNREADABLE);
     }
 
     /** Why the node does not serve, if it does not. */

@@ -111,7 +111,7 @@ public final class TabletRole implements Role {
                 DefaultEngine.in(workers, environment));
         BackupService.start(environment, cluster, role.tablets());
         TailService.start(environment, role.replicas);
-        TabletQueryService.start(environment, role.tablets(), workers);
+        TabletQueryService.start(environment, role.tablets(), workers, role.keeper::readsHang);
         return role;
     }
 

@@ -50,6 +50,17 @@ class HungStoreTest {
     }
 
     @Test
+    void aStoreThatStaysUnreadableCountsAsSilent() {
+        cluster.write(puts(0, 10, "a"));
+        Server failing = cluster.follower(0);
+        failing.memory().setUnreadable(true);
+        cluster.world.runFor(Duration.ofSeconds(80));
+
+        assertThat(cluster.reports)
+                .anyMatch(report -> report.getNode().equals(failing.node()) && report.getHungMicros() > 0);
+    }
+
+    @Test
     void whenEveryStoreHangsTheLeaderStays() {
         Server leader = cluster.leader(0);
         cluster.servers.forEach(server -> server.memory().setBacklogged(true));

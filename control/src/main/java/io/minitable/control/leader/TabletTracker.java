@@ -257,7 +257,7 @@ final class TabletTracker {
         for (NodeRef voter : tablet.getVotersList()) {
             Optional<TabletReplicaReport> replica = replica(voter.getId(), tablet.getTabletId());
             if (!nodes.isUp(voter.getId())) {
-                troubles.add(voter.getName() + " is down, or has lost its disk");
+                troubles.add(voter.getName() + " is down, or has lost its disk, or that disk hangs or cannot be read");
             } else if (replica.isEmpty()) {
                 troubles.add(voter.getName() + " has reported no replica");
             } else if (replica.get().getCondition() != ReplicaCondition.REPLICA_HEALTHY) {

@@ -122,6 +122,16 @@ public final class QueryHost<S extends QuerySession> {
         }
     }
 
+    /** Stops the queries whose pages have been awaited for so long, and answers for them, as their threads may never return. */
+    public void abandonPagesOlderThan(Duration age, MinitableException reason) {
+        for (Paged query : queries.values()) {
+            if (!query.idle && loop.nanoTime() - query.askedNanos > age.toNanos()) {
+                query.stop(reason);
+                query.latest.completeExceptionally(reason);
+            }
+        }
+    }
+
     private MinitableException overloaded(String what) {
         refused.increment();
         return SqlState.OVERLOADED.error("a server has too many open " + what, "Try again shortly.");
@@ -152,6 +162,7 @@ public final class QueryHost<S extends QuerySession> {
         private int latestNumber = -1;
         private CompletableFuture<QueryPage> latest = new CompletableFuture<>();
         private Loop.@Nullable Timer timer;
+        private long askedNanos;
         private boolean idle;
 
         Paged(long id, Requester requester, Duration pageLimit, CompletableFuture<PageSource<S>> source) {
@@ -172,11 +183,11 @@ public final class QueryHost<S extends QuerySession> {
             kept.close();
             setIdle(false);
             stopAfter(pageLimit, "canceling statement due to statement timeout");
-            long startNanos = loop.nanoTime();
+            askedNanos = loop.nanoTime();
             latest = source.thenCompose(this::nextPage).whenComplete((page, _) -> {
-                pageTime.record(loop.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+                pageTime.record(loop.nanoTime() - askedNanos, TimeUnit.NANOSECONDS);
                 afterPage(page);
-            });
+            }).copy();
             return latest;
         }
 

@@ -1,6 +1,7 @@
 package io.minitable.tablet.query;
 
 import io.minitable.core.KeyRange;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.query.QueryHost;
 import io.minitable.engine.worker.EngineWorkers;
@@ -17,9 +18,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Serves the partial queries that gateways send to tablet leaders. */
 public final class TabletQueryService {
+    private static final Duration HANG_CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration STUCK_PAGE = Duration.ofSeconds(5);
+
     private final LocalTablets tablets;
     private final QueryHost<WorkerSession> host;
 
@@ -46,11 +51,17 @@ public final class TabletQueryService {
                 "tablet");
     }
 
-    /** Starts serving, on the tablets' loop. */
-    public static void start(Environment environment, LocalTablets tablets, EngineWorkers workers) {
-        environment
-                .rpc()
-                .serve(QueryMethods.TABLET_QUERY, new TabletQueryService(environment, tablets, workers)::query);
+    /** Starts serving, on the tablets' loop. While reads hang, queries that seem stuck are sent to another replica. */
+    public static void start(
+            Environment environment, LocalTablets tablets, EngineWorkers workers, BooleanSupplier readsHang) {
+        var service = new TabletQueryService(environment, tablets, workers);
+        environment.rpc().serve(QueryMethods.TABLET_QUERY, service::query);
+        environment.loop().every(HANG_CHECK_INTERVAL, () -> {
+            if (readsHang.getAsBoolean()) {
+                service.host.abandonPagesOlderThan(
+                        STUCK_PAGE, SqlState.UNAVAILABLE.error("this replica cannot be read: one of its files hangs"));
+            }
+        });
     }
 
     private CompletableFuture<QueryPage> query(TabletQueryRequest request) {

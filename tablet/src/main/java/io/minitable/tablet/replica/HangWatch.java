@@ -44,6 +44,10 @@ final class HangWatch {
         }
     }
 
+    boolean readsHang() {
+        return probingChecks > HUNG_CHECKS;
+    }
+
     /** For how long the store has hung, or zero. */
     Duration hungFor() {
         int checks = Math.max(

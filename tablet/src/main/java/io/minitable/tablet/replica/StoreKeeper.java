@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.MinitableException;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.RestartNeeded;
 import io.minitable.rpc.Worker;
 import io.minitable.tablet.storage.BufferedStore;
 import io.minitable.tablet.storage.RowLoader;
@@ -38,6 +39,9 @@ public final class StoreKeeper {
     /** RocksDB looks for room every five seconds. */
     private static final int RESUME_CHECKS = 30;
 
+    /** Longer than a store waits before it gives up a file, if it can. */
+    private static final int UNREADABLE_CHECKS = 70;
+
     private static final long NOTABLE_BYTES = 1 << 20;
 
     private final Environment environment;
@@ -54,6 +58,7 @@ public final class StoreKeeper {
     private boolean writable = true;
     private boolean stopped;
     private int unwritableChecks;
+    private int unreadableChecks;
     private int stoppedChecks;
     private int flushes;
     private boolean flushedLately;
@@ -136,12 +141,14 @@ public final class StoreKeeper {
         }
         boolean wasStuck = isStuck();
         hangs.check(flushes > 0 && !stopped, health.backlog() != StoreHealth.Backlog.NONE && !isDiskFull());
+        unreadableChecks = store.isUnreadable() ? unreadableChecks + 1 : 0;
         unwritableChecks = writable ? 0 : unwritableChecks + 1;
         stoppedChecks = stopped && !isDiskFull() && !store.isUnreadable() ? stoppedChecks + 1 : 0;
         if (stoppedChecks > RESUME_CHECKS) {
-            throw environment.halt(
-                    "the disk filled up during a flush, and has room again: restart this node, which will recover from its log",
-                    new IllegalStateException("the store takes no writes"));
+            throw environment.halt("the disk filled up during a flush, and has room again", new RestartNeeded());
+        }
+        if (store.needsRestart()) {
+            throw environment.halt("a read error stopped a flush or compaction, and has passed", new RestartNeeded());
         }
         if (isStuck() && !wasStuck) {
             LOG.warn("The store makes no progress, so this server gives up what it leads. It has {}", health.work());
@@ -156,9 +163,16 @@ public final class StoreKeeper {
                 || !hungFor().isZero();
     }
 
-    /** For how long the store's files have hung, or zero. */
+    /** For how long the store's files have hung or have long been unreadable, or zero. */
     public Duration hungFor() {
-        return hangs.hungFor();
+        return unreadableChecks > UNREADABLE_CHECKS
+                ? HangWatch.INTERVAL.multipliedBy(unreadableChecks)
+                : hangs.hungFor();
+    }
+
+    /** Whether a read of some file has not returned for long. */
+    public boolean readsHang() {
+        return hangs.readsHang();
     }
 
     private void flushIfDue(Supplier<CompletableFuture<Void>> flush) {

@@ -11,6 +11,7 @@ import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.storage.Batch;
+import io.minitable.tablet.storage.ForwardingCursor;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.StoreCursor;
@@ -121,7 +122,7 @@ public final class ChangeLog {
     }
 
     /** The stored changes of one key range, period by period. */
-    static final class Walk implements StoreCursor {
+    static final class Walk extends ForwardingCursor {
         private final StoreCursor cursor;
         private final long tableId;
         private final KeyRange keys;
@@ -155,18 +156,8 @@ public final class ChangeLog {
         }
 
         @Override
-        public boolean valid() {
-            return cursor.valid();
-        }
-
-        @Override
-        public byte[] key() {
-            return cursor.key();
-        }
-
-        @Override
-        public byte[] value() {
-            return cursor.value();
+        protected StoreCursor delegate() {
+            return cursor;
         }
 
         @Override
@@ -179,11 +170,6 @@ public final class ChangeLog {
         public void seek(byte[] key) {
             cursor.seek(key);
             skipOtherKeys();
-        }
-
-        @Override
-        public void close() {
-            cursor.close();
         }
     }
 }

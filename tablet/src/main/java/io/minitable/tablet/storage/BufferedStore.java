@@ -303,6 +303,11 @@ public final class BufferedStore implements Store {
     }
 
     @Override
+    public boolean needsRestart() {
+        return store.needsRestart();
+    }
+
+    @Override
     public List<DamagedStore> openSetAside() {
         return store.openSetAside();
     }

@@ -42,7 +42,7 @@ public interface Store extends StoreReader, AutoCloseable {
      */
     Compaction compact();
 
-    /** Blocks while it reads a little of some file, and any that was unreadable. Returns what the files take, with those that are being written. */
+    /** Blocks while it reads a little of its files in turn, and any that was unreadable. Returns what the files take, with those that are being written. */
     long probe();
 
     /** Blocks while it reads the next file in turn, and throws if a checksum is wrong. */
@@ -58,6 +58,11 @@ public interface Store extends StoreReader, AutoCloseable {
 
     /** False after a flush has run out of space, until the store has made up for it. For the thread that writes. */
     boolean acceptsWrites();
+
+    /** Whether a read error has stopped it for good, and has passed. Only a new start lets it take writes again. */
+    default boolean needsRestart() {
+        return false;
+    }
 
     /** Sets the contents aside and starts empty. Snapshots and cursors that are open fail from now on. */
     void reset();

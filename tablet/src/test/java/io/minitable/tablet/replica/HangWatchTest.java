@@ -31,6 +31,7 @@ class HangWatchTest {
         assertThat(hungAfter(100, true, 1)).isZero();
         assertThat(hungAfter(12, true, 0)).as("a few slow syncs").isZero();
         assertThat(hungAfter(8, true, 0)).isPositive();
+        assertThat(watch.readsHang()).isFalse();
         assertThat(hungAfter(1, true, 1)).isZero();
     }
 
@@ -38,5 +39,6 @@ class HangWatchTest {
     void aReadThatDoesNotReturnIsAHang() {
         process.setMaxWorkTime(Duration.ofDays(1));
         assertThat(hungAfter(10, false, 0)).isPositive();
+        assertThat(watch.readsHang()).isTrue();
     }
 }

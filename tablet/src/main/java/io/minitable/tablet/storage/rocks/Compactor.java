@@ -167,11 +167,24 @@ final class Compactor {
         Optional<MergeSteps.Step> next = steps.next(tree.levels(), wanted, deepestFirst, roomBytes, fileBytes);
         // For a second after each of its own that does not fit, RocksDB deletes no new file.
         database.allowCompactions(space, next.isEmpty());
-        return next.map(step -> database.call(rocks -> {
-                    database.fitCompactionsIn(free, options);
-                    return run(rocks, database.family(space), step);
-                }))
-                .orElse(Store.Compaction.NONE_FITS);
+        return next.map(step -> take(database, space, step, free)).orElse(Store.Compaction.NONE_FITS);
+    }
+
+    private Store.Compaction take(RocksDatabase database, Space space, MergeSteps.Step step, long free) {
+        boolean isFine = step.blockBytes() < RocksTuning.BLOCK_BYTES;
+        try {
+            if (isFine) {
+                database.setBlockBytes(space, step.blockBytes());
+            }
+            return database.call(rocks -> {
+                database.fitCompactionsIn(free, options);
+                return run(rocks, database.family(space), step);
+            });
+        } finally {
+            if (isFine) {
+                database.setBlockBytes(space, RocksTuning.BLOCK_BYTES);
+            }
+        }
     }
 
     private Store.Compaction run(RocksDB rocks, ColumnFamilyHandle family, MergeSteps.Step step)

@@ -18,10 +18,14 @@ import org.rocksdb.SstFileMetaData;
  */
 final class MergeSteps {
     private static final int PIECES_A_CUT = 8;
+
+    /** A little over what the smallest file takes beside its entries. */
+    private static final int METADATA_BYTES = 2 << 10;
+
     private static final int CROWDED_FILES = 24;
     private static final int MAX_REMEMBERED_CUTS = 100_000;
 
-    /** A file is cut only between its blocks, so a cut may give the same file again. */
+    /** A cut may give the same file again. */
     private final Set<String> triedCuts = new HashSet<>();
 
     /**
@@ -29,7 +33,12 @@ final class MergeSteps {
      *
      * @param cut describes the files, if they are only cut smaller
      */
-    record Step(List<String> files, int toLevel, long fileBytes, Optional<String> cut) {}
+    record Step(List<String> files, int toLevel, long fileBytes, Optional<String> cut) {
+        /** A file is cut only between its blocks, so small pieces need small blocks. */
+        int blockBytes() {
+            return Math.clamp(fileBytes, 1, RocksTuning.BLOCK_BYTES);
+        }
+    }
 
     /** Files that are merged together, and the keys that they span. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -118,11 +127,22 @@ final class MergeSteps {
             String cut = "%d %d %d %d"
                     .formatted(level, Arrays.hashCode(run.first()), Arrays.hashCode(run.last()), run.bytes() >> 10);
             if (run.bytes() <= roomBytes && !triedCuts.contains(cut)) {
-                long pieceBytes = Math.min(fileBytes, Math.ceilDiv(run.bytes(), PIECES_A_CUT));
+                long entryBytes = isWorthAFineCut(run, levels.get(below), roomBytes)
+                        ? Math.max(1, run.bytes() - METADATA_BYTES)
+                        : Math.max(run.bytes(), (long) PIECES_A_CUT * RocksTuning.BLOCK_BYTES);
+                long pieceBytes = Math.min(fileBytes, Math.ceilDiv(entryBytes, PIECES_A_CUT));
                 return Optional.of(new Step(run.files(), level, pieceBytes, Optional.of(cut)));
             }
         }
         return Optional.empty();
+    }
+
+    /** Each piece takes room of its own, so pieces of under a block are made only where all can then be merged. */
+    private static boolean isWorthAFineCut(Run run, List<Run> below, long roomBytes) {
+        List<Run> overlapped = below.stream()
+                .filter(other -> other.overlaps(run.first(), run.last()))
+                .toList();
+        return overlapped.size() > 1 && overlapped.stream().allMatch(other -> other.bytes() + METADATA_BYTES <= roomBytes);
     }
 
     void noteTaken(Step step) {

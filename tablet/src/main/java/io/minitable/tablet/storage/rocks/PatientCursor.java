@@ -1,5 +1,6 @@
 package io.minitable.tablet.storage.rocks;
 
+import io.minitable.tablet.storage.ForwardingCursor;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreException;
@@ -7,7 +8,7 @@ import io.minitable.tablet.storage.StoreSnapshot;
 import java.util.Arrays;
 
 /** Outlasts a read error. An iterator remembers a block that failed, so a new one goes on in the same snapshot. */
-final class PatientCursor implements StoreCursor {
+final class PatientCursor extends ForwardingCursor {
     private final StoreSnapshot snapshot;
     private final Span span;
     private final UnreadableFiles unreadable;
@@ -39,18 +40,8 @@ final class PatientCursor implements StoreCursor {
     }
 
     @Override
-    public boolean valid() {
-        return cursor.valid();
-    }
-
-    @Override
-    public byte[] key() {
-        return cursor.key();
-    }
-
-    @Override
-    public byte[] value() {
-        return cursor.value();
+    protected StoreCursor delegate() {
+        return cursor;
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.StoreException;
 import io.minitable.tablet.storage.StoreOptions;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -70,18 +69,10 @@ final class RocksDatabase implements AutoCloseable {
 
     private boolean closed;
 
-    RocksDatabase(Path directory, StoreOptions options) {
-        this(directory, options, false);
-    }
-
     /** One that is damaged is only read, and is opened without checks. */
-    RocksDatabase(Path directory, StoreOptions options, boolean isDamaged) {
-        this(directory, options, isDamaged, UnreadableFiles.PATIENCE);
-    }
-
-    RocksDatabase(Path directory, StoreOptions options, boolean isDamaged, Duration patience) {
+    RocksDatabase(Path directory, StoreOptions options, boolean isDamaged, UnreadableFiles unreadable) {
         this.directory = directory;
-        unreadable = new UnreadableFiles(patience);
+        this.unreadable = unreadable;
         RocksLibrary.load();
         tuning = new RocksTuning(options);
         databaseOptions = tuning.database();
@@ -155,6 +146,12 @@ final class RocksDatabase implements AutoCloseable {
                             .build()));
         }
         compacting.put(space, allowed);
+    }
+
+    /** Sets the size of the blocks of the files that are begun from now on. */
+    void setBlockBytes(Space space, int bytes) {
+        MutableColumnFamilyOptions change = RocksTuning.blocksOf(bytes);
+        run(open -> open.setOptions(family(space), change));
     }
 
     /** Inside a call: options for a file in the format of the rows, which the caller closes. */

@@ -14,15 +14,13 @@ import io.minitable.tablet.storage.StoreOptions;
 import io.minitable.tablet.storage.StoreSnapshot;
 import java.io.File;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -56,6 +54,7 @@ public final class RocksStore implements Store {
 
     private final LongSupplier freeBytes;
     private final Compactor compactor;
+    private final FileProbe fileProbe = new FileProbe(FileProbe.TIME_A_CALL);
 
     /** Reused, as it keeps the memory of its largest batch. Guarded by this object's monitor. */
     private WriteBatch pending;
@@ -81,7 +80,7 @@ public final class RocksStore implements Store {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        database = openOrSetAside(directory, this.options);
+        database = openOrSetAside();
         database.run(_ -> database.fitCompactionsIn(freeBytes.getAsLong(), this.options));
         compactor = new Compactor(this, this.options, freeBytes);
         withoutLog = new WriteOptions().setDisableWAL(true);
@@ -96,17 +95,35 @@ public final class RocksStore implements Store {
         }
     }
 
-    private static RocksDatabase openOrSetAside(Path directory, StoreOptions options) {
+    private RocksDatabase openOrSetAside() {
         try {
-            return new RocksDatabase(directory, options);
+            return open();
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.CORRUPT) {
                 throw e;
             }
             LOG.error("{} is corrupt", directory, e);
             DamagedStores.setAside(directory);
-            return new RocksDatabase(directory, options);
+            return open();
         }
+    }
+
+    private RocksDatabase open() {
+        return new RocksDatabase(
+                directory, options, false, new UnreadableFiles(UnreadableFiles.PATIENCE, this::hasRoomForACopy));
+    }
+
+    /** Whether the store could be fetched again while it lies aside. */
+    boolean hasRoomForACopy() {
+        return freeBytes.getAsLong() - options.reservedBytes() >= bytesOf(tableFiles());
+    }
+
+    private File[] tableFiles() {
+        return Objects.requireNonNullElse(directory.toFile().listFiles((_, name) -> name.endsWith(".sst")), new File[0]);
+    }
+
+    private static long bytesOf(File[] files) {
+        return Arrays.stream(files).mapToLong(File::length).sum();
     }
 
     @Override
@@ -195,19 +212,9 @@ public final class RocksStore implements Store {
     @Override
     public long probe() {
         database.unreadable().retry();
-        File[] files = directory.toFile().listFiles((_, name) -> name.endsWith(".sst"));
-        if (files == null || files.length == 0) {
-            return 0;
-        }
-        try (RandomAccessFile some =
-                new RandomAccessFile(files[ThreadLocalRandom.current().nextInt(files.length)], "r")) {
-            var _ = some.getChannel()
-                    .read(ByteBuffer.allocate(1), ThreadLocalRandom.current().nextLong(some.length() + 1));
-        } catch (IOException e) {
-            // It may have been compacted away. The scrub judges those that are in use.
-            LOG.debug("A file could not be probed", e);
-        }
-        return Arrays.stream(files).mapToLong(File::length).sum();
+        File[] files = tableFiles();
+        fileProbe.read(files);
+        return bytesOf(files);
     }
 
     @Override
@@ -308,28 +315,26 @@ public final class RocksStore implements Store {
 
     @Override
     public boolean acceptsWrites() {
-        if (stoppedByRead && isUnreadable()) {
+        if (stoppedByRead) {
+            // RocksDB never resumes after that, and would only repeat the error.
             return false;
         }
         // A write is the only way to learn of a failed flush: the Java binding throws before it calls a listener.
         try (WriteBatch nothing = new WriteBatch()) {
             database.run(rocks -> rocks.write(withoutLog, nothing));
-            stoppedByRead = false;
             return true;
         } catch (StoreException e) {
-            boolean failedRead = e.kind() == StoreException.Kind.UNREADABLE;
-            if (failedRead && stoppedByRead) {
-                throw new StoreException(
-                        StoreException.Kind.OTHER,
-                        "a read error stopped a flush or compaction, and has passed: restart this node, which will recover from its log",
-                        e);
-            }
             if (e.kind() == StoreException.Kind.OTHER) {
                 throw e;
             }
-            stoppedByRead = failedRead;
+            stoppedByRead = e.kind() == StoreException.Kind.UNREADABLE;
             return false;
         }
+    }
+
+    @Override
+    public boolean needsRestart() {
+        return stoppedByRead && !isUnreadable() && !isCorrupt();
     }
 
     @Override
@@ -348,7 +353,7 @@ public final class RocksStore implements Store {
         database.close();
         DamagedStores.setAside(directory);
         stoppedByRead = false;
-        database = new RocksDatabase(directory, options);
+        database = open();
     }
 
     @Override

@@ -17,11 +17,14 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 
 /** RocksDB's options, and the owner of the native objects that hold them. */
 final class RocksTuning implements AutoCloseable {
     /** Files go to the disk in steps of this size as they are written. */
     static final int SYNC_BYTES = 1 << 20;
+
+    static final int BLOCK_BYTES = 8 << 10;
 
     private static final int LEVEL0_FILES = 24;
     private static final int BACKLOGGED_LEVEL0_FILES = 2 * LEVEL0_FILES;
@@ -102,7 +105,7 @@ final class RocksTuning implements AutoCloseable {
                 .setCompressionType(CompressionType.NO_COMPRESSION);
         BlockBasedTableConfig table = new BlockBasedTableConfig()
                 .setBlockCache(cache)
-                .setBlockSize(8 << 10)
+                .setBlockSize(BLOCK_BYTES)
                 // With shared prefixes the index is a third of the size, and so stays in the cache.
                 .setIndexBlockRestartInterval(16)
                 // A get probes a filter in each file of level 0, and finds its part sooner among few large ones.
@@ -128,6 +131,18 @@ final class RocksTuning implements AutoCloseable {
         Properties options = new Properties();
         options.setProperty("memtable_insert_with_hint_prefix_extractor", "rocksdb.CappedPrefix.1");
         return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(options));
+    }
+
+    /** A change of an open family's block size. RocksDB takes it, but the Java binding's builder does not. */
+    static MutableColumnFamilyOptions blocksOf(int bytes) {
+        try {
+            var named = MutableColumnFamilyOptions.class.getDeclaredConstructor(String[].class, String[].class);
+            named.setAccessible(true);
+            return named.newInstance(
+                    new String[] {"block_based_table_factory"}, new String[] {"{block_size=" + bytes + ";}"});
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("RocksDB's binding has changed", e);
+        }
     }
 
     <T extends AbstractNativeReference> T own(T object) {

@@ -12,12 +12,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells a read error that passes from a bad sector: a file is lost only if fresh tries still fail after a long time. */
+/**
+ * Tells a read error that passes from a bad sector: a file is lost only if fresh tries still fail after a long time. While its
+ * store could not be replaced, giving it up would gain nothing, and the tries go on.
+ */
 final class UnreadableFiles {
     static final Duration PATIENCE = Duration.ofMinutes(1);
 
@@ -27,10 +31,13 @@ final class UnreadableFiles {
 
     private final long patienceNanos;
     private final Map<Path, Long> failingSinceNanos = new ConcurrentHashMap<>();
+    private final BooleanSupplier isReplaceable;
     private volatile boolean lost;
+    private volatile boolean isKeptForLackOfRoom;
 
-    UnreadableFiles(Duration patience) {
-        patienceNanos = patience.toNanos();
+    UnreadableFiles(Duration patience, BooleanSupplier isReplaceable) {
+        this.patienceNanos = patience.toNanos();
+        this.isReplaceable = isReplaceable;
     }
 
     void note(Path file, String failure) {
@@ -60,10 +67,23 @@ final class UnreadableFiles {
                 failingSinceNanos.remove(file);
             } catch (IOException e) {
                 if (isLastTry && !(e instanceof AccessDeniedException) && !SystemError.DENIED.caused(e)) {
-                    lost = true;
+                    giveUp(file);
                 }
             }
         });
+        isKeptForLackOfRoom &= any();
+    }
+
+    private void giveUp(Path file) {
+        if (isReplaceable.getAsBoolean()) {
+            lost = true;
+        } else if (!isKeptForLackOfRoom) {
+            isKeptForLackOfRoom = true;
+            LOG.error(
+                    "{} stays unreadable, and the disk has no room for a second store, so the server waits. Mend or enlarge"
+                            + " the disk, or, if every tablet is ready, stop the server and delete that file's folder",
+                    file);
+        }
     }
 
     private static void readInFull(Path file) throws IOException {
@@ -76,7 +96,7 @@ final class UnreadableFiles {
         }
     }
 
-    /** For a read that no other replica can do instead. It blocks until the read works or its file is lost, within a bound. */
+    /** For a read that no other replica can do instead. It blocks until the read works or its file is lost. */
     <T extends @Nullable Object> T outlast(Supplier<T> read) {
         long startNanos = System.nanoTime();
         while (true) {
@@ -86,6 +106,7 @@ final class UnreadableFiles {
                 if (failure.kind() != StoreException.Kind.UNREADABLE) {
                     throw failure;
                 }
+                startNanos = isKeptForLackOfRoom ? System.nanoTime() : startNanos;
                 boolean isLastTry = System.nanoTime() - startNanos > 2 * patienceNanos;
                 if (!lost) {
                     Uninterruptibles.sleepUninterruptibly(PAUSE);
@@ -94,7 +115,7 @@ final class UnreadableFiles {
                 if (lost) {
                     throw new StoreException(StoreException.Kind.CORRUPT, "a file stays unreadable", failure);
                 }
-                if (isLastTry) {
+                if (isLastTry && !isKeptForLackOfRoom) {
                     throw failure;
                 }
             }

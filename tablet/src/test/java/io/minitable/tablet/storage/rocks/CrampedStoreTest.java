@@ -14,7 +14,6 @@ import io.minitable.tablet.storage.StoreHealth;
 import io.minitable.tablet.storage.StoreOptions;
 import io.minitable.tablet.storage.StoreReader;
 import io.minitable.tablet.storage.StoreSnapshot;
-import io.minitable.testing.KnownBug;
 import java.io.File;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -239,9 +238,15 @@ class CrampedStoreTest {
     }
 
     @Test
-    @KnownBug(
-            value = "deletes that are spread thinly over more rows than fit free nothing on a full disk",
-            failsWith = "bytes of rows after the deletes")
+    void deletesThatCannotBeMergedAreNotCutToCrumbs() {
+        fill(0, 600 << 10);
+        int files = directory.toFile().list().length;
+        store.write(batch -> tables.get(1).forEach(id -> batch.delete(Space.ROWS, key(1, id))));
+        compactAll();
+        assertThat(directory.toFile().list()).hasSizeLessThan(files + 50);
+    }
+
+    @Test
     void aFewDeletesAllOverATableFreeTheirSpace() {
         fill(0, 3 * MB);
         long before = store.approximateBytes(span(1));
@@ -255,5 +260,9 @@ class CrampedStoreTest {
         assertThat(store.approximateBytes(span(1)))
                 .as("bytes of rows after the deletes")
                 .isLessThan(before * 97 / 100);
+        for (int row = 0; row < ids.size(); row += 20) {
+            tables.get(1).remove(ids.get(row));
+        }
+        assertHasItsRows();
     }
 }

@@ -16,10 +16,14 @@ import io.minitable.tablet.storage.StoreSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -35,6 +39,10 @@ class UnreadableFilesTest {
         return Files.createDirectory(folder.resolve("000912.sst"));
     }
 
+    private static UnreadableFiles patient() {
+        return new UnreadableFiles(Duration.ofDays(1), () -> true);
+    }
+
     private static StoreException failedRead(RocksDatabase database, Path file) {
         String message = "While pread offset 4096 len 4096: " + file + ": Input/output error";
         return database.translate(
@@ -43,7 +51,7 @@ class UnreadableFilesTest {
 
     @Test
     void aSectorThatStaysUnreadableCountsAsDamage() throws IOException {
-        try (RocksDatabase database = new RocksDatabase(folder, SMALL, false, Duration.ofMillis(1))) {
+        try (RocksDatabase database = new RocksDatabase(folder, SMALL, false, new UnreadableFiles(Duration.ofMillis(1), () -> true))) {
             Path file = unreadableFile();
             assertThatThrownBy(() -> database.unreadable().outlast(() -> {
                         throw failedRead(database, file);
@@ -58,7 +66,7 @@ class UnreadableFilesTest {
 
     @Test
     void aReadErrorThatPassesIsNoDamage() throws IOException {
-        try (RocksDatabase database = new RocksDatabase(folder, SMALL, false, Duration.ofDays(1))) {
+        try (RocksDatabase database = new RocksDatabase(folder, SMALL, false, patient())) {
             Path file = unreadableFile();
             assertThat(failedRead(database, file).kind()).isEqualTo(StoreException.Kind.UNREADABLE);
             database.unreadable().retry();
@@ -70,6 +78,56 @@ class UnreadableFilesTest {
             assertThat(database.unreadable().any()).isFalse();
             assertThat(database.corrupt()).isFalse();
         }
+    }
+
+    @Test
+    void aStoreThatCannotBeReplacedOutlastsAnyReadError() throws IOException {
+        var unreadable = new UnreadableFiles(Duration.ZERO, () -> false);
+        try (RocksDatabase database = new RocksDatabase(folder, SMALL, false, unreadable)) {
+            Path file = unreadableFile();
+            var tries = new AtomicInteger();
+
+            assertThat(unreadable.outlast(() -> {
+                        if (tries.incrementAndGet() < 5) {
+                            throw failedRead(database, file);
+                        }
+                        return "row";
+                    }))
+                    .isEqualTo("row");
+            assertThat(database.corrupt()).isFalse();
+        }
+    }
+
+    @Test
+    void aStoreCanBeReplacedOnlyIfItsFilesFitBesideTheReserve() {
+        var freeBytes = new AtomicLong(1 << 30);
+        try (var store = new RocksStore(folder, new StoreOptions(1 << 20, 1 << 20, 1 << 20), freeBytes::get)) {
+            store.write(batch -> batch.put(Space.ROWS, new byte[1], new byte[1]));
+            store.flush();
+
+            freeBytes.set((1 << 20) + store.probe());
+            assertThat(store.hasRoomForACopy()).isTrue();
+            freeBytes.decrementAndGet();
+            assertThat(store.hasRoomForACopy()).isFalse();
+        }
+    }
+
+    /** Opening a pipe blocks until its other end is opened. */
+    @Test
+    @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void oneProbeMeetsTheOneFileOfManyThatHangs() throws Exception {
+        for (int number = 0; number < 200; number++) {
+            Files.createFile(folder.resolve(number + ".sst"));
+        }
+        Path pipe = folder.resolve("77a.sst");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+        Thread prober = Thread.ofPlatform()
+                .daemon()
+                .start(() -> new FileProbe(Duration.ofDays(1)).read(folder.toFile().listFiles()));
+
+        Files.newOutputStream(pipe, StandardOpenOption.WRITE).close();
+        assertThat(prober.join(Duration.ofMinutes(2))).isTrue();
     }
 
     @Test
@@ -88,7 +146,7 @@ class UnreadableFilesTest {
         });
         List<String> keys = new ArrayList<>();
         Span all = new Span(Space.ROWS, new byte[0], new byte[] {-1});
-        try (StoreCursor cursor = new PatientCursor(failing, all, new UnreadableFiles(Duration.ofDays(1)))) {
+        try (StoreCursor cursor = new PatientCursor(failing, all, patient())) {
             for (; cursor.valid(); cursor.next()) {
                 keys.add(new String(cursor.key(), UTF_8));
             }
@@ -128,7 +186,7 @@ class UnreadableFilesTest {
 
     @Test
     void shortagesAndFailedWritesAreNoDamage() {
-        try (RocksDatabase database = new RocksDatabase(folder, SMALL)) {
+        try (RocksDatabase database = new RocksDatabase(folder, SMALL, false, patient())) {
             for (Status.Code code : List.of(Status.Code.IOError, Status.Code.Corruption)) {
                 for (String words : SystemError.DENIED.wordings()) {
                     assertThat(kind(database, code, "While open a file for random read: 000012.sst: " + words))
