@@ -30,12 +30,14 @@ public final class Restart {
     public static void inPlace() {
         try (Arena arena = Arena.ofConfined()) {
             // The words are bytes, each ended by a zero, and this encoding keeps them as they are.
-            String[] words = Files.readString(SELF.resolve("cmdline"), ISO_8859_1).split("\0", -1);
+            String[] words =
+                    Files.readString(SELF.resolve("cmdline"), ISO_8859_1).split("\0", -1);
             MemorySegment arguments = arena.allocate(ADDRESS, words.length);
             for (int i = 0; i < words.length - 1; i++) {
                 arguments.setAtIndex(ADDRESS, i, arena.allocateFrom(words[i], ISO_8859_1));
             }
-            MemorySegment program = arena.allocateFrom(SELF.resolve("exe").toRealPath().toString());
+            MemorySegment program =
+                    arena.allocateFrom(SELF.resolve("exe").toRealPath().toString());
             // Java's files and sockets would otherwise stay open, with their locks and ports.
             int status = (int) function("close_range", JAVA_INT, JAVA_INT, JAVA_INT)
                     .invokeExact(FIRST_OWN_DESCRIPTOR, LAST_DESCRIPTOR, CLOSE_RANGE_CLOEXEC);

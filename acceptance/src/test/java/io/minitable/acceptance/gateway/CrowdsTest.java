@@ -231,6 +231,29 @@ class CrowdsTest {
     }
 
     @Test
+    void clientsThatStopReadingLargeRowsGiveWayToOneThatReads() throws SQLException, IOException {
+        String wideRows = "SELECT body, body, body, body, body, body, body, body FROM pages WHERE id <= 3";
+        LocalNode gateway = cluster.node("gateway-1");
+        List<Wire> stalled = new ArrayList<>();
+        try {
+            while (stalled.size() < 50) {
+                stalled.add(new Wire(cluster).send(Wire.query(wideRows)));
+            }
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> usedBytes(gateway, "output") > 150 << 20
+                            && TestCluster.metric(gateway, "minitable_memory_waiting") > 0);
+
+            try (Wire reader = new Wire(cluster)) {
+                assertThat(reader.send(Wire.query(wideRows)).readThrough('Z')).isEqualTo("T D D D C Z");
+            }
+        } finally {
+            for (Wire client : stalled) {
+                client.close();
+            }
+        }
+    }
+
+    @Test
     void aViewCountsByItsText() throws SQLException, IOException {
         cluster.execute("CREATE VIEW long_view AS SELECT i, length('%s') FROM generate_series(1, 100000000) i"
                 .formatted("x".repeat(500_000)));

@@ -43,7 +43,8 @@ class SuspectQueryTest {
 
                 cluster.kill(first);
 
-                await().atMost(TestCluster.PATIENCE).until(() -> !fallbacks(second).isEmpty());
+                await().atMost(TestCluster.PATIENCE)
+                        .until(() -> !fallbacks(second).isEmpty());
                 assertThat(fallbacks(second)).anyMatch(line -> line.contains("suspect"));
                 statement.cancel();
                 assertThat(running).failsWithin(TestCluster.PATIENCE);

@@ -184,10 +184,12 @@ public final class QueryHost<S extends QuerySession> {
             setIdle(false);
             stopAfter(pageLimit, "canceling statement due to statement timeout");
             askedNanos = loop.nanoTime();
-            latest = source.thenCompose(this::nextPage).whenComplete((page, _) -> {
-                pageTime.record(loop.nanoTime() - askedNanos, TimeUnit.NANOSECONDS);
-                afterPage(page);
-            }).copy();
+            latest = source.thenCompose(this::nextPage)
+                    .whenComplete((page, _) -> {
+                        pageTime.record(loop.nanoTime() - askedNanos, TimeUnit.NANOSECONDS);
+                        afterPage(page);
+                    })
+                    .copy();
             return latest;
         }
 

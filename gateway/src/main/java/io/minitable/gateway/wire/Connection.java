@@ -18,9 +18,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A client's socket as its session's thread sees it: blocking, and bounded both ways. */
 public final class Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
     /** Reading from the socket pauses while this many bytes wait for the session. */
     private static final int MAX_QUEUED_BYTES = 512 << 10;
 
@@ -32,6 +36,12 @@ public final class Connection {
 
     private static final long CHECK_EVERY_MILLIS = 100;
     private static final long LINGER_SECONDS = 5;
+
+    /** A client's progress shows each time that it has taken so much. */
+    private static final int SLICE_BYTES = 64 << 10;
+
+    /** For how long a client may leave a large row unread while others wait for the memory of such rows. */
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Answers frames on the socket's thread, in place of a session that is waiting for them. */
     public interface Shortcut {
@@ -53,6 +63,7 @@ public final class Connection {
     /** While a shortcut is under way, the session's thread does nothing. */
     private boolean lent;
 
+    private boolean owesLargeRow;
     private boolean wokenWhileLent;
     private boolean released;
     private boolean stopping;
@@ -237,6 +248,11 @@ public final class Connection {
     }
 
     private void send(ByteBuf bytes, boolean awaitRoom) {
+        int size = bytes.readableBytes();
+        owesLargeRow = size == 0 ? owesLargeRow : size > 2 * SLICE_BYTES;
+        while (bytes.readableBytes() > 2 * SLICE_BYTES) {
+            channel.write(bytes.readRetainedSlice(SLICE_BYTES));
+        }
         channel.writeAndFlush(bytes);
         if (awaitRoom && !channel.isWritable() && !channel.eventLoop().inEventLoop()) {
             awaitWritable();
@@ -244,9 +260,25 @@ public final class Connection {
     }
 
     private synchronized void awaitWritable() {
+        long unsentBytes = -1;
+        long movedNanos = 0;
         while (!channel.isWritable()) {
+            if (channel.bytesBeforeWritable() != unsentBytes) {
+                unsentBytes = channel.bytesBeforeWritable();
+                movedNanos = System.nanoTime();
+            } else if (System.nanoTime() - movedNanos > STALL_NANOS && isInOthersWay()) {
+                LOG.warn(
+                        "Closing the connection of {}, which leaves large rows unread while others wait for memory",
+                        clientAddress());
+                channel.close();
+                throw new Disconnected();
+            }
             pause();
         }
+    }
+
+    private boolean isInOthersWay() {
+        return owesLargeRow && (memory.isAwaited(Use.OUTPUT) || memory.isAwaited(Use.OPEN_ROWS));
     }
 
     private synchronized void pause() {

@@ -61,6 +61,10 @@ public final class MemoryAccount {
         return waiting.size();
     }
 
+    public synchronized boolean isAwaited(Use use) {
+        return waiting.stream().anyMatch(claim -> claim.use == use);
+    }
+
     /** Whether the use could take so many bytes more. */
     public synchronized boolean hasRoom(Use use, long moreBytes) {
         long afterBytes = usedBytes(use) + moreBytes;

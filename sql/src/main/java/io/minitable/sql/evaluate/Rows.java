@@ -41,6 +41,20 @@ public interface Rows {
                 };
     }
 
+    /** As {@link #bytesOf}, with the headers of the objects in its arrays, which for short texts are most of it. */
+    static long heapBytesOf(@Nullable Object[] row) {
+        long bytes = bytesOf(row);
+        for (Object value : row) {
+            if (value instanceof List<?> elements) {
+                bytes += 32
+                        * elements.stream()
+                                .filter(element -> element instanceof String || element instanceof byte[])
+                                .count();
+            }
+        }
+        return bytes;
+    }
+
     /** The remaining rows, in a list that may be changed. */
     default List<@Nullable Object[]> toList() {
         List<@Nullable Object[]> rows = new ArrayList<>();

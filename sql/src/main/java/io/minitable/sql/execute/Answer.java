@@ -64,7 +64,7 @@ final class Answer implements QueryResult {
                 break;
             }
             ahead.add(row);
-            bytes += Rows.bytesOf(row);
+            bytes += Rows.heapBytesOf(row);
             if (!execution.rowsAhead().tryResize(bytes)) {
                 return;
             }

@@ -126,7 +126,7 @@ final class Inputs implements AutoCloseable {
                         + batch.getSerializedSize() / BYTES_IN_A_CELL;
             case Feed.Chunk.Decoded(List<SqlType> types, var rows) ->
                 (long) rows.size() * Math.max(1, types.size())
-                        + rows.stream().mapToLong(Rows::bytesOf).sum() / BYTES_IN_A_CELL;
+                        + rows.stream().mapToLong(Rows::heapBytesOf).sum() / BYTES_IN_A_CELL;
         };
     }
 

@@ -11,12 +11,12 @@ import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.fetch.SampleView;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the watermark for each attempt at one query. */

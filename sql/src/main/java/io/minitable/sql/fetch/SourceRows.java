@@ -287,24 +287,31 @@ final class SourceRows {
     }
 
     private Spools.Spool spooled(Read.Rows read, List<Row> rows, Cancellation cancellation) {
-        Feed.Chunk chunk = chunk(read, rows.stream());
+        Spools.Decoder decoder = bytes -> chunk(
+                read, rowsOf(read.table().schema(), GetResponse.parseFrom(bytes).getRowsList()).stream());
         Spools.Spool spool = spools.new Spool(cancellation);
         try {
-            spool.add(
-                    chunk,
-                    chunk.rows().stream().mapToLong(Rows::bytesOf).sum(),
-                    () -> pieces(rows),
-                    bytes -> chunk(
-                            read,
-                            rowsOf(
-                                    read.table().schema(),
-                                    GetResponse.parseFrom(bytes).getRowsList())
-                                    .stream()));
+            if (mayHaveLongArrays(read, rows)) {
+                pieces(rows).forEach(piece -> spool.addPacked(piece, piece.getRowsCount(), decoder));
+            } else {
+                Feed.Chunk chunk = chunk(read, rows.stream());
+                spool.add(
+                        chunk,
+                        chunk.rows().stream().mapToLong(Rows::heapBytesOf).sum(),
+                        () -> pieces(rows),
+                        decoder);
+            }
             return spool;
         } catch (RuntimeException failure) {
             spool.close();
             throw failure;
         }
+    }
+
+    private static boolean mayHaveLongArrays(Read.Rows read, List<Row> rows) {
+        return read.table().columns().stream()
+                        .anyMatch(column -> column.type().kind().isArray())
+                && rows.stream().mapToLong(row -> row.value().size()).sum() > Spools.PIECE_BYTES;
     }
 
     private static List<GetResponse> pieces(List<Row> rows) {

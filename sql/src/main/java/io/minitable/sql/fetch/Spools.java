@@ -12,6 +12,7 @@ import io.minitable.protocol.RowBatch;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
+import io.minitable.sql.evaluate.Rows;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -31,6 +32,9 @@ public final class Spools {
 
     /** Rows come back from the disk in pieces of this size, or of one row, so that a reader who pauses holds little. */
     static final int PIECE_BYTES = 32 << 10;
+
+    /** The most that an array of one-letter texts grows when it is decoded. */
+    private static final int UNPACKED_BYTES_FOR_A_BYTE = 16;
 
     private final Path directory;
     private final MemoryAccount memory;
@@ -61,9 +65,9 @@ public final class Spools {
         Feed.Chunk decode(byte[] bytes) throws IOException;
     }
 
-    private record InMemory(Feed.Chunk chunk, long heapBytes, int limitedBytes) {}
+    private record InMemory(Supplier<Feed.Chunk> chunk, long heapBytes, int limitedBytes) {}
 
-    private record OnDisk(int bytes, Decoder decoder) {}
+    private record OnDisk(int bytes, Decoder decoder, boolean isPacked) {}
 
     /**
      * Rows that wait for their reader. They stay in memory while there is room, and then go to a file that has no name. A chunk
@@ -100,40 +104,68 @@ public final class Spools {
         /** Adds a server's page. */
         public void add(RowBatch batch) {
             int size = batch.getSerializedSize();
-            add(
-                    new InMemory(new Chunk.Encoded(batch), size, size),
-                    () -> RowBatches.cut(batch, PIECE_BYTES),
-                    Spools::batchOf);
+            rowCount += batch.getRowCount();
+            if (!keep(new InMemory(() -> new Chunk.Encoded(batch), size, size))) {
+                RowBatches.cut(batch, PIECE_BYTES).forEach(piece -> write(piece, Spools::batchOf, false));
+            }
         }
 
         /** Adds an engine's page, which is never cut. Only those that lie behind another count as spool memory. */
         public void addWhole(RowBatch batch) {
             int size = batch.getSerializedSize();
-            add(
-                    new InMemory(new Chunk.Encoded(batch), size, isEmpty() ? 0 : size),
-                    () -> List.of(batch),
-                    Spools::batchOf);
+            rowCount += batch.getRowCount();
+            if (!keep(new InMemory(() -> new Chunk.Encoded(batch), size, isEmpty() ? 0 : size))) {
+                write(batch, Spools::batchOf, false);
+            }
         }
 
         /** Adds rows that are decoded already, or if there is no room for them, the pieces from which they can be again. */
         void add(Chunk chunk, long heapBytes, Supplier<List<? extends MessageLite>> pieces, Decoder decoder) {
-            add(new InMemory(chunk, heapBytes, 0), pieces, decoder);
+            rowCount += chunk.rowCount();
+            if (!keep(new InMemory(() -> chunk, heapBytes, 0))) {
+                pieces.get().forEach(piece -> write(piece, decoder, false));
+            }
         }
 
-        private void add(InMemory rows, Supplier<List<? extends MessageLite>> pieces, Decoder decoder) {
-            rowCount += rows.chunk.rowCount();
-            if (onDisk.isEmpty()
+        /** Adds rows that take far more memory once they are decoded, which is done only when their reader comes to them. */
+        void addPacked(MessageLite piece, int rows, Decoder decoder) {
+            rowCount += rows;
+            byte[] bytes = piece.toByteArray();
+            if (!keep(new InMemory(() -> unpack(bytes, decoder), bytes.length, 0))) {
+                write(piece, decoder, true);
+            }
+        }
+
+        private Chunk unpack(byte[] bytes, Decoder decoder) {
+            cancellation.obtain(readBack, (long) UNPACKED_BYTES_FOR_A_BYTE * bytes.length);
+            try {
+                return counted(decoder.decode(bytes));
+            } catch (IOException failure) {
+                throw failed(failure);
+            }
+        }
+
+        private Chunk counted(Chunk unpacked) {
+            readBack.resize(
+                    unpacked.rows().stream().mapToLong(Rows::heapBytesOf).sum());
+            return unpacked;
+        }
+
+        /** Whether there was room for them in memory. */
+        private boolean keep(InMemory rows) {
+            boolean fits = onDisk.isEmpty()
                     && held.tryResizeLeavingRoom(heldBytes + rows.heapBytes)
-                    && reserve(memoryBytes, rows.limitedBytes, maxMemoryBytes)) {
+                    && reserve(memoryBytes, rows.limitedBytes, maxMemoryBytes);
+            if (fits) {
                 heldBytes += rows.heapBytes;
                 inMemory.add(rows);
             } else {
                 held.resize(heldBytes);
-                pieces.get().forEach(piece -> write(piece, decoder));
             }
+            return fits;
         }
 
-        private void write(MessageLite piece, Decoder decoder) {
+        private void write(MessageLite piece, Decoder decoder, boolean isPacked) {
             if (onDisk.isEmpty()) {
                 rewind();
             }
@@ -144,7 +176,7 @@ public final class Spools {
                         "Filter or aggregate more, use a smaller sample, or raise gateway.spool_disk.");
             }
             fileBytes += size;
-            onDisk.add(new OnDisk(size, decoder));
+            onDisk.add(new OnDisk(size, decoder, isPacked));
             try {
                 piece.writeTo(Channels.newOutputStream(openFile().position(fileBytes - size)));
             } catch (IOException failure) {
@@ -180,18 +212,21 @@ public final class Spools {
             if (rows != null) {
                 takenBytes = rows.heapBytes;
                 takenLimitedBytes = rows.limitedBytes;
-                return rows.chunk;
+                return rows.chunk.get();
             }
             if (onDisk.isEmpty()) {
                 return null;
             }
-            cancellation.obtain(readBack, onDisk.element().bytes * 3L / 2);
-            OnDisk piece = onDisk.remove();
+            OnDisk piece = onDisk.element();
+            cancellation.obtain(
+                    readBack, piece.isPacked ? (long) UNPACKED_BYTES_FOR_A_BYTE * piece.bytes : piece.bytes * 3L / 2);
+            onDisk.remove();
             try {
                 byte[] bytes = new byte[piece.bytes];
                 ByteStreams.readFully(Channels.newInputStream(openFile().position(readPosition)), bytes);
                 readPosition += bytes.length;
-                return piece.decoder.decode(bytes);
+                Chunk chunk = piece.decoder.decode(bytes);
+                return piece.isPacked ? counted(chunk) : chunk;
             } catch (IOException failure) {
                 throw failed(failure);
             }

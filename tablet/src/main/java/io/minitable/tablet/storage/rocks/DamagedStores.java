@@ -43,7 +43,9 @@ public final class DamagedStores {
 
     /** Opening changes nothing in the folder. */
     public static DamagedStore open(Path folder) {
-        return new DamagedFolder(folder, new RocksDatabase(folder, READING, true, new UnreadableFiles(UnreadableFiles.PATIENCE, () -> true)));
+        return new DamagedFolder(
+                folder,
+                new RocksDatabase(folder, READING, true, new UnreadableFiles(UnreadableFiles.PATIENCE, () -> true)));
     }
 
     static List<DamagedStore> openBeside(Path directory) {

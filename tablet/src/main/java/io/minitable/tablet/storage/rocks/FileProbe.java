@@ -28,11 +28,15 @@ final class FileProbe {
     void read(File[] files) {
         Arrays.sort(files);
         long startNanos = System.nanoTime();
-        for (int count = 0; count < files.length && (count == 0 || System.nanoTime() - startNanos < nanosACall); count++) {
+        for (int count = 0;
+                count < files.length && (count == 0 || System.nanoTime() - startNanos < nanosACall);
+                count++) {
             turn = (turn + 1) % files.length;
             try (RandomAccessFile file = new RandomAccessFile(files[turn], "r")) {
                 var _ = file.getChannel()
-                        .read(ByteBuffer.allocate(1), ThreadLocalRandom.current().nextLong(file.length() + 1));
+                        .read(
+                                ByteBuffer.allocate(1),
+                                ThreadLocalRandom.current().nextLong(file.length() + 1));
             } catch (IOException e) {
                 // It may have been compacted away. The scrub judges those that are in use.
                 LOG.debug("A file could not be probed", e);

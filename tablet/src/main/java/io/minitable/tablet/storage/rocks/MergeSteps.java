@@ -142,7 +142,8 @@ final class MergeSteps {
         List<Run> overlapped = below.stream()
                 .filter(other -> other.overlaps(run.first(), run.last()))
                 .toList();
-        return overlapped.size() > 1 && overlapped.stream().allMatch(other -> other.bytes() + METADATA_BYTES <= roomBytes);
+        return overlapped.size() > 1
+                && overlapped.stream().allMatch(other -> other.bytes() + METADATA_BYTES <= roomBytes);
     }
 
     void noteTaken(Step step) {

@@ -119,7 +119,8 @@ public final class RocksStore implements Store {
     }
 
     private File[] tableFiles() {
-        return Objects.requireNonNullElse(directory.toFile().listFiles((_, name) -> name.endsWith(".sst")), new File[0]);
+        return Objects.requireNonNullElse(
+                directory.toFile().listFiles((_, name) -> name.endsWith(".sst")), new File[0]);
     }
 
     private static long bytesOf(File[] files) {

@@ -51,7 +51,8 @@ class UnreadableFilesTest {
 
     @Test
     void aSectorThatStaysUnreadableCountsAsDamage() throws IOException {
-        try (RocksDatabase database = new RocksDatabase(folder, SMALL, false, new UnreadableFiles(Duration.ofMillis(1), () -> true))) {
+        try (RocksDatabase database =
+                new RocksDatabase(folder, SMALL, false, new UnreadableFiles(Duration.ofMillis(1), () -> true))) {
             Path file = unreadableFile();
             assertThatThrownBy(() -> database.unreadable().outlast(() -> {
                         throw failedRead(database, file);
@@ -120,11 +121,13 @@ class UnreadableFilesTest {
             Files.createFile(folder.resolve(number + ".sst"));
         }
         Path pipe = folder.resolve("77a.sst");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
 
         Thread prober = Thread.ofPlatform()
                 .daemon()
-                .start(() -> new FileProbe(Duration.ofDays(1)).read(folder.toFile().listFiles()));
+                .start(() ->
+                        new FileProbe(Duration.ofDays(1)).read(folder.toFile().listFiles()));
 
         Files.newOutputStream(pipe, StandardOpenOption.WRITE).close();
         assertThat(prober.join(Duration.ofMinutes(2))).isTrue();
