@@ -21,7 +21,7 @@ An `UPDATE` that sets a constant which is too long fails though no row matches. 
 **Cost.** An unsorted result with sums of doubles that DuckDB computes is held whole, on disk if need be, before its first row is sent (not measured).
 
 **Left.** A condition can still be tried on rows that only PostgreSQL's plan would have dropped first. Numerics of over 38 digits, and `DISTINCT` quotients
-near a boundary, give `22003`, since the engine has no such type. `sum(NULL)` and `max` of booleans get an answer, and `regclass` is sent as `text`. The manual lists these, and
-`aProductMayHaveMoreThan38Digits` is expected to fail.
+near a boundary, give `22003`, since the engine has no such type. `sum(NULL)` and `max` of booleans get an answer, and `regclass` is sent as `text`. The manual lists these.
+It has always stated the limit of 38 digits, so the test that expected a wider product is now `aProductOfMoreThan38DigitsNamesTheLimit`.
 
 **Tests.** The lines of `queries.sql`, `draws.sql`, `refused.sql` and `errors.sql` for these, `CornersOfSqlTest`, and `SameAsPostgresTest.anInfinityLateInALongResultIsNoOverflow`.

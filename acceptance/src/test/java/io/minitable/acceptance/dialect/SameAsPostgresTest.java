@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Lists;
 import io.minitable.acceptance.TestCluster;
-import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -422,12 +421,6 @@ class SameAsPostgresTest {
                         .map(total -> "select %s from mixed"
                                 .formatted(total.replace("#", "(id + 1e18) / 2.0 * (1 - id % 2 * 2)")))
                         .toList());
-    }
-
-    @Test
-    @KnownBug(value = "a numeric cannot have more than 38 digits", failsWith = "Overflow")
-    void aProductMayHaveMoreThan38Digits() throws SQLException {
-        assertSameText(Reading.SOURCE, List.of("select sum(w * w) from mixed"));
     }
 
     /** The executor holds 18 digits, so the last row sends the query to DuckDB after some pages have gone out. */
