@@ -1,5 +1,6 @@
 package io.minitable.control.shard;
 
+import java.util.stream.IntStream;
 import io.minitable.control.keeper.Reports;
 import io.minitable.control.keeper.Span;
 import io.minitable.core.Micros;
@@ -16,17 +17,19 @@ import java.util.List;
 record Handover(Reports reports, List<BandDescriptor> readyBands, long watermark, long retentionMicros) {
     private static final long CURRENT_MICROS = Micros.PER_SECOND / 2;
 
-    /** It must be current, and reach back over the retention or else as far as any replica of the old shard does. */
+    /** In each sample it must be current, and reach back over the retention or else as far as any replica of the old shard does. */
     boolean canTakeOver(ShardDescriptor shard, NodeRef replica, ShardDescriptor old) {
-        if (readyBands.isEmpty()) {
-            return true;
-        }
-        long oldFloor = reports.spans(old, readyBands).stream()
+        return IntStream.rangeClosed(1, readyBands.size())
+                .allMatch(count -> canTakeOver(shard, replica, old, readyBands.subList(0, count)));
+    }
+
+    private boolean canTakeOver(ShardDescriptor shard, NodeRef replica, ShardDescriptor old, List<BandDescriptor> bands) {
+        long oldFloor = reports.spans(old, bands).stream()
                 .mapToLong(Span::floor)
                 .min()
                 .orElse(Long.MAX_VALUE);
         long neededFloor = Math.max(watermark - retentionMicros, oldFloor);
-        return reports.span(shard, replica, readyBands)
+        return reports.span(shard, replica, bands)
                 .filter(span -> span.floor() <= neededFloor && span.frontier() >= watermark - CURRENT_MICROS)
                 .isPresent();
     }

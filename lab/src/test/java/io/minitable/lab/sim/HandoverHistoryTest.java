@@ -1,0 +1,32 @@
+package io.minitable.lab.sim;
+
+import static io.minitable.lab.sim.SampleScene.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Key;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A shard that replaces others must reach as far back as they do in each sample, not only in the youngest. */
+class HandoverHistoryTest {
+    private static final Key MIDDLE = Key.of(20L);
+
+    private final SampleScene scene = new SampleScene(1, Map.of("sample.retention", "40s"), "30%");
+
+    @Test
+    void aSampleThatIsAddedDuringAMergeOfShardsCostsTheOlderOneNoHistory() {
+        scene.world.await(scene.cluster.samples().splitShard(TABLE, MIDDLE));
+        scene.runSeconds(2);
+        long before = scene.watermark();
+        scene.runSeconds(2);
+
+        var _ = scene.cluster.samples().mergeShard(scene.table(), MIDDLE);
+        scene.runSeconds(3);
+        scene.createSample("100%");
+        scene.runSeconds(15);
+
+        assertThat(scene.isReadable("30%", before)).isTrue();
+        scene.runSeconds(40);
+        assertThat(scene.shards()).hasSize(1);
+    }
+}
