@@ -9,7 +9,7 @@ and the tablet returned to the lost history. If the lost history had had more le
 
 **Fix.**
 
-- An entry's term has 64 bits: the number, and 32 random bits that its leader drew. Elections still go by the number alone.
+- An entry's term has 64 bits: the number, and 31 random bits that its leader drew. It raises them when its date jumps, since after a restore of all voters with their memory the same leader goes on. Elections still go by the number alone.
 - A log's base keeps the last 64 terms that were trimmed, and snapshots carry them.
 - Inquiries and reports name the sender's last committed entry. A report of another history counts for nothing. A replica that most voters contradict applies its whole log, has its rows filed, and starts blank.
 
@@ -20,7 +20,7 @@ Letting every contradicted replica go broke `ForceLossesTest`: the one server th
 
 **Cost.** The log has format 3, which earlier builds refuse. An entry takes 8 bytes more on disk and 4 on the wire, and a trimmed group's state record up to 512. Speed was not measured.
 
-**Left.** Histories whose entries were all written before this fix have no marks. Nor are they told apart if every voter was restored with its memory and the same leader went on, or if the lost one has trimmed more than 64 terms away since they parted.
-In the last case the others take its snapshot, after their own rows are filed and listed.
+**Left.** Entries that were written before this fix have no marks, and a restore of every voter with its memory and its date changes none. If the lost history has trimmed over 64 terms away, it is known only by running voters that lack those entries.
+Voters that have all just started then look exactly like two old disks beside a good one, for any bound on the terms. They take its snapshot, after their own rows are filed.
 
-**Test.** `TwoHistoriesTest`.
+**Test.** `TwoHistoriesTest`, and `RestoredMemoryTest` for the jump.

@@ -3,10 +3,12 @@ package io.minitable.replication;
 import static io.minitable.replication.TestGroups.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.protocol.GroupEntry;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,6 +16,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoredMemoryTest {
     private final TestGroups groups = new TestGroups(2, 3);
     private final World world = groups.world;
+
+    @Test
+    void theEntriesOfALeaderWhoseDateHasJumpedCannotPassForThoseOfItsTwin() {
+        TestNode leader = groups.found(GROUP, 3);
+        long first = groups.write(GROUP, 1);
+        groups.write(GROUP, 1);
+        leader.process.setWallClockError(Duration.ofMinutes(1));
+        groups.write(GROUP, 1);
+
+        List<Long> terms = world.await(leader.group(GROUP).entries().after(first - 1)).stream()
+                .map(GroupEntry::getTerm)
+                .toList();
+        assertThat(terms.get(1)).isEqualTo(terms.get(0)).isLessThan(terms.get(2));
+        assertThat(leader.count("elected")).isEqualTo(1);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})

@@ -1,6 +1,5 @@
 package io.minitable.control.shard;
 
-import java.util.stream.IntStream;
 import io.minitable.control.keeper.Reports;
 import io.minitable.control.keeper.Span;
 import io.minitable.core.Micros;
@@ -8,6 +7,7 @@ import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ShardDescriptor;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Judges whether a replica is ready to take over from others.
@@ -23,11 +23,10 @@ record Handover(Reports reports, List<BandDescriptor> readyBands, long watermark
                 .allMatch(count -> canTakeOver(shard, replica, old, readyBands.subList(0, count)));
     }
 
-    private boolean canTakeOver(ShardDescriptor shard, NodeRef replica, ShardDescriptor old, List<BandDescriptor> bands) {
-        long oldFloor = reports.spans(old, bands).stream()
-                .mapToLong(Span::floor)
-                .min()
-                .orElse(Long.MAX_VALUE);
+    private boolean canTakeOver(
+            ShardDescriptor shard, NodeRef replica, ShardDescriptor old, List<BandDescriptor> bands) {
+        long oldFloor =
+                reports.spans(old, bands).stream().mapToLong(Span::floor).min().orElse(Long.MAX_VALUE);
         long neededFloor = Math.max(watermark - retentionMicros, oldFloor);
         return reports.span(shard, replica, bands)
                 .filter(span -> span.floor() <= neededFloor && span.frontier() >= watermark - CURRENT_MICROS)

@@ -49,9 +49,10 @@ class TwoHistoriesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void theHistoryOfMostVotersStaysThoughTheOtherHadMoreLeadersAndWrites(boolean trimmed, boolean allRestart) {
-        goBack(trimmed ? SHORT_LOGS : Map.of(), 8, 5 * LOST_WRITES);
+    @CsvSource({"false, false, 8", "false, true, 8", "true, false, 8", "true, true, 8", "true, false, 100"})
+    void theHistoryOfMostVotersStaysThoughTheOtherHadMoreLeadersAndWrites(
+            boolean trimmed, boolean allRestart, int lostElections) {
+        goBack(trimmed ? SHORT_LOGS : Map.of(), lostElections, 5 * LOST_WRITES);
         scene.workload.startOver();
         write(KEY, 3);
         scene.runSeconds(2);

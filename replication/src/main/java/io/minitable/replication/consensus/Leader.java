@@ -24,7 +24,7 @@ public final class Leader implements Role {
     private final Ticker ticker;
     private final RaftLog log;
     private final long firstIndex;
-    private final long markedTerm;
+    private long markedTerm;
 
     private Progress[] followers = {};
     private int voterCount;
@@ -49,6 +49,11 @@ public final class Leader implements Role {
     /** The index of this term's first entry. Once that is applied, so is all that earlier leaders committed. */
     public long firstIndex() {
         return firstIndex;
+    }
+
+    /** Gives its later entries a higher mark, which tells them from those of a twin with the same memory. */
+    public void raiseMark(long entropy) {
+        markedTerm = Terms.raised(markedTerm, entropy);
     }
 
     /** Appends a command after the log's last index. */

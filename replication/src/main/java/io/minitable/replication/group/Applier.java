@@ -9,6 +9,7 @@ import io.minitable.replication.log.GroupLog;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.NotLeaderException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -137,7 +138,8 @@ final class Applier<R> {
                 apply(machine, entry);
                 busy = count == ENTRIES_A_TURN;
                 if (busy) {
-                    environment.loop().execute(this::resume);
+                    // A loop runs tasks that follow each other for a second before it looks at timers and messages.
+                    environment.loop().schedule(Duration.ZERO, this::resume);
                 }
             }
         }

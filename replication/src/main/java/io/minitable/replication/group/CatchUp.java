@@ -47,6 +47,7 @@ final class CatchUp<R> {
     private final Surroundings surroundings;
     private final Ticker ticker;
     private final Patience fetches;
+    private final long recoveredBaseIndex;
 
     private final Map<Long, Peer> peers = new LinkedHashMap<>();
 
@@ -81,6 +82,7 @@ final class CatchUp<R> {
         this.ticker = surroundings.ticker();
         this.fetches = new Patience(surroundings.environment().loop(), FETCH_TIMEOUT);
 
+        this.recoveredBaseIndex = log.baseIndex();
         this.ledTick = ticker.now();
         this.signOfLifeTick = ledTick;
         this.hopeTick = ledTick;
@@ -121,6 +123,7 @@ final class CatchUp<R> {
     void answer(NodeRef asker, GroupMessage.Inquiry inquiry) {
         GroupMessage.Report.Builder standing = GroupMessage.Report.newBuilder()
                 .setSnapshotIndex(replica.snapshotIndex())
+                .setJoined(replica.hasJoined())
                 .setShapeIndex(replica.shapeIndex())
                 .addIncarnations(replica.incarnation().asKnown());
         report(surroundings, log, asker, inquiry, standing);
@@ -266,10 +269,19 @@ final class CatchUp<R> {
             return;
         }
         if (report.getParted() || log.contradicts(new LogEnd(report.getCommitTerm(), report.getCommitIndex()))) {
+            peers.remove(sender.getId());
             noteParted(sender, report);
             return;
         }
         partedTicks.remove(sender.getId());
+        // One such voter may only lag. If most do, what was trimmed here is of another history, however long ago they
+        // parted.
+        if (!replica.hasJoined() && report.getJoined() && report.getLastIndex() < recoveredBaseIndex) {
+            noteParted(sender, report);
+            if (isOutvoted()) {
+                return;
+            }
+        }
         if (report.getMembers().getIndex() > newestMembers.getIndex()) {
             newestMembers = report.getMembers();
         }
@@ -297,25 +309,26 @@ final class CatchUp<R> {
     }
 
     /**
-     * Nothing is taken from a member of another history, and the one that most voters have stays. But voters from before a move or
-     * a split may be kept out of service, so that the group can be forced on from this replica.
+     * The history that most voters have stays. But voters from before a move or a split may be kept out of service, so that the group
+     * can be forced on from this replica.
      */
     private void noteParted(NodeRef sender, GroupMessage.Report report) {
-        peers.remove(sender.getId());
-        if (replica.isApplying()
-                || (report.getShapeIndex() < replica.shapeIndex() && !host.store.isWrittenOff(log.groupId()))) {
-            return;
-        }
         partedTicks.put(sender.getId(), ticker.now());
+        if (isOutvoted()
+                && !replica.isApplying()
+                && (report.getShapeIndex() >= replica.shapeIndex() || host.store.isWrittenOff(log.groupId()))) {
+            host.part(replica);
+        }
+    }
+
+    private boolean isOutvoted() {
         partedTicks.values().removeIf(tick -> ticker.since(tick) >= FRESH_TICKS);
         List<NodeRef> voters = log.committedMembers().getVotersList();
-        if (2
+        return 2
                         * voters.stream()
                                 .filter(voter -> partedTicks.containsKey(voter.getId()))
                                 .count()
-                > voters.size()) {
-            host.part(replica);
-        }
+                > voters.size();
     }
 
     private void inquireIfDue(int pauseTicks) {

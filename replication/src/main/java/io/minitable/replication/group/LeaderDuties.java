@@ -11,8 +11,10 @@ import io.minitable.replication.consensus.Members;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.SharedLog;
+import io.minitable.rpc.Environment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class LeaderDuties<R> {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderDuties.class);
     private static final long MAX_CACHED_BYTES = 64 << 20;
+    private static final long JUMP_MICROS = 2_000_000;
 
     private final Host<R> host;
     private final Surroundings surroundings;
@@ -31,6 +34,7 @@ final class LeaderDuties<R> {
     private final ReadBarriers barriers;
     private @Nullable Reconfiguration reconfiguration;
     private boolean awaitsBeat;
+    private long markedOffsetMicros;
 
     /** The log's own commit index may come from the message that deposes this leader, and cover other entries. */
     private long commitIndex;
@@ -43,6 +47,7 @@ final class LeaderDuties<R> {
         this.sendSoon = sendSoon;
         this.leader = leader;
         this.barriers = new ReadBarriers(leader, applier);
+        this.markedOffsetMicros = dateOffsetMicros();
         host.count(Event.ELECTED);
     }
 
@@ -63,9 +68,25 @@ final class LeaderDuties<R> {
                     SqlState.OVERLOADED.error("the replicas are not keeping up with the writes", "Retry shortly."));
         }
         CompletableFuture<R> result = applier.resultAt(log.lastIndex() + 1);
+        raiseMarkAfterAJump();
         leader.propose(command);
         sendSoon.run();
         return result;
+    }
+
+    /** On machines that are all restored with their memory, the same leader goes on, and only the date shows that. */
+    private void raiseMarkAfterAJump() {
+        long offsetMicros = dateOffsetMicros();
+        if (Math.abs(offsetMicros - markedOffsetMicros) > JUMP_MICROS) {
+            markedOffsetMicros = offsetMicros;
+            leader.raiseMark(offsetMicros);
+        }
+    }
+
+    private long dateOffsetMicros() {
+        Environment environment = surroundings.environment();
+        return environment.wallClockMicros()
+                - TimeUnit.NANOSECONDS.toMicros(environment.loop().nanoTime());
     }
 
     CompletableFuture<Void> readBarrier() {

@@ -41,7 +41,7 @@ final class LogRemainder<R> {
             log.read(readIndex + 1, log.lastIndex(), GroupLog.READ_BYTES, entries -> {
                 unapplied.addAll(entries);
                 readIndex += entries.size();
-                environment.loop().execute(this::step);
+                environment.loop().schedule(Duration.ZERO, this::step);
             });
         } else if (machine.isBacklogged()) {
             environment.loop().schedule(BACKLOG_PAUSE, this::step);
