@@ -66,3 +66,4 @@ select set_config('timezone', 'Asia/Tokyo', false) from pg_settings where false
 select set_config('timezone', 'Asia/Tokyo', false) from pg_settings where name = 'no_such_setting'
 select (select sum(m.id + max(d.bytes)) from mixed m) from docs d
 select status, (select count(*) from generate_series(1, max(d.status))) from docs d group by 1
+select (select x from (values (max(d.status))) v(x)) from docs d

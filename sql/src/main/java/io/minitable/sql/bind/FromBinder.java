@@ -111,7 +111,7 @@ final class FromBinder {
 
     private Output function(FunctionRows item, String columnName, Scope lateral) {
         Expression.Call call = item.call();
-        ExpressionBinder expressions = new ExpressionBinder(context, lateral);
+        ExpressionBinder expressions = new ExpressionBinder(context, lateral.enterEmpty());
         RoutineBinder routines = new RoutineBinder(context);
         if (CallBinder.builtinKind(call.name()).isEmpty() && routines.returnsRows(call.name())) {
             if (item.withOrdinality()) {

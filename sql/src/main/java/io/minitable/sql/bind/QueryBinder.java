@@ -51,7 +51,7 @@ final class QueryBinder {
                 case Nested nested -> ordered(bind(nested.query(), scope).project(context), query, scope);
             };
             return new Output(
-                    limited(rows, query, new ExpressionBinder(context, scope)),
+                    limited(rows, query, new ExpressionBinder(context, scope.enterEmpty())),
                     rows.output().columns());
         });
     }
@@ -116,7 +116,7 @@ final class QueryBinder {
     }
 
     private Relation values(Values values, Scope scope) {
-        ExpressionBinder expressions = new ExpressionBinder(context, scope);
+        ExpressionBinder expressions = new ExpressionBinder(context, scope.enterEmpty());
         List<List<Scalar>> rows = values.rows().stream()
                 .map(row -> row.stream()
                         .map(value -> expressions.plain("VALUES", value))

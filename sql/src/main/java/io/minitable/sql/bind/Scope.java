@@ -36,6 +36,11 @@ record Scope(
         return new Scope(this, innerTables, innerColumns, commonTables, arguments);
     }
 
+    /** For a clause that has no rows of its own, such as {@code VALUES}. */
+    Scope enterEmpty() {
+        return enter(Map.of(), List.of());
+    }
+
     Scope with(String name, CommonTableUse table) {
         Map<String, CommonTableUse> extended = new HashMap<>(commonTables);
         extended.put(name, table);
