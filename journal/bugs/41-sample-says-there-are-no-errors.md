@@ -21,7 +21,19 @@ are answered otherwise. A subquery that takes a label from groups must find one,
 **Cost.** A `CASE` that guards a division with a text, such as `'n/a'`, is refused if some group's divisor is zero. So is a shown test of the sign of a difference of totals that is exactly zero.
 The checks make DuckDB run the last step, for a few milliseconds, which was not measured.
 
-**Left.** Ties and words for NULL were [mended later](checks-of-samples-miss-and-overreach.md). A group's `bool_or` still gives the sample's value, with its notice. `NOT IN` groups that were cut by `rank()` is not checked for empty places.
+**Mended later.** [Ties and words for NULL](checks-of-samples-miss-and-overreach.md) came first. An independent tester (a model) then found ties behind arithmetic, and labels of a group's own extreme. Each has one rule now, not a list of forms.
+
+| what said "no errors" | rule |
+| --- | --- |
+| `ok * 100 < total * 100`, `ok BETWEEN 0 AND total - 1`, `sum(w) > sum(v)` | `Ties`: where two related estimates are equal, the whole test is computed again with one row more and one less in one of them. If that turns it, it is refused. A `Basis` keeps its factor and offset, so this holds through subqueries. Two are related if one has all the other's rows, if they are amounts of the same rows, or if both are of the whole table. |
+| `CASE WHEN max(status) >= 500`, `max(status) / 100 >= 5`, `HAVING NOT bool_or(failed)` | An extreme has a reach: the way in which one more row may move it by any amount. It is followed through monotone functions, windows and extremes of extremes. A test may claim only the outcome that a sampled row proves. An extreme that follows from the group's key has none, which the first try had missed. |
+| `NOT IN` groups that `rank()` had cut | Its places must be filled, as those of a `LIMIT`. |
+
+That refuses more. `HAVING max(ts) < …` was answered for well-filled groups, and is now refused whenever a group passes, since one unsampled row makes that wrong. So is a label such as `max(name) = 'x'` of a column that is constant in each group,
+where the query does not show that. Two counts of the whole table tie by chance about once in 35 times at 100 sampled rows each, by the normal approximation. No panel of `bench/` is newly refused.
+
+**Left.** A group's `bool_or` or `max` that is shown as it is has the sample's value, with its notice, as the manual says. In a listing of groups, a tie of two counts is believed unless one's conditions are among the other's, since
+such counts often tie by chance.
 
 **Test.** In `GeneratedPanelsTest`, all 45 seeds of `aSampleNeverSaysThatThereAreNoErrors` and all 10 cases of `norDoesItSaySoInOtherWords` failed before.
-`guardsAndTestsThatFoundTheirRowsAreAnswered` holds the other side.
+`guardsAndTestsThatFoundTheirRowsAreAnswered` holds the other side. In `RareRowsTest`, 33 of the 35 cases of `aTieSaysNothingThroughArithmetic` and `aDecisionThatAnUnsampledRowWouldTurnIsRefused` failed before the later rules.

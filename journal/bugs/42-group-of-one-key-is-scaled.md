@@ -17,7 +17,17 @@ its groups to the gateway, since the check needs them. That was not measured.
 **Mended later.** A unique column outside the key was scaled. Each row in a group of its own, and one sampled row from each group of a few, are the same sample, but the scaled total is far off for both. So a listing of totals
 is refused if it has 20 or more groups and none has a second sampled row. That is read from the answer's first rows, and costs no probe. Who asks for bounds is answered. So are series over time, since two panels of `bench/corpus` were refused now and then.
 
-**Left.** Fewer than 20 such groups, as under a small `LIMIT`, or such groups beside one of several rows, such as NULL's, are scaled, with the notice about few rows. Telling that takes all the groups, and so would end the cutting of groups on the shards.
+That left fewer than 20 such groups, as under a small `LIMIT`, and such groups beside one of several rows, such as NULL's. Now an answer that shows a group of one or two sampled rows is followed by a `KeySurvey`:
+how many of at most 50,000 sampled rows of the table have a value of their own, whatever the query's filters. If over 90% do, NULL and the commonest value aside, it is refused. An empty answer, and rows that a join repeats, can hide such groups,
+so they are surveyed too, and refused if no value repeats. Each branch of a `UNION ALL` has its own survey. Other answers pay nothing, and shards still cut their groups.
+A survey is one more read of every shard, also of those that the query itself does not need. It was not timed.
+
+**A fair top list was refused** beside many groups of one key, as for `greatest(id, 20000)`. [Judging only the groups that are shown](eased-checks-let-wrong-answers-pass.md) had let wrong answers pass. All the groups are still judged, but they are
+excused if a cut from the top (a `LIMIT`, a rank or a floor) keeps only groups of 10 or more sampled rows. Scaling only lifts a group of one key, so such a cut drops none that the source would keep. Any other filter excuses nothing.
+
+**Left.** Beside several frequent values, those that occur once are still scaled (`theTailOfAListOfFrequentAndUniqueValues` is expected to fail). Counting lone groups in place of lone rows refuses that too. It was tried, and refused `top_paths` of `bench/corpus`
+at every rate, which took that corpus from 1.90% to 2.79% at 1%. At 600,000 rows that panel's first four rows are fair, and its last six are 100 for a true 1.
 A window's check counts rows, so copies of a row hide from it.
 
-**Test.** `GroupsOfOneKeyTest`. Its 20 exact and refused cases failed before. `MisleadingEstimatesTest.aGroupByAUniqueColumn` failed before, and `aFewGroupsOfAUniqueColumn` is expected to fail.
+**Test.** `GroupsOfOneKeyTest`. Its 20 exact and refused cases failed before. So did `aGroupByAUniqueColumn` and `aFewGroupsOfAUniqueColumn` in `MisleadingEstimatesTest`, and
+`RareRowsTest.theLargestGroupOfAnExpressionOfTheKeyIsAnswered`. `butNotBesideAGroupOfOneKey` holds the other side. One case of `otherGroupsAreScaled` asked that a nearly unique time be scaled, which is this fault. It now groups by values that repeat.

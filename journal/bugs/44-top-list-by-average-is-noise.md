@@ -14,8 +14,8 @@ A limit that cuts nothing, as BI tools add, passes. The hint is `HAVING minitabl
 **Cost.** The gateway runs such a list's last step twice. The rounds that leave groups on the shards are kept. The manual no longer says that groups can always be ranked and cut.
 With all the new refusals, on tables of 600,000 rows, the refused panels of `bench/corpus` went by weight from 0.76% to 0.85% at 5%, and from none to 0.79% at 50%.
 The second corpus stayed at 4.74% and 2.11%, which is over the aim of 2%, and the third at 0.92%.
-`LeadingGroupsTest` compares such lists with and without rounds, so it now runs them without this check.
+`LeadingGroupsTest` compares such lists with and without rounds, so it runs them both with this check and without. It allows no other refusal, and none at 100%.
 
-**Left.** Groups with a little over 10 sampled rows can still win by chance. `HAVING avg(x) > c` and other orders were [mended later](checks-of-samples-miss-and-overreach.md).
+**Left.** Groups with a little over 10 sampled rows can still win by chance. `HAVING avg(x) > c` and other orders were [mended later](checks-of-samples-miss-and-overreach.md), and so were [equal groups that pass a bar by luck](99-leads-in-estimates.md).
 
 **Test.** `TopListsTest`, whose 8 refused cases were answered before.

@@ -49,9 +49,17 @@ for the last one, against their sum (`FairEstimatesTest.aTopListThatCutsLittleIs
 
 **Cost.** One more pass over the groups at the gateway, for each such maximum or threshold.
 
-**Left.** The largest of near-equal averages has only the check of drift, since an average's own value does not tell its noise.
+**Averages.** Their own value does not tell their noise, so the largest of near-equal ones had only the check of drift, and came out 20% or more too high. Now each group's noise is measured: it is the mean square of the distance of its value in the six halves
+of the sample from that in the whole. That serves any statistic, such as a ratio or a percentile, and replaces the formula for shares. The groups' keys are carried up to the check. Such a query always computes all six halves, which was not timed.
 
-**Test.** `MisleadingEstimatesTest.theLargestAndSmallestOfEqualGroups` and `theNumberOfEqualGroupsOverABar`, of whose 8 cases 6 failed before. `theFirstOfEqualGroups` and `theLargestOfEqualShares` hold the other forms. `theLargestOfEqualAverages` is expected to fail.
+With that, `BiasTest` has 15 of 879 biased runs answered, and 28 of 912 safe ones on well-filled groups refused. The six other shapes had not been kept, so six were written anew, with these weights for group g: 1 + exp(-(g - 12)² / 30) for 24 groups;
+4, 2 and 1 for 3, 6 and 12 groups; 1 + 0.35 sin(πg / 12) for 24; (g + 1)^-0.4 for 22; 1 and 1.6 in turn for 20; and uniform from 0.1 to 1 for 60. With seeds 41 and 43 and 40 queries each, 122 of 468 biased runs were answered, and 189 of 3,372 safe ones refused.
+That is far worse than the 8.3% on the earlier six, which these cannot be compared with. No rule was tuned to them.
+
+**Left.** The checks are statistical. Most of those 122 are 11 to 14% off, just over the limit of 10%, or pick among groups that tie on the source. In a `WITH` query that is used twice, groups are told apart only by the columns that it gives.
+
+**Test.** `MisleadingEstimatesTest.theLargestAndSmallestOfEqualGroups` and `theNumberOfEqualGroupsOverABar`, of whose 8 cases 6 failed before. `theFirstOfEqualGroups` and `theLargestOfEqualShares` hold the other forms.
+Two of the four cases of `theLargestOfEqualAverages` failed before.
 
 ## Distinct counts: mended in part
 
@@ -73,6 +81,10 @@ A survey of at most 50,000 sampled rows finds that number.
 
 **Left.** The counts of groups are not refused. In the panels of `bench/`, those whose bounds were that far apart were often wrong twofold or more. But such panels are 3% of the first corpus and 14% of the third by weight, and the aim is to refuse at most 2%.
 They keep their notice and their interval. Under the limit of 16, a count can still be off severalfold.
+
+No estimator can mend this. At 1%, 400 sampled values that each occur once come as well from 40,000 unique ones as from far fewer that repeat, and a mixture of both looks like one law. Only a refusal is left, so the panels were measured
+for a limit that would spare them. There is none. At 1% of 600,000 rows, 13 panels with a `GROUP BY` show a group whose bounds are over 16 times apart, among them groups of over 1,000 sampled rows, where the test's wrong group has 400.
+Counting on a larger sample or on the source would read what the analyst's rate forbids.
 
 **Test.** `aThinGroupHasNoMoreValuesThanItsTable` and `aDistinctCountOfRareAndFrequentValues` in `MisleadingEstimatesTest` failed before. `aGroupsDistinctCountOfRareAndFrequentValues` is expected to fail.
 

@@ -29,8 +29,7 @@
 **Cost.** Not timed. A condition on an average, and a listing of another table's rows for top groups, repeat the gateway's last step. The listing brings its sampled rows to the gateway, and is also refused where each
 group has many rows, of which few are sampled.
 
-**Left.** Ties are seen where one side's conditions are among the other's, so `ts > a` is not known to contain `ts > b`. A group's own `bool_or`, and a test of its own `max` that is shown, are the sample's, with their notices. `MisleadingEstimatesTest.aLabelOfAGroupsMaximum` is expected to fail.
-A first try at refusing those also refused a label of a small table's column, and broke tests inside `CASE`, so it was taken out.
+**Left.** Ties through arithmetic, and tests of a group's own `max` or `bool_or`, were [mended later](41-sample-says-there-are-no-errors.md).
 A sort key such as `avg(…) IS NULL` needs its witness in every group.
 
 **Tests.** `GeneratedPanelsTest` (`norDoesItSaySoByATie`, `aGroupThatIsNotShownNeedsNoWitness`, and lookups by an expression), and new cases of `TopListsTest`, `GroupsOfOneKeyTest` and `DerivedEstimatesTest`.

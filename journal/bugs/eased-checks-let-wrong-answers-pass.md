@@ -10,9 +10,9 @@
 
 **What lost.** Asking for 10 sampled keys in the groups that are shown mended the top list, but a filter that leaves no group shows none to judge.
 
-**Cost.** A top list by an expression of the key is refused again beside many groups of one key, even if those that it shows are well filled.
+**Cost.** A top list by an expression of the key was refused again beside many groups of one key, until [a narrower excuse](42-group-of-one-key-is-scaled.md) was found.
 
-**Left.** That refusal. A tie is not followed through arithmetic, so `ok * 100 < total * 100` can still say that there are no errors. A sum that cancels keeps its doubles under `UNION`, `SELECT DISTINCT`
+**Left.** A tie behind arithmetic was [mended later](41-sample-says-there-are-no-errors.md). A sum that cancels keeps its doubles under `UNION`, `SELECT DISTINCT`
 and `unnest`, and its second run can fail on another column of over 38 digits. No fix of those was tried.
 
 **Tests.** `RareRowsTest`, and `CancellingSumsTest`. What is left is expected to fail there.

@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an estimate comes to when the sample has no row of some kind: NULL, or one of some edges. A count has the edge 0, and a
  * share has 0 and 1. The source may have such a row, so an estimate that is at its edge tells nothing of that.
+ *
+ * @param reach the way in which one such row may move it by any amount, as it may a maximum
  */
-record Absence(List<Edge> edges) {
+record Absence(List<Edge> edges, Lean reach) {
     /** A row of a sum may weigh next to nothing. */
     private static final double LITTLE = 1e-9;
 
@@ -31,6 +33,10 @@ record Absence(List<Edge> edges) {
     static final Absence ONLY_NULL = new Absence(List.of());
     static final Absence OF_TOTAL = new Absence(List.of(ZERO));
     static final Absence OF_SHARE = share(1);
+
+    Absence(List<Edge> edges) {
+        this(edges, Lean.NONE);
+    }
 
     /** The value without any such row, and with one. */
     record Edge(double without, double with) {
@@ -51,6 +57,22 @@ record Absence(List<Edge> edges) {
 
     /** Of an aggregate of sampled rows that is not scaled. */
     static Absence of(Aggregate aggregate) {
+        return edgesOf(aggregate).reaching(reachOf(aggregate));
+    }
+
+    static Lean reachOf(Aggregate aggregate) {
+        return switch (aggregate.name()) {
+            case "max", "bool_or" -> Lean.RISING;
+            case "min", "bool_and", "every" -> Lean.FALLING;
+            default -> Lean.NONE;
+        };
+    }
+
+    Absence reaching(Lean way) {
+        return new Absence(edges, way);
+    }
+
+    private static Absence edgesOf(Aggregate aggregate) {
         if (!Numbers.isNumber(aggregate.type()) || aggregate.arguments().isEmpty()) {
             return ONLY_NULL;
         }
@@ -66,6 +88,31 @@ record Absence(List<Edge> edges) {
 
     /** Of a call, as far as it follows from its operands'. */
     static @Nullable Absence follow(Call call, List<Read> operands) {
+        Absence edges = edgesOf(call, operands);
+        Lean reach = reachOf(call, operands);
+        return edges == null && reach == Lean.NONE
+                ? null
+                : Objects.requireNonNullElse(edges, ONLY_NULL).reaching(reach);
+    }
+
+    /** A test has none, since it is judged where it stands. */
+    private static Lean reachOf(Call call, List<Read> operands) {
+        if (call.type().equals(SqlType.BOOLEAN)
+                || operands.stream()
+                        .map(Read::meaning)
+                        .anyMatch(operand -> operand.lean() != Lean.NONE && operand.reach() == Lean.NONE)) {
+            return Lean.NONE;
+        }
+        List<Read> reaching = operands.stream()
+                .map(operand -> new Read(
+                        operand.scalar(),
+                        operand.meaning().with(operand.meaning().reach())))
+                .toList();
+        Lean reach = Lean.follow(call, Meaning.Kind.STATISTIC, reaching, _ -> false);
+        return reach == Lean.CHANCE ? Lean.NONE : reach;
+    }
+
+    private static @Nullable Absence edgesOf(Call call, List<Read> operands) {
         Absence first = operands.getFirst().meaning().whenAbsent();
         return switch (call.name()) {
             case "+", "-", "*", "/" ->

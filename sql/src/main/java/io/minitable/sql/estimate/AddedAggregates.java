@@ -82,7 +82,6 @@ final class AddedAggregates {
                         sum(Scalars.call("least", valueOf(aggregate), Numbers.real(0)), aggregate, aggregate));
     }
 
-    /** The sum, over the rows that two estimates share, of the product of what each row adds to them. */
     static Optional<Scalar> products(Term.Fold one, Term.Fold other) {
         if (one.owner().equals(other.owner()) || one.owner().equals(other.owner().finer)) {
             return Optional.of(one.owner().products(one.aggregate(), other.aggregate()));

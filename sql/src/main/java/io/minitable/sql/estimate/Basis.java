@@ -14,8 +14,11 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +30,19 @@ import org.jspecify.annotations.Nullable;
  * @param value the aggregate, or an expression of several
  * @param conditions what its rows have passed, and the value that it takes from them. Columns go by their names alone, so that
  *     two subqueries of one table can be compared.
+ * @param factor what the value has since been multiplied by
+ * @param offset what was then added to it
  */
-record Basis(Scalar value, Set<Scalar> conditions) {
+record Basis(Scalar value, Set<Scalar> conditions, double factor, double offset) {
     /** Sums of the same floats can differ in their last digits. */
-    private static final double LAST_DIGITS = 1e-12;
+    static final double LAST_DIGITS = 1e-12;
 
     /** A distinct count of values that never repeat only comes near to the count of their rows. */
     private static final double EXTRAPOLATED = 0.25;
+
+    Basis(Scalar value, Set<Scalar> conditions) {
+        this(value, conditions, 1, 0);
+    }
 
     static Basis of(Aggregate aggregate, RowPath path) {
         Stream<Scalar> own = aggregate.children().stream()
@@ -68,15 +77,53 @@ record Basis(Scalar value, Set<Scalar> conditions) {
     static @Nullable Basis follow(Call call, List<Read> operands) {
         Basis first = operands.getFirst().meaning().basis();
         Basis last = operands.getLast().meaning().basis();
-        return switch (call.name()) {
-            case "coalesce", "nullif" -> first;
-            case "+", "-" ->
-                first == null || last == null
-                        ? null
-                        : new Basis(
-                                call, Sets.union(Sets.intersection(first.conditions, last.conditions), Set.of(call)));
-            default -> null;
-        };
+        OptionalDouble left = Thresholds.number(operands.getFirst().scalar());
+        OptionalDouble right = Thresholds.number(operands.getLast().scalar());
+        DoubleBinaryOperator arithmetic = Thresholds.arithmetic(call.name());
+        boolean isDivision = call.name().equals("/");
+        if (Set.of("coalesce", "nullif").contains(call.name())) {
+            return first;
+        } else if (arithmetic == null || (isDivision && call.type().isInteger())) {
+            return null;
+        } else if (first != null && right.isPresent()) {
+            return first.mapped(value -> arithmetic.applyAsDouble(value, right.getAsDouble()));
+        } else if (last != null && left.isPresent() && !isDivision) {
+            return last.mapped(value -> arithmetic.applyAsDouble(left.getAsDouble(), value));
+        }
+        return first == null || last == null || !Set.of("+", "-").contains(call.name())
+                ? null
+                : new Basis(call, Sets.union(Sets.intersection(first.conditions, last.conditions), Set.of(call)));
+    }
+
+    private @Nullable Basis mapped(DoubleUnaryOperator linear) {
+        double shift = linear.applyAsDouble(offset);
+        double slope = linear.applyAsDouble(offset + factor) - shift;
+        return slope == 0 || !Double.isFinite(slope) ? null : new Basis(value, conditions, slope, shift);
+    }
+
+    /** Whether they are different aggregates, of which one has all the other's rows. */
+    boolean isNestedWith(Basis other) {
+        return isOtherThan(other)
+                && (conditions.containsAll(other.conditions) || other.conditions.containsAll(conditions));
+    }
+
+    boolean isOtherThan(Basis other) {
+        return !value.equals(other.value) || !conditions.equals(other.conditions);
+    }
+
+    /** Whether they are aggregates of amounts in the same rows, such as what was ordered and what was paid. */
+    boolean hasRowsOf(Basis other) {
+        return rows().isPresent() && rows().equals(other.rows());
+    }
+
+    private Optional<Set<Scalar>> rows() {
+        if (!(value instanceof Aggregate aggregate)
+                || aggregate.arguments().isEmpty()
+                || RowAggregates.isCount(aggregate)) {
+            return Optional.empty();
+        }
+        Scalar amount = partsOf(aggregate.arguments().getFirst()).toList().getLast();
+        return Optional.of(Sets.difference(conditions, Set.of(amount)));
     }
 
     /** If one of the two has all the other's rows, the share by which they may differ while no sampled row tells them apart. */
@@ -85,8 +132,9 @@ record Basis(Scalar value, Set<Scalar> conditions) {
         Basis other = right.meaning().basis();
         if (one == null
                 || other == null
-                || one.equals(other)
-                || !(one.conditions.containsAll(other.conditions) || other.conditions.containsAll(one.conditions))) {
+                || !one.isNestedWith(other)
+                || one.factor != other.factor
+                || one.offset != other.offset) {
             return OptionalDouble.empty();
         }
         boolean isMixed = (isExtrapolated(left) && right.meaning().kind() == Meaning.Kind.TOTAL)

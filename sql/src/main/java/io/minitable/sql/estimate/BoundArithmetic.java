@@ -13,6 +13,7 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,13 @@ final class BoundArithmetic {
     Scalar bound(Side side, Scalar value) {
         parts = 0;
         return boundOf(side, value);
+    }
+
+    /** The estimate that a column only gives a name to. Any other expression is open. */
+    Term named(Scalar column) {
+        return terms.definitionOf(column)
+                .map(this::named)
+                .orElseGet(() -> column instanceof Variable ? terms.termOf(column) : Term.open(column));
     }
 
     private Scalar boundOf(Side side, Scalar value) {
@@ -247,17 +255,12 @@ final class BoundArithmetic {
             List<Scalar> pairs = new ArrayList<>();
             for (int i = 0; i < operands.size(); i++) {
                 Term term = operands.get(i);
-                Term.Fold fold = term.fold();
                 inputs.addAll(List.of(term.value(), lowOf(term.low()), highOf(term.high())));
-                inputs.add(
-                        fold == null
-                                ? Numbers.real(0)
-                                : AddedAggregates.products(fold, fold).orElseThrow());
-                inputs.add(fold == null ? Numbers.real(0) : fold.owner().isPositiveTotal(fold.aggregate()));
-                for (int j = 0; j < i && fold != null; j++) {
+                inputs.add(term.products(term).orElse(Numbers.real(0)));
+                inputs.add(term.isPositiveTotal());
+                for (int j = 0; j < i; j++) {
                     List<Scalar> positions = List.of(Numbers.real(i), Numbers.real(j));
-                    Optional.ofNullable(operands.get(j).fold())
-                            .flatMap(other -> AddedAggregates.products(fold, other))
+                    term.products(operands.get(j))
                             .ifPresent(products -> pairs.addAll(Trees.append(positions, products)));
                 }
             }

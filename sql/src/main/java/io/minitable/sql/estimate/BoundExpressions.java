@@ -83,7 +83,7 @@ public final class BoundExpressions {
                                 part -> sideOf(part)
                                         .map(side -> arithmetic.bound(
                                                 side, part.children().getFirst()))
-                                        .orElse(part)))
+                                        .orElseGet(() -> SharedBounds.filled(part, arithmetic))))
                 .map(terms::extended, scalar -> scalar);
         return rewritten.columns().equals(operator.columns())
                 ? rewritten

@@ -56,7 +56,7 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
                                     ? Variant.suspect(ThinGroups.doubtedForEachRow(read.scalar(), scaling))
                                     : read.scalar());
         }
-        Relation input = withSkippedGroupsFilled(conditions);
+        Relation input = withSkippedGroupsFilled(withLoneKeysExcused(conditions), conditions);
         if (picksGroups && rows.shape().isGroups()) {
             input = (shape == Shape.GROUPS
                             ? ThinGroups.picked(rows.with(input), Probe.Test.FILLED_IF_TESTED)
@@ -67,8 +67,8 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
         Relation passed =
                 Conditions.filter(picksByOwnEstimate ? ThinGroups.doubtedForEachRow(input, scaling) : input, rewritten);
         if (!contests.isEmpty()) {
-            passed = Conditions.filter(
-                    ThinGroups.passing(passed, requireNonNull(rows.support()), Scalars.and(contests)), contests);
+            passed = ThinGroups.passing(passed, requireNonNull(rows.support()), Scalars.and(contests));
+            passed = Conditions.filter(Cuts.withPassersTested(passed, conditions, reader), contests);
         }
         for (Scalar condition : conditions) {
             Optional<Long> places = placesKeptBy(condition);
@@ -85,6 +85,18 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
         return new Lineage(passed, shape, rows.key(), rows.meanings(), readsSample, rows.support()).given(conditions);
     }
 
+    private Relation withLoneKeysExcused(List<Scalar> conditions) {
+        Lineage groups = reader.input();
+        Variable support = groups.support();
+        return support == null || !groups.shape().isGroups()
+                ? groups.relation()
+                : conditions.stream()
+                        .filter(condition -> Cuts.keepsLeaders(condition, reader))
+                        .findFirst()
+                        .map(cut -> LoneKeys.excusedUnless(groups.relation(), cut, support))
+                        .orElse(groups.relation());
+    }
+
     /** Whether thin groups may pass the condition by chance, as they do one on their average. */
     private boolean isContest(Read condition) {
         return reader.input().shape().isGroups()
@@ -98,13 +110,18 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
     /** How many places of each ranking the condition keeps, if it keeps the first of a {@link Kind#CONTEST}. */
     private Optional<Long> placesKeptBy(Scalar condition) {
         return Conditions.comparison(condition)
-                .filter(test -> Set.of("=", "<", "<=").contains(test.operator())
-                        && test.constant() instanceof Number
-                        && reader.read(test.operand()).meaning().kind() == Kind.CONTEST)
-                .map(test -> test.operator().equals("=")
-                        ? 1
-                        : ((Number) test.constant()).longValue()
-                                - (test.operator().equals("<") ? 1 : 0));
+                .filter(test -> reader.read(test.operand()).meaning().kind() == Kind.CONTEST)
+                .flatMap(CheckFilters::placesKeptBy);
+    }
+
+    /** The same for a test of any rank. */
+    static Optional<Long> placesKeptBy(Conditions.Comparison test) {
+        return test.constant() instanceof Number last && Set.of("=", "<", "<=").contains(test.operator())
+                ? Optional.of(
+                        test.operator().equals("=")
+                                ? 1
+                                : last.longValue() - (test.operator().equals("<") ? 1 : 0))
+                : Optional.empty();
     }
 
     private static boolean isNullTest(Scalar condition) {
@@ -112,8 +129,8 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
     }
 
     /** Groups that are skipped by their rank must not be thin, or nobody knows how many the source has before the next. */
-    private Relation withSkippedGroupsFilled(List<Scalar> conditions) {
-        Relation groups = reader.input().relation();
+    private Relation withSkippedGroupsFilled(Relation all, List<Scalar> conditions) {
+        Relation groups = all;
         Variable support = reader.input().support();
         for (Conditions.Comparison test : conditions.stream()
                 .flatMap(condition -> skipped(condition).stream())

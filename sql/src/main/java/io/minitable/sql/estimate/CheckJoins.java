@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Decides what a join or a set operation stands for. The hash picks the same keys in every table, so two samples that
@@ -255,6 +256,12 @@ record CheckJoins(Estimator estimator) {
                 && operation.all()
                 && (left.support() != null || right.support() != null);
         Variable support = keepsSupport ? estimator.scaling().variables().create("support", SqlType.BIGINT) : null;
+        if (support != null) {
+            List<KeySurvey> surveys = Stream.of(left, right)
+                    .flatMap(side -> estimator.scaling().surveysOf(side).stream())
+                    .toList();
+            estimator.scaling().noteGrouping(support, new Grouping(List.of(), surveys));
+        }
         return new Lineage(
                 new SetOperation(
                         operation.operator(),

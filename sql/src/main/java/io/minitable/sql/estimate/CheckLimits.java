@@ -2,7 +2,6 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.rewrite.Aggregates;
-import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -16,6 +15,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
+import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,42 +69,42 @@ record CheckLimits(Scaling scaling) {
     private Lineage ofGroups(Limit limit, Lineage input) {
         if (!(input.relation() instanceof Sort sort && ranksFromTheTop(sort, input))) {
             Probe.Test test = limit.offset() > 0 ? Probe.Test.FILLED : Probe.Test.FILLED_IF_TESTED;
-            Lineage first = limited(limit, ThinGroups.picked(input, test));
+            Lineage first = limited(limit, ThinGroups.picked(withRivalsTested(input, limit), test));
             return contestIn(input)
                     .map(contest -> first.with(ThinGroups.winners(
                             first.relation(), first.support(), limit.count(), contest.before, scaling)))
                     .orElse(first);
         }
         Variable support = input.support();
-        Lineage ranked =
-                limit.offset() > 0 && support != null ? input.with(withFilledPage(limit, sort, support)) : input;
+        Lineage ranked = input;
+        if (support != null) {
+            Sort excused = LoneKeys.excusedBeyond(sort, placesOf(limit), support, scaling.variables());
+            ranked = input.with(limit.offset() > 0 ? withFilledPage(limit, excused, support) : excused);
+        }
         // All but the first few are "the rest", whose thin groups belong in its sum.
         if (limit.count() == Long.MAX_VALUE) {
             Relation rest = limited(limit, ranked).relation();
             return ranked.with(new Filter(rest, Variant.unlessThin(Constant.TRUE, Constant.TRUE, Constant.TRUE)));
         }
-        return limited(
-                        limit,
-                        ThinGroups.doubted(withRivalsTested(ranked, sort.keys().getFirst(), limit)))
+        return limited(limit, ThinGroups.doubted(withRivalsTested(ranked, limit)))
                 .with(Shape.LEADING_GROUPS);
     }
 
-    private Lineage withRivalsTested(Lineage ranked, SortKey order, Limit limit) {
-        Variable support = ranked.support();
-        Meaning size = ranked.meaningOf((Variable) order.value());
-        return support == null
-                        || scaling.rate().isWhole()
-                        || size.kind() != Kind.TOTAL
-                        || !Numbers.isNumber(order.value().type())
-                ? ranked
-                : ranked.with(Rivals.tested(
-                        ranked.relation(),
-                        new ScalarReader.Read(order.value(), size),
-                        order.descending(),
-                        (double) limit.offset() + limit.count(),
-                        List.of(),
-                        support,
-                        scaling));
+    private static double placesOf(Limit limit) {
+        return (double) limit.offset() + limit.count();
+    }
+
+    private Lineage withRivalsTested(Lineage ranked, Limit limit) {
+        if (!(ranked.relation() instanceof Sort sort && sort.keys().getFirst().value() instanceof Variable column)) {
+            return ranked;
+        }
+        return ranked.with(new Rivals(ranked, scaling)
+                .tested(
+                        sort,
+                        new ScalarReader.Read(column, ranked.meaningOf(column)),
+                        sort.keys().getFirst().descending(),
+                        placesOf(limit),
+                        List.of()));
     }
 
     /** Rows that each have the estimates of a group of their own are a top list of those groups. */
@@ -154,14 +154,16 @@ record CheckLimits(Scaling scaling) {
 
     /** The groups that are skipped must not be thin, or nobody knows how many the source has before the next. */
     private Relation withFilledPage(Limit limit, Sort sort, Variable support) {
-        Binding place = scaling.variables()
-                .bind(
-                        "place",
-                        new Window(Aggregates.call("row_number", null, SqlType.BIGINT), List.of(), sort.keys(), null));
+        Binding place = placeIn(sort, scaling.variables());
         Scalar isSkipped = new Scalar.Raw(
                 "CAST({0} - 1 <= " + limit.offset() + " AS INTEGER)", List.of(place.variable()), SqlType.INTEGER);
         Relation groups =
                 ThinGroups.filled(Probe.Test.FILLED, new Windowing(sort.input(), List.of(place)), support, isSkipped);
         return new Sort(new Project(groups, Binding.passThrough(sort.columns())), sort.keys());
+    }
+
+    static Binding placeIn(Sort sort, Variables variables) {
+        return variables.bind(
+                "place", new Window(Aggregates.call("row_number", null, SqlType.BIGINT), List.of(), sort.keys(), null));
     }
 }

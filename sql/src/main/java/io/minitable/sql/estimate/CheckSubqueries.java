@@ -3,16 +3,21 @@ package io.minitable.sql.estimate;
 import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.SubqueryKind;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Scalar.Window;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -111,7 +116,7 @@ record CheckSubqueries(ScalarReader reader) {
                     && !reader.input().shape().isRows()
                     && (inner.shape() == Shape.GROUPS
                             || (inner.shape().isGroups()
-                                    && limitOf(subquery.relation()).isPresent()));
+                                    && placesOf(subquery.relation()).isPresent()));
             Scalar found = rewritten(subquery, inner);
             return new Read(needsGroup ? scaling().found(found) : found, value);
         }
@@ -131,17 +136,40 @@ record CheckSubqueries(ScalarReader reader) {
                 || reader.input().readsSample()) {
             return inner;
         }
-        return limitOf(subquery.relation())
-                .filter(limit -> limit.count() > 0)
-                .map(limit -> inner.with(ThinGroups.fillingPlaces(inner.relation(), support, limit.count())))
+        return placesOf(subquery.relation())
+                .filter(places -> places > 0)
+                .map(places -> inner.with(ThinGroups.fillingPlaces(inner.relation(), support, places)))
                 .orElse(inner);
     }
 
-    private static Optional<Limit> limitOf(Relation rows) {
-        return switch (rows) {
-            case Project project -> limitOf(project.input());
-            case Limit limit -> Optional.of(limit);
+    /** How many leading groups are kept, by a limit or by a condition on their rank. */
+    private static Optional<Long> placesOf(Relation leaders) {
+        return switch (leaders) {
+            case Project _, Sort _ -> placesOf(leaders.inputs().getFirst());
+            case Limit limit -> Optional.of(limit.count());
+            case Filter filter ->
+                Scalars.conjuncts(filter.condition()).stream()
+                        .flatMap(condition -> Conditions.comparison(condition).stream())
+                        .filter(test -> isRank(test.operand(), filter.input()))
+                        .flatMap(test -> CheckFilters.placesKeptBy(test).stream())
+                        .findFirst()
+                        .or(() -> placesOf(filter.input()));
             default -> Optional.empty();
+        };
+    }
+
+    private static boolean isRank(Scalar value, Relation rows) {
+        Scalar column = Conditions.unwidened(value);
+        return switch (rows) {
+            case Project project ->
+                isRank(Trees.definitions(project.bindings()).getOrDefault(column, column), project.input());
+            case Windowing windowing
+            when windowing.input().columns().contains(column) -> isRank(column, windowing.input());
+            case Windowing windowing ->
+                Trees.definitions(windowing.windows()).get(column) instanceof Window window
+                        && ScaleWindows.RANKS.contains(window.function().name());
+            case Filter _, Sort _ -> isRank(column, rows.inputs().getFirst());
+            default -> false;
         };
     }
 

@@ -24,8 +24,18 @@ enum Claims {
         return ifTrue ? (ifFalse ? BOTH : IF_TRUE) : (ifFalse ? IF_FALSE : NONE);
     }
 
+    /** A bare column claims no more than it did where it was made. */
+    static Claims ofShown(Scalar value) {
+        return value instanceof Scalar.Variable ? NONE : BOTH;
+    }
+
     boolean includes(boolean outcome) {
         return this == BOTH || this == (outcome ? IF_TRUE : IF_FALSE);
+    }
+
+    /** What follows {@code IS} in a test of whether an outcome is one of these. */
+    String asTruth() {
+        return this == BOTH ? "NOT NULL" : String.valueOf(includes(true));
     }
 
     /** Those of an operand, given that these are the expression's. */
@@ -33,7 +43,10 @@ enum Claims {
         if (this == NONE || expression instanceof Scalar.Raw) {
             return NONE;
         } else if (expression instanceof Aggregate aggregate) {
-            return aggregate.children().get(position).equals(aggregate.filter()) ? IF_TRUE : BOTH;
+            Scalar operand = aggregate.children().get(position);
+            return operand.equals(aggregate.filter()) ? IF_TRUE : ofShown(operand);
+        } else if (expression instanceof Scalar.Window) {
+            return ofShown(expression.children().get(position));
         }
         return switch (expression instanceof Call call ? call.name() : "") {
             case "and", "or", "is true" -> this;

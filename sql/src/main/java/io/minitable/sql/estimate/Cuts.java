@@ -95,6 +95,9 @@ record Cuts(Scaling scaling, Lineage input) {
 
     /** The groups, with a test of their {@link Rivals} for each cut by size in these expressions. */
     static Relation withBarsTested(Relation groups, List<Scalar> expressions, ScalarReader reader) {
+        if (!reader.input().shape().isGroups()) {
+            return groups;
+        }
         Relation tested = groups;
         for (Scalar expression : expressions) {
             tested = withBarsTested(withBarTested(tested, expression, reader), expression.children(), reader);
@@ -103,20 +106,29 @@ record Cuts(Scaling scaling, Lineage input) {
     }
 
     private static Relation withBarTested(Relation groups, Scalar condition, ScalarReader reader) {
-        Scaling scaling = reader.nested().scaling();
-        Variable support = reader.input().support();
-        if (support == null
-                || !reader.input().shape().isGroups()
-                || scaling.rate().isWhole()) {
-            return groups;
-        }
-        return testIn(condition, reader)
-                .filter(test -> Rivals.hasKnownNoise(test.estimate.meaning())
-                        && ORDERINGS.contains(test.operator)
-                        && !test.asksForPresence()
-                        && Numbers.isNumber(test.bar.scalar().type()))
-                .map(test -> Rivals.testedAtBar(groups, test.estimate, test.bar.scalar(), support, scaling))
+        return barIn(condition, reader)
+                .map(test -> new Rivals(reader.input(), reader.nested().scaling())
+                        .testedAtBar(groups, test.estimate, test.bar.scalar()))
                 .orElse(groups);
+    }
+
+    /** The groups, with a test that those which pass a bar on an average or the like are not mostly lifted over it by luck. */
+    static Relation withPassersTested(Relation groups, List<Scalar> conditions, ScalarReader reader) {
+        Relation tested = groups;
+        for (Test test : conditions.stream()
+                .flatMap(condition -> barIn(condition, reader).stream())
+                .toList()) {
+            tested = new Rivals(reader.input(), reader.nested().scaling())
+                    .testedPassing(tested, test.estimate, test.bar.scalar(), test.isFloor());
+        }
+        return tested;
+    }
+
+    private static Optional<Test> barIn(Scalar condition, ScalarReader reader) {
+        return testIn(condition, reader)
+                .filter(test -> ORDERINGS.contains(test.operator)
+                        && !test.asksForPresence()
+                        && Numbers.isNumber(test.bar.scalar().type()));
     }
 
     /** Whether it is a threshold that no sample could apply to thin groups, and which is left for the data to decide. */

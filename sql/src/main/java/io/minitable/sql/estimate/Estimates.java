@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
  *
  * @param hasSupport whether the relation has an added last column with the sampled rows behind each row
  * @param listsBareTotals whether it lists groups, other than spans of time, with scaled totals and no bounds
+ * @param keySurveys what would show that the groups of such a listing, or of one that totals have picked, hold one row each
  * @param caveats what the analyst must be told
  * @param steps what was done to each aggregate, for {@code EXPLAIN}
  * @param inquiry what the bounds would like to know. Given the answers, the rewrite gives better ones.
@@ -38,6 +39,8 @@ public record Estimates(
         Relation relation,
         boolean hasSupport,
         boolean listsBareTotals,
+        List<KeySurvey> keySurveys,
+
         Set<Caveat> caveats,
         List<String> steps,
         Inquiry inquiry,
@@ -80,10 +83,15 @@ public record Estimates(
                 .flatMap(probe -> Trees.scans(probe.rows()).stream())
                 .filter(isSampled.and(Predicate.not(scaling::isLookup)))
                 .collect(Collectors.toSet());
+        boolean isBare = !rate.isWhole() && listsBareGroups(result);
         return new Estimates(
                 new FollowTails(inquiry, variables).apply(relation),
                 result.support() != null,
-                !rate.isWhole() && listsBareTotals(result, query.columns()),
+                isBare
+                        && query.columns().stream()
+                                .map(result::meaningOf)
+                                .anyMatch(column -> column.kind() == Kind.TOTAL),
+                isBare ? scaling.surveysOf(result) : List.of(),
                 rate.isWhole() ? Set.of() : scaling.caveats(),
                 rate.isWhole() ? List.of() : scaling.steps(),
                 inquiry,
@@ -91,9 +99,8 @@ public record Estimates(
                 scaling.sampledTogether());
     }
 
-    private static boolean listsBareTotals(Lineage result, List<Variable> columns) {
+    private static boolean listsBareGroups(Lineage result) {
         return result.shape().isGroups()
-                && columns.stream().anyMatch(column -> result.meaningOf(column).kind() == Kind.TOTAL)
                 && !Trees.containsScalar(result.relation(), Variant::isBound)
                 && !Trees.contains(result.relation(), Estimates::hasTimeBuckets);
     }

@@ -48,30 +48,22 @@ record GroupAggregates(ScalarReader reader) {
         return rewritten.map(operand -> operand.equals(total) ? doubted : operand);
     }
 
-    /** The groups, with a test of their {@link Rivals} if the aggregate is the largest or the smallest total or share of each partition. */
+    /** The groups, with a test of their {@link Rivals} if the aggregate is the largest or the smallest estimate of each partition. */
     Relation withRivalsTested(Relation groups, Aggregate aggregate, List<Scalar> partition) {
-        Scaling scaling = reader.nested().scaling();
-        Variable support = reader.input().support();
         boolean isExtreme = Set.of("min", "max").contains(aggregate.name())
                 && aggregate.filter() == null
-                && Numbers.isNumber(aggregate.type())
                 && Trees.isMovable(aggregate)
-                && partition.stream().allMatch(Trees::isMovable)
-                && Rivals.hasKnownNoise(
-                        reader.read(aggregate.arguments().getFirst()).meaning());
-        return !isExtreme
-                        || support == null
-                        || !reader.input().shape().isGroups()
-                        || scaling.rate().isWhole()
-                ? groups
-                : Rivals.tested(
-                        groups,
-                        reader.read(aggregate.arguments().getFirst()),
-                        aggregate.name().equals("max"),
-                        1,
-                        partition,
-                        support,
-                        scaling);
+                && !carriesLabel(aggregate)
+                && partition.stream().allMatch(Trees::isMovable);
+        return isExtreme
+                ? new Rivals(reader.input(), reader.nested().scaling())
+                        .tested(
+                                groups,
+                                reader.read(aggregate.arguments().getFirst()),
+                                aggregate.name().equals("max"),
+                                1,
+                                partition)
+                : groups;
     }
 
     /** Whether it only carries a label or a place along, as the wrappers of BI tools do to sort by them. */

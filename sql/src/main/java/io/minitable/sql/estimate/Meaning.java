@@ -123,6 +123,11 @@ record Meaning(
         return absence == null && kind == Kind.TOTAL ? Absence.OF_TOTAL : absence;
     }
 
+    /** The way in which one unsampled row may move it by any amount. */
+    Lean reach() {
+        return absence == null ? Lean.NONE : absence.reach();
+    }
+
     /** Whether thin groups would come first by chance, if groups were put in this order. */
     boolean favoursThinGroups(boolean isDescending) {
         boolean isPlace = kind == Kind.RANK || kind == Kind.ORDINAL;

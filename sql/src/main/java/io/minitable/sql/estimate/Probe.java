@@ -19,8 +19,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,10 +64,12 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         WINNERS_FILLED,
         /** Few of the groups that pass a condition on an estimate are thin ones that do so by chance. */
         PASSING_FILLED,
-        /** Under a test of stability, the largest or the smallest total owes little to luck. */
-        WINNER_STANDS_OUT_IF_TESTED,
-        /** Under a test of stability, few groups are within their noise of a bar that picks among them. */
-        CLEAR_OF_BAR_IF_TESTED,
+        /** Under a test of stability, the totals that win a place or pass a bar owe little to luck. */
+        TOTALS_STAND_OUT_IF_TESTED,
+        /** The same for averages and the like. */
+        STATISTICS_STAND_OUT_IF_TESTED(Variant.FIRST_HALF, Variant.SECOND_HALF),
+        /** The same for those that are listed because they pass a bar. */
+        STATISTICS_STAND_OUT(Variant.FIRST_HALF, Variant.SECOND_HALF),
         /** Groups that are made of the sampled key do not nearly all have one sampled key. */
         SEVERAL_KEYS,
         /** There are groups. */
@@ -148,19 +152,39 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
     /** Takes out the markers that no probe will use, so that a query with no probe costs nothing more. */
     static Relation pruned(Relation relation) {
         Optional<Probe> probe = at(relation);
+
+        if (probe.isPresent() && probe.get().isConditional()) {
+            return pruned(probe.get().rows);
+        }
+        if (probe.isPresent() && probe.get().test == Test.STATISTICS_STAND_OUT) {
+            return Trees.mapChildren(relation, Probe::withoutConditionalTests);
+        }
         if (probe.isPresent() && !probe.get().test.others.isEmpty()) {
             return relation;
         }
-        if (probe.isPresent()
-                && Set.of(
-                                Test.FILLED_IF_TESTED,
-                                Test.NOT_EMPTY_IF_TESTED,
-                                Test.WINNER_STANDS_OUT_IF_TESTED,
-                                Test.CLEAR_OF_BAR_IF_TESTED)
-                        .contains(probe.get().test)) {
-            return pruned(probe.get().rows);
-        }
         return Variant.WHOLE.fill(Trees.mapChildren(relation, Probe::pruned));
+    }
+
+    private boolean isConditional() {
+        return Set.of(
+                        Test.FILLED_IF_TESTED,
+                        Test.NOT_EMPTY_IF_TESTED,
+                        Test.TOTALS_STAND_OUT_IF_TESTED,
+                        Test.STATISTICS_STAND_OUT_IF_TESTED)
+                .contains(test);
+    }
+
+    /** Halves need their markers, but are no test of stability, which some probes wait for. */
+    private static Relation withoutConditionalTests(Relation relation) {
+        Optional<Probe> probe = at(relation);
+        if (probe.isPresent() && probe.get().isConditional()) {
+            return withoutConditionalTests(probe.get().rows);
+        }
+        return probe.isPresent()
+                        && probe.get().test != Test.STATISTICS_STAND_OUT
+                        && !probe.get().test.others.isEmpty()
+                ? relation
+                : Trees.mapChildren(relation, Probe::withoutConditionalTests);
     }
 
     /** Whether there is such a marker that no probe of aggregates covers yet, outside the parts that are exempt. */
@@ -190,8 +214,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case WINNERS_FILLED -> "few of the first groups are thin";
             case PASSING_FILLED -> "few of the groups that pass are thin";
             case SEVERAL_MATCHES -> "the groups are matched with several rows each";
-            case WINNER_STANDS_OUT_IF_TESTED -> "the first group leads by more than noise";
-            case CLEAR_OF_BAR_IF_TESTED -> "few groups are within noise of the threshold";
+            case TOTALS_STAND_OUT_IF_TESTED, STATISTICS_STAND_OUT_IF_TESTED, STATISTICS_STAND_OUT ->
+                "the groups that are picked stand out by more than noise";
             case SEVERAL_KEYS -> "the groups hold several keys";
             case PLACES_FILLED -> "well-filled groups take all the top places";
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> "some group is sampled";
@@ -222,16 +246,23 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         };
         List<Summary> summaries = summarize.apply(Trees.append(test.others, Variant.WHOLE));
         Summary whole = summaries.getLast();
+        Supplier<List<Summary>> otherHalves = () -> {
+            beforeOtherHalves.run();
+            return summarize.apply(OTHER_HALVES);
+        };
         return switch (test) {
             case FILLED, FILLED_IF_TESTED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.areFew(whole));
             case WINNERS_FILLED -> Optional.of(Refusal.THIN_WINNERS).filter(_ -> ThinGroups.win(whole));
             case PASSING_FILLED -> Optional.of(Refusal.THIN_PASSERS).filter(_ -> ThinGroups.passByChance(whole));
             case SEVERAL_MATCHES -> Optional.of(Refusal.GROUPS_OUTSIDE_SAMPLE).filter(_ -> Lookups.findOneEach(whole));
-            case WINNER_STANDS_OUT_IF_TESTED ->
-                Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.areClose(whole));
-            case CLEAR_OF_BAR_IF_TESTED -> Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.crowdAtBar(whole));
-            case SEVERAL_KEYS ->
-                Optional.of(Refusal.LONE_KEYS).filter(_ -> LoneKeys.areMost(whole.total(1), whole.total(0)));
+            case TOTALS_STAND_OUT_IF_TESTED -> Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.areClose(whole));
+            case STATISTICS_STAND_OUT_IF_TESTED, STATISTICS_STAND_OUT -> {
+                List<Summary> halves = Stream.concat(
+                                summaries.stream().limit(test.others.size()), otherHalves.get().stream())
+                        .toList();
+                yield Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.areClose(whole, halves));
+            }
+            case SEVERAL_KEYS -> Optional.of(Refusal.LONE_KEYS).filter(_ -> LoneKeys.mislead(whole));
             case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->
                 Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);
@@ -239,10 +270,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                 Optional.of(Refusal.KEY_OUTSIDE_SAMPLE).filter(_ -> whole.total(0) < ThinGroups.ROWS);
             case STABLE_AGGREGATES, STABLE_VALUES, STABLE_LISTING ->
                 new Stability(whole, totals.size(), statistics.size())
-                        .judge(summaries.getFirst(), summaries.subList(1, summaries.size() - 1), () -> {
-                            beforeOtherHalves.run();
-                            return summarize.apply(OTHER_HALVES);
-                        });
+                        .judge(summaries.getFirst(), summaries.subList(1, summaries.size() - 1), otherHalves);
         };
     }
 

@@ -23,7 +23,7 @@ public enum Refusal {
             "nearly every group has one sampled key, and a sample cannot tell whether it has others to scale for",
             "Group by the primary key's own columns for exact groups, use a larger sample or coarser groups"),
     LONE_ROWS(
-            "every group has one sampled row, and a sample cannot tell whether it has others to scale for",
+            "nearly every group has one sampled row, and a sample cannot tell whether it has others to scale for",
             "Select minitable_low() and minitable_high() beside the estimate, use a larger sample or coarser groups"),
     TOO_FEW_REPEATS(
             "too few sampled values repeat to tell how many distinct ones the table has",

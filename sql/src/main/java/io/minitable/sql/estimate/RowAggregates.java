@@ -16,6 +16,7 @@ import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Estimates the aggregates of one aggregation over sampled rows. */
 final class RowAggregates {
@@ -118,12 +120,16 @@ final class RowAggregates {
             default ->
                 new Read(value, ScaleAggregates.LISTS.contains(name) ? Meaning.of(Kind.LIST) : Meaning.STATISTIC);
         };
-        if (read.meaning().kind().isExtreme() && followsFromGroup(aggregate)) {
+        if (EXTREMES.contains(name) && followsFromGroup(aggregate)) {
             return new Read(read.scalar(), read.meaning().with(Lean.NONE));
         }
-        Meaning meaning = read.meaning().with(Absence.of(aggregate));
+        Absence absence = Absence.of(aggregate);
+        if (!read.meaning().kind().isExtreme() || !isLabel(aggregate)) {
+            return new Read(read.scalar(), read.meaning().with(absence));
+        }
         return new Read(
-                read.scalar(), meaning.kind().isExtreme() && isLabel(aggregate) ? meaning.with(Lean.NONE) : meaning);
+                read.scalar(),
+                read.meaning().with(Lean.NONE).with(isTimeOfSpan(aggregate) ? absence.reaching(Lean.NONE) : absence));
     }
 
     /** Whether any one row of a group gives the aggregate its value, so that no missing row can change it. */
@@ -140,6 +146,13 @@ final class RowAggregates {
         return Coercions.isString(extreme.type().kind())
                 || grouped.containsAll(
                         Trees.variables(path.inline(extreme.arguments().getFirst())));
+    }
+
+    /** Whether such a label is the time that its group is a span of, and so cannot leave. */
+    private static boolean isTimeOfSpan(Aggregate label) {
+        return label.filter() == null
+                && label.arguments().getFirst() instanceof Variable
+                && Stream.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ).anyMatch(label.type()::is);
     }
 
     /** A truth that one sampled row can prove, and no number of them can disprove. */

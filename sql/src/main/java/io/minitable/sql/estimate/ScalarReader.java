@@ -29,7 +29,7 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
     List<Binding> readAll(List<Binding> bindings, Map<Variable, Meaning> meanings) {
         List<Binding> rewritten = new ArrayList<>();
         for (Binding binding : bindings) {
-            Read read = readAnswer(binding.value(), Claims.BOTH);
+            Read read = readAnswer(binding.value(), Claims.ofShown(binding.value()));
             meanings.put(binding.variable(), read.meaning());
             if (nested.scaling().isUniform(read.scalar())) {
                 nested.scaling().noteUniform(binding.variable());
@@ -68,7 +68,8 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
     /** With a check on each test in it that could make such a claim for want of a sampled row. */
     Read read(Scalar scalar, Claims claims) {
         if (scalar instanceof Variable variable) {
-            return new Read(variable, nested.outerMeaningOf(variable).orElse(input.meaningOf(variable)));
+            var column = new Read(variable, nested.outerMeaningOf(variable).orElse(input.meaningOf(variable)));
+            return new Read(new Witnesses(this, claims).require(column), column.meaning());
         }
         if (scalar instanceof Subquery subquery) {
             return new CheckSubqueries(this).read(subquery, claims);

@@ -94,6 +94,20 @@ final class ScaleAggregates {
                         ? addSampledKeys(results, ofRows)
                         : null;
         Variable support = isCountable ? addSupport(results) : null;
+        if (support != null) {
+            boolean scalesRows = input.shape().isRows() && hasTotals();
+            scaling.noteGrouping(
+                    support,
+                    new Grouping(
+                            Binding.variables(keys),
+                            scalesRows
+                                    ? KeySurvey.of(
+                                            input.relation(),
+                                            keys.stream().map(Binding::value).toList(),
+                                            !input.key().isUnique(),
+                                            scaling)
+                                    : List.of()));
+        }
         Relation rows = withRivalsTested(doubted(ofRows.rows()), aggregation);
         Relation relation = aggregates.over(rows, keys, aggregation.groupingSets(), results);
         if (dependsOnGrouping && input.shape() == Shape.GROUPS) {
@@ -131,11 +145,15 @@ final class ScaleAggregates {
 
     /** Whether totals are scaled in groups that are made of the sampled key, or of other such groups. */
     private boolean mayScaleOneKey(List<Binding> keys) {
-        return meanings.values().stream().anyMatch(meaning -> meaning.kind() == Kind.TOTAL)
+        return hasTotals()
                 && (input.shape().isRows()
                         ? input.key()
                                 .mayFollowFrom(keys.stream().map(Binding::value).toList())
                         : hasLoneKeysTest());
+    }
+
+    private boolean hasTotals() {
+        return meanings.values().stream().anyMatch(meaning -> meaning.kind() == Kind.TOTAL);
     }
 
     private boolean hasLoneKeysTest() {
@@ -265,6 +283,10 @@ final class ScaleAggregates {
             if (!kind.isEstimate()) {
                 scaling.noteUnscaled(written.name());
             }
+        } else if (Absence.reachOf(written) != Lean.NONE
+                && Absence.reachOf(written)
+                        == reader.read(written.arguments().getFirst()).meaning().reach()) {
+            meaning = meaning.with(Absence.of(written));
         }
         return new Read(aggregates.add(aggregate.withSide(Side.ESTIMATE)), meaning);
     }

@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 record ScaleWindows(Scaling scaling, ScalarReader reader) {
     private static final Set<String> POSITIONAL =
             Set.of("row_number", "rank", "dense_rank", "lag", "lead", "first_value", "last_value", "nth_value");
-    private static final Set<String> RANKS = Set.of("row_number", "rank", "dense_rank");
+    static final Set<String> RANKS = Set.of("row_number", "rank", "dense_rank");
     private static final int DECILES = 10;
     private static final int LAST_RANK = 1_000_000_000;
     private static final Set<String> RELATIVE = Set.of("ntile", "percent_rank", "cume_dist");
@@ -287,7 +287,9 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         Kind kind = isPlain ? Kind.STATISTIC : Kind.POSITIONAL;
         if (!ScaleAggregates.TOTALS.contains(function.name())) {
             scaling.noteUnscaled(function.name());
-            return new ScalarReader.Read(computed, Meaning.of(kind));
+            return new ScalarReader.Read(
+                    computed,
+                    Meaning.of(kind).with(Absence.reachOf(function) == Lean.NONE ? null : Absence.of(function)));
         }
         return new ScalarReader.Read(
                 scaling.scale(function.name(), computed),

@@ -15,10 +15,12 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -35,6 +37,7 @@ final class Scaling {
     private final Set<Caveat> caveats = EnumSet.noneOf(Caveat.class);
     private final IdentityHashMap<Relation, Lineage> lineages = new IdentityHashMap<>();
     private final Set<Variable> supports = new HashSet<>();
+    private final Map<Variable, Grouping> groupings = new HashMap<>();
     private final Set<Scan> lookups = new HashSet<>();
     private final Set<Set<Scan>> sampledTogether = new HashSet<>();
     private final Set<Scalar> estimatedPicks = new HashSet<>();
@@ -140,6 +143,22 @@ final class Scaling {
     /** Whether the column of an aggregation is the number of its sampled rows. */
     boolean isSupport(Variable column) {
         return supports.contains(column);
+    }
+
+    void noteGrouping(Variable support, Grouping grouping) {
+        groupings.put(support, grouping);
+    }
+
+    /** Of the groups whose sampled rows this column counts. */
+    Optional<Grouping> groupingOf(Variable support) {
+        return Optional.ofNullable(groupings.get(support));
+    }
+
+    List<KeySurvey> surveysOf(Lineage groups) {
+        return Optional.ofNullable(groups.support())
+                .flatMap(this::groupingOf)
+                .map(Grouping::surveys)
+                .orElse(List.of());
     }
 
     /** Notes a condition by which an estimate picks among sampled rows. */

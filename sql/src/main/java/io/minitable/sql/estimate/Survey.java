@@ -85,7 +85,7 @@ public record Survey(Scan scan, Scalar value, Set<StoredColumn> tails) {
     }
 
     /** Whether a shard can compute it. */
-    private static boolean isPlain(Scalar scalar) {
+    static boolean isPlain(Scalar scalar) {
         return Trees.size(scalar) <= MAX_EXPRESSION_SIZE
                 && Trees.isMovable(scalar)
                 && !Scalars.contains(scalar, part -> part instanceof Scalar.Raw || Formula.needsGateway(part));

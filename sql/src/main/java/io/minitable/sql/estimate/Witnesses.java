@@ -17,6 +17,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -33,8 +34,25 @@ record Witnesses(ScalarReader reader, Claims claims) {
         if (claims == Claims.NONE) {
             return rewritten;
         }
-        return Stream.concat(lacks(test, operands), turnedByOneRow(test, operands))
-                .map(isLacking -> truth("({0}) IS NOT TRUE", isLacking))
+        return unless(
+                Stream.of(
+                                lacks(test, operands),
+                                turnedByOneRow(test, operands),
+                                new Ties(reader, claims).turning(test, operands))
+                        .flatMap(lacks -> lacks),
+                rewritten);
+    }
+
+    /** A column, with a check if it is a truth that one more row would turn, as a group's {@code bool_or} is. */
+    Scalar require(Read column) {
+        Lean reach = column.meaning().reach();
+        return reach != Lean.NONE && column.scalar().type().equals(SqlType.BOOLEAN)
+                ? unless(unproved(column.scalar(), reach == Lean.RISING), column.scalar())
+                : column.scalar();
+    }
+
+    private Scalar unless(Stream<Scalar> lacks, Scalar rewritten) {
+        return lacks.map(isLacking -> truth("({0}) IS NOT TRUE", isLacking))
                 .reduce((one, other) -> Scalars.and(List.of(one, other)))
                 .map(isProved -> reader.nested().scaling().provided(isProved, rewritten))
                 .orElse(rewritten);
@@ -82,27 +100,15 @@ record Witnesses(ScalarReader reader, Claims claims) {
     }
 
     private Stream<Scalar> compared(Read left, String operator, Read right) {
-        if (left.scalar() instanceof Constant && !(right.scalar() instanceof Constant)) {
+        if (isBarFor(right, left, operator)) {
+            return shortOfBar(left, operator, right);
+        } else if (isBarFor(left, right, operator)
+                || (left.scalar() instanceof Constant && !(right.scalar() instanceof Constant))) {
             return compared(right, Conditions.mirrored(operator).orElseThrow(), left);
         }
         boolean holdsAtTie = Thresholds.holds(0, operator, 0);
         if (!(right.scalar() instanceof Constant)) {
             return claims.includes(holdsAtTie) ? tied(left, operator, right) : Stream.empty();
-        }
-        Kind kind = left.meaning().kind();
-        boolean isOfWholeTable = claims == Claims.BOTH && reader.input().shape() == Shape.COMPLETE;
-        // A flag's maximum cannot pass 1, nor its minimum 0.
-        boolean isAtEnd =
-                isEquality(operator) && numberIn(right).anyMatch(bar -> bar == (kind == Kind.MAXIMUM ? 1 : 0));
-        if (kind.isExtreme()
-                && isOfWholeTable
-                && !isAtEnd
-                && (!isEquality(operator) || left.meaning().lean() != Lean.NONE)) {
-            // A test of the whole table's maximum or minimum asks whether some row lies beyond the bar.
-            String beyond = kind == Kind.MAXIMUM ? ">" : "<";
-            String asked = isEquality(operator) ? beyond : operator;
-            Scalar test = new Call(asked, List.of(left.scalar(), right.scalar()), SqlType.BOOLEAN);
-            return Stream.of(truth("{0} IS NOT " + asked.startsWith(beyond), test));
         }
         Basis basis = left.meaning().basis();
         // Any other value in one more row would move an average off the bar.
@@ -111,10 +117,46 @@ record Witnesses(ScalarReader reader, Claims claims) {
                 && mean.name().equals("avg")
                 && !Thresholds.isIndicator(mean.arguments().getFirst())
                 && claims.includes(holdsAtTie)
-                && (isOfWholeTable || isEquality(operator));
+                && ((claims == Claims.BOTH && reader.input().shape() == Shape.COMPLETE) || isEquality(operator));
         return Stream.concat(
                 numberIn(right).flatMap(bar -> atEdge(left, operator, bar)),
                 isTieInDoubt ? Stream.of(equal(left, right, 0)) : Stream.empty());
+    }
+
+    /** Whether a maximum or the like is asked about a bar. Where rows are compared with it, it is their bar instead. */
+    private boolean isBarFor(Read bar, Read extreme, String operator) {
+        Scaling scaling = reader.nested().scaling();
+        return extreme.meaning().reach() != Lean.NONE
+                && !extreme.scalar().type().equals(SqlType.BOOLEAN)
+                && !bar.meaning().kind().isEstimate()
+                && (Trees.variables(bar.scalar()).isEmpty()
+                        || (reader.input().shape().isGroups()
+                                && !isEquality(operator)
+                                && !scaling.isUniform(extreme.scalar())));
+    }
+
+    /** Such a test asks whether some row lies beyond the bar, and only a sampled one can tell. */
+    private Stream<Scalar> shortOfBar(Read extreme, String operator, Read bar) {
+        boolean rises = extreme.meaning().reach() == Lean.RISING;
+        String beyond = rises ? ">" : "<";
+        Function<String, Scalar> test =
+                asked -> new Call(asked, List.of(extreme.scalar(), bar.scalar()), SqlType.BOOLEAN);
+        if (!isEquality(operator)) {
+            return unproved(test.apply(operator), operator.startsWith(beyond));
+        }
+        // A flag's maximum cannot pass 1, nor its minimum 0.
+        boolean isAtEnd = numberIn(bar).anyMatch(end -> end == (rises ? 1 : 0));
+        boolean ifEqual = operator.equals("=");
+        return Stream.concat(
+                Stream.of(test.apply("=")).filter(_ -> !isAtEnd && claims.includes(ifEqual)),
+                Stream.of(truth("{0} IS NOT TRUE", test.apply(beyond + "="))).filter(_ -> claims.includes(!ifEqual)));
+    }
+
+    /** That a test is claimed to have another outcome than the one that a sampled row can prove. */
+    private Stream<Scalar> unproved(Scalar test, boolean provable) {
+        return claims.includes(!provable)
+                ? Stream.of(truth(claims.includes(false) ? "({0}) IS NOT " + provable : "{0}", test))
+                : Stream.empty();
     }
 
     private static boolean isEquality(String operator) {
@@ -156,14 +198,14 @@ record Witnesses(ScalarReader reader, Claims claims) {
             return Stream.empty();
         }
         Scalar total = estimates.getFirst().scalar();
-        String claimed = claims == Claims.BOTH ? "NOT NULL" : String.valueOf(claims.includes(true));
+
         return requireNonNull(estimates.getFirst().meaning().whenAbsent()).edges().stream()
                 .map(edge -> {
                     double step = edge.with() - edge.without();
                     double next = Numbers.isExact(total.type()) ? edge.without() + Math.signum(step) : edge.with();
                     Scalar withRow = Numbers.stored(Numbers.real(next), total.type());
                     return truth(
-                            "CASE WHEN CAST(coalesce({0}, 0) AS DOUBLE) = {1} THEN ({2}) IS " + claimed
+                            "CASE WHEN CAST(coalesce({0}, 0) AS DOUBLE) = {1} THEN ({2}) IS " + claims.asTruth()
                                     + " AND ({2}) <> ({3}) END",
                             total,
                             Numbers.real(edge.without()),
@@ -206,7 +248,7 @@ record Witnesses(ScalarReader reader, Claims claims) {
                 : Stream.empty();
     }
 
-    private static Scalar truth(String template, Scalar... operands) {
+    static Scalar truth(String template, Scalar... operands) {
         return new Scalar.Raw(template, List.of(operands), SqlType.BOOLEAN);
     }
 }

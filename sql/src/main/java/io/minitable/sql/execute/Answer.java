@@ -105,6 +105,10 @@ final class Answer implements QueryResult {
                         : LongStream.empty());
     }
 
+    OptionalLong leastSupport() {
+        return supports().min();
+    }
+
     private void noteWeakRows() {
         long weak = supports().filter(support -> support < FEW_ROWS).count();
         if (weak > 0) {

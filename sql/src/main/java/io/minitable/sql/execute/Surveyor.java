@@ -8,6 +8,8 @@ import io.minitable.core.SqlState;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.estimate.ColumnTail;
 import io.minitable.sql.estimate.Findings;
+import io.minitable.sql.estimate.KeySurvey;
+import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.estimate.Survey;
 import io.minitable.sql.evaluate.Rows;
@@ -18,6 +20,7 @@ import io.minitable.sql.plan.Read;
 import io.minitable.sql.plan.SurveyRead;
 import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -116,6 +119,33 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
                 : query.withFindings().apply(findings);
     }
 
+    /**
+     * Refuses a listing of groups whose keys hardly ever repeat in their table's sample.
+     *
+     * @param thinnest the sampled rows of the thinnest group that is shown
+     * @param runner gives the rows of a plan that reads samples
+     */
+    void requireRepeats(PreparedQuery query, OptionalLong thinnest, Function<Plan, List<@Nullable Object[]>> runner) {
+        query.estimates().keySurveys().stream()
+                .filter(survey -> survey.isNeeded(thinnest))
+                .forEach(survey -> {
+                    Rate rate = rateForValues(query, survey.scan());
+                    double share = rate.fraction().doubleValue()
+                            / ownRate(query, survey.scan()).fraction().doubleValue();
+                    Plan plan =
+                            Plan.of(survey.query(query.variables()), query.variables(), _ -> new Origin.Sample(rate));
+                    boolean areLone = false;
+                    try {
+                        areLone = KeySurvey.findsLoneRows(runner.apply(plan).getFirst(), share, thinnest);
+                    } catch (MinitableException failure) {
+                        throwUnlessOfSurvey(failure);
+                    }
+                    if (areLone) {
+                        throw Refusal.LONE_ROWS.error();
+                    }
+                });
+    }
+
     /** The expression may fail on rows that the query leaves out, and a new sample lacks old watermarks. */
     private static void throwUnlessOfSurvey(MinitableException failure) {
         if (!failure.state().isDataException() && !failure.is(SqlState.TOO_STALE)) {
@@ -126,14 +156,20 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
     Map<Survey, Read.Partial> valueReads(PreparedQuery query) {
         Map<Survey, Read.Partial> reads = new LinkedHashMap<>();
         for (Survey survey : query.estimates().inquiry().valueSurveys()) {
-            var table = (Table.Stored) survey.scan().table();
-            // A larger sample than the query's own may be out of reach.
-            Rate rate = Collections.min(List.of(
-                    rates.apply(table, ROWS_FOR_VALUES),
-                    ((Origin.Sample) query.origins().of(survey.scan())).rate()));
+            Rate rate = rateForValues(query, survey.scan());
             reads.put(survey, SurveyRead.ofValues(survey, FEW_VALUES + 1, rate, query.variables()));
         }
         return reads;
+    }
+
+    /** A larger sample than the query's own may be out of reach. */
+    private Rate rateForValues(PreparedQuery query, Scan scan) {
+        return Collections.min(
+                List.of(rates.apply((Table.Stored) scan.table(), ROWS_FOR_VALUES), ownRate(query, scan)));
+    }
+
+    private static Rate ownRate(PreparedQuery query, Scan scan) {
+        return ((Origin.Sample) query.origins().of(scan)).rate();
     }
 
     /** If a value was seen only once, the table may have many more, and one group all of those. */
@@ -165,8 +201,12 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
 
     /** All the rows of a plan that reads only virtual tables. It closes the execution. */
     static List<@Nullable Object[]> run(Plan plan, Execution execution) {
+        return run(plan, execution, read -> Feed.of((Read.Virtual) read));
+    }
+
+    static List<@Nullable Object[]> run(Plan plan, Execution execution, Function<Read, Feed> fetcher) {
         try (execution) {
-            plan.reads().forEach(read -> execution.add(read, Feed.of((Read.Virtual) read)));
+            plan.reads().forEach(read -> execution.add(read, fetcher.apply(read)));
             Rows rows = execution.start(plan.finalQuery());
             return Stream.generate(rows::next).takeWhile(Objects::nonNull).toList();
         }

@@ -53,7 +53,7 @@ class GroupsOfOneKeyTest extends OnCrawlTables {
             strings = {
                 "SELECT split_part(url, '/', 1), count(*) FROM docs GROUP BY 1",
                 "SELECT site * 0, at::date, count(*) FROM events GROUP BY 1, 2",
-                "SELECT fetched, count(*) FROM docs GROUP BY 1",
+                "SELECT bytes / 10, count(*) FROM docs GROUP BY 1",
                 "SELECT sum(n)::bigint FROM (SELECT count(*) n FROM docs GROUP BY lower(url)) t",
                 "SELECT sum(n)::bigint FROM (SELECT ok, count(*) n FROM docs GROUP BY ok, lower(url)) t GROUP BY ok",
                 "SELECT count(*) OVER (ORDER BY url) FROM docs",

@@ -2,9 +2,14 @@ package io.minitable.sql.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.core.MinitableException;
+import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.plan.Gathering;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
+import io.minitable.sql.tree.Relation;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -63,20 +68,31 @@ class LeadingGroupsTest extends OnCrawlTables {
         int shards = random.nextInt(1, 6);
 
         PreparedQuery query = tables.prepare(first, rate);
-        Plan plan = unchecked(query);
-        List<Read> everything = plan.reads().stream()
+        Plan checked = query.plan(1L);
+        List<Read> everything = checked.reads().stream()
                 .map(Read.Partial.class::cast)
                 .<Read>map(LeadingGroupsTest::withoutLeaders)
                 .toList();
-        assertThat(Crawl.comparable(first, tables.run(query, plan, shards)))
-                .as("%s at %s on %d shards", first, rate, shards)
-                .isEqualTo(Crawl.comparable(first, tables.run(query, new Plan(everything, plan.finalQuery()), shards)));
+        // A list that thin groups win is refused, with rounds or without. The rounds must find it all the same.
+        for (Relation last :
+                new LinkedHashSet<>(List.of(checked.finalQuery(), PreparedQuery.unprobed(checked.finalQuery())))) {
+            assertThat(outcome(first, query, new Plan(checked.reads(), last), shards))
+                    .as("%s at %s on %d shards", first, rate, shards)
+                    .isEqualTo(outcome(first, query, new Plan(everything, last), shards));
+        }
     }
 
-    /** Many of these lists are won by thin groups, and would be refused. The rounds must find them all the same. */
-    private static Plan unchecked(PreparedQuery query) {
-        Plan plan = query.plan(1L);
-        return new Plan(plan.reads(), PreparedQuery.unprobed(plan.finalQuery()));
+    /** The rows, or the one refusal that a top list may meet: that of its check for thin groups. */
+    private static List<String> outcome(String sql, PreparedQuery query, Plan plan, int shards) {
+        try {
+            return Crawl.comparable(sql, tables.run(query, plan, shards));
+        } catch (MinitableException refusal) {
+            assertThat(query.isExact() || Probe.allIn(plan.finalQuery()).isEmpty())
+                    .as("%s: %s", sql, refusal)
+                    .isFalse();
+            assertThat(refusal).hasMessage(Refusal.THIN_WINNERS.error().getMessage());
+            return List.of("refused");
+        }
     }
 
     private static Read.Partial withoutLeaders(Read.Partial read) {
@@ -101,7 +117,7 @@ class LeadingGroupsTest extends OnCrawlTables {
             tables.run(sql.replaceAll("(HAVING|ORDER BY).*", ""), rate, 2);
             long all = tables.rowsShipped();
             PreparedQuery query = tables.prepare(sql, rate);
-            tables.run(query, unchecked(query), 2);
+            var _ = outcome(sql, query, query.plan(1L), 2);
             assertThat(tables.rowsShipped()).as(rate).isLessThan(all / 2);
         }
     }

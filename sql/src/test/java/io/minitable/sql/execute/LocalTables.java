@@ -284,6 +284,14 @@ final class LocalTables implements AutoCloseable {
             }
             var answer = new Answer(execution, PreparedQuery.withAge(finalQuery, null), query, cancellation);
             answer.computeAhead();
+            new Surveyor((_, _) -> surveyRate)
+                    .requireRepeats(
+                            query,
+                            answer.leastSupport(),
+                            plan -> Surveyor.run(
+                                    plan,
+                                    new Execution(workers.session(), spools, cancellation),
+                                    read -> feed(read, 2)));
             List<List<@Nullable Object>> rows = new ArrayList<>();
             for (var row = answer.next(); row != null; row = answer.next()) {
                 rows.add(Arrays.asList(row));

@@ -1,53 +1,22 @@
 package io.minitable.sql.execute;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.minitable.core.Column;
-import io.minitable.core.ColumnType;
-import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
-import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
-import io.minitable.core.TableSchema;
 import io.minitable.testing.KnownBug;
-import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Estimates that are near the source's answer or refused, since each table's sample is like that of another. */
-class MisleadingEstimatesTest {
-    private static final int ROWS = 40_000;
+class MisleadingEstimatesTest extends OnNumbers {
+
     private static final String RARE_AND_FREQUENT =
             "SELECT count(DISTINCT CASE WHEN copy % 10 = 0 THEN copy ELSE -(copy % 999) END) FROM numbers";
-
-    @AutoClose
-    private static LocalTables tables;
-
-    @BeforeAll
-    static void load(@TempDir Path directory) {
-        tables = new LocalTables(directory);
-        tables.create(
-                "numbers",
-                TableSchema.of(
-                        Stream.of("id", "copy")
-                                .map(name -> Column.of(name, ColumnType.INTEGER))
-                                .toList(),
-                        "id"),
-                true,
-                IntStream.range(0, ROWS).mapToObj(id -> Arrays.asList(id, id)));
-    }
 
     @ParameterizedTest
     @ValueSource(ints = {22, 30, 38, 45, 60})
@@ -87,14 +56,38 @@ class MisleadingEstimatesTest {
                 15);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "avg(CASE WHEN copy % 101 < 10 THEN 1000 ELSE 2 END)",
+                "sum(CASE WHEN copy % 101 < 10 THEN 1000 ELSE 2 END) / count(*)",
+                "avg(power(copy % 101, 12)::float8)",
+                "percentile_cont(0.5) WITHIN GROUP (ORDER BY power(copy % 101, 3)::float8)"
+            })
+    void theLargestOfEqualAverages(String average) {
+        for (int groups : List.of(12, 20, 30)) {
+            String all = "SELECT %s a FROM numbers GROUP BY copy %% %d".formatted(average, groups);
+            for (String sql : List.of(
+                    "SELECT max(a) FROM (#) t",
+                    "SELECT max(a) OVER () FROM (#) t",
+                    "# ORDER BY 1 DESC LIMIT 1",
+                    "WITH t AS (#) SELECT greatest(max(a), (SELECT max(a) FROM t)) FROM t")) {
+                assertNearOrRefused("largest average", sql.replace("#", all), "10%", 15);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"avg(copy % 997) > 560", "avg(copy % 997) < 440", "avg((copy % 997 < 300)::int) > 0.4"})
+    void equalAveragesDoNotPassABarByLuck(String condition) {
+        assertRefused("SELECT copy % 200 FROM numbers GROUP BY 1 HAVING " + condition, "10%");
+    }
+
     @Test
-    @KnownBug(value = "noise lifts the largest of nearly equal averages", failsWith = "largest average")
-    void theLargestOfEqualAverages() {
-        assertNearOrRefused(
-                "largest average",
-                "SELECT max(a) FROM (SELECT avg(CASE WHEN copy % 101 < 10 THEN 1000 ELSE 2 END) a FROM numbers GROUP BY copy % 20) t",
-                "10%",
-                15);
+    void unequalAveragesPassABar() {
+        String sql = "SELECT copy / 200 FROM numbers GROUP BY 1 HAVING avg(copy + copy % 997) > 30000";
+        assertThat(tables.run(sql, "10%", 2).size())
+                .isCloseTo(tables.run(sql, null, 1).size(), withinPercentage(10));
     }
 
     @Test
@@ -116,32 +109,42 @@ class MisleadingEstimatesTest {
     }
 
     @Test
-    @KnownBug(value = "a group's label says that a row is missing", failsWith = "a group's label")
-    void aLabelOfAGroupsMaximum() {
-        int unsampled = IntStream.range(0, ROWS)
-                .filter(id -> !Rate.parse("1%").hashes().contains(Key.of(id).hash()))
-                .findFirst()
-                .orElseThrow();
-        assertNearOrRefused(
-                "a group's label",
-                "SELECT CASE WHEN max(CASE WHEN copy = %d THEN 500 ELSE 200 END) >= 500 THEN 1 ELSE 2 END FROM numbers GROUP BY copy < 0"
-                        .formatted(unsampled),
-                "1%",
-                0);
-    }
-
-    @Test
     void aGroupByAUniqueColumn() {
         assertNearOrRefused("group of one row", "SELECT count(*), copy FROM numbers GROUP BY copy", "1%", 0);
     }
 
-    @Test
-    @KnownBug(
-            value = "a few groups do not show that a column outside the key is unique",
-            failsWith = "group of one row")
-    void aFewGroupsOfAUniqueColumn() {
-        assertNearOrRefused(
-                "group of one row", "SELECT count(*), copy FROM numbers GROUP BY copy ORDER BY copy LIMIT 5", "1%", 0);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*), copy FROM numbers GROUP BY copy ORDER BY copy LIMIT 5",
+                "SELECT count(*), copy FROM numbers WHERE copy < 500 GROUP BY copy",
+                "SELECT count(*), CASE WHEN copy % 10 = 0 THEN copy END FROM numbers GROUP BY 2 ORDER BY 1 DESC LIMIT 3",
+                "SELECT count(*) FROM numbers GROUP BY greatest(copy, 20000)",
+                "SELECT count(*), copy / 200, copy % 200 FROM numbers GROUP BY 2, 3 LIMIT 5",
+                "SELECT count(*), copy / 2 FROM numbers GROUP BY 2 ORDER BY 1 DESC LIMIT 1",
+                "SELECT * FROM (SELECT 'u' || copy AS name, sum(id) n FROM numbers GROUP BY 1) t ORDER BY name LIMIT 1",
+                "SELECT copy FROM numbers GROUP BY copy HAVING sum(id) > 3900000",
+                "SELECT copy, sum(id + 1000) FROM numbers GROUP BY copy HAVING sum(id + 1000) < 50000",
+                "SELECT copy, count(*) FROM numbers, generate_series(1, 5) GROUP BY copy ORDER BY copy LIMIT 5",
+                "SELECT copy, count(*) FROM (SELECT copy FROM numbers UNION ALL SELECT -copy FROM numbers) t GROUP BY 1 LIMIT 5",
+                "SELECT copy, count(*) FROM numbers WHERE copy < 500 GROUP BY 1 UNION ALL SELECT -1, count(*) FROM numbers"
+            })
+    void aFewGroupsOfAUniqueColumn(String sql) {
+        assertThatThrownBy(() -> tables.run(sql, "1%", 2)).hasMessageContaining("one sampled row");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM numbers WHERE copy < 500 GROUP BY copy % 50",
+                "SELECT copy / 100, count(*) FROM numbers GROUP BY 1 ORDER BY 1 LIMIT 10",
+                "SELECT count(*) FROM numbers GROUP BY greatest(copy, 20000) ORDER BY 1 DESC LIMIT 1",
+                "SELECT sum(n) FROM (SELECT copy, count(*) n FROM numbers WHERE copy < 500 GROUP BY 1) t GROUP BY copy % 50",
+                "SELECT copy, max(id) FROM numbers GROUP BY copy LIMIT 5",
+                "SELECT copy % 50, count(*) FROM numbers, generate_series(1, 5) GROUP BY 1"
+            })
+    void groupsThatRepeatOrHaveNoTotalAreListed(String sql) {
+        assertThat(tables.run(sql, "1%", 2)).isNotEmpty();
     }
 
     @ParameterizedTest
@@ -150,10 +153,23 @@ class MisleadingEstimatesTest {
                 "SELECT count(DISTINCT copy) FROM numbers",
                 "SELECT count(DISTINCT copy % 300) FROM numbers",
                 "SELECT max(n) FROM (SELECT count(*) n FROM numbers GROUP BY copy % 4) t",
+                "SELECT max(a) FROM (SELECT avg(copy) a FROM numbers GROUP BY copy % 10) t",
+                "SELECT min(a) FROM (SELECT avg(copy) a FROM numbers GROUP BY copy / 4000) t",
+                "SELECT avg(copy) FROM numbers GROUP BY copy / 2000 ORDER BY 1 DESC LIMIT 1",
                 "SELECT max(n) FROM (SELECT count(*) n FROM numbers GROUP BY least(copy % 10, 3)) t"
             })
     void whatTheSampleCanTellIsAnswered(String sql) {
         assertThat(first(sql, "5%")).isCloseTo(first(sql, null), withinPercentage(15));
+    }
+
+    @Test
+    @KnownBug(
+            value = "values that occur once are scaled beside several frequent ones",
+            failsWith = "a value that occurs once")
+    void theTailOfAListOfFrequentAndUniqueValues() {
+        String top =
+                "SELECT count(*) n, CASE WHEN copy % 20 < 5 THEN -(copy % 20) ELSE copy END FROM numbers GROUP BY 2 ORDER BY 2 DESC LIMIT 3";
+        assertNearOrRefused("a value that occurs once", top, "1%", 0);
     }
 
     @Test
@@ -178,9 +194,5 @@ class MisleadingEstimatesTest {
         } catch (MinitableException refusal) {
             assertThat(refusal.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
         }
-    }
-
-    private static double first(String sql, @Nullable String rate) {
-        return ((Number) requireNonNull(tables.run(sql, rate, 1).getFirst().getFirst())).doubleValue();
     }
 }

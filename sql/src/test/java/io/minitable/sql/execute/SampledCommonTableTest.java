@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@code WITH} query is computed once, so on a sample too its uses see the same random number. */
 class SampledCommonTableTest {
@@ -52,6 +54,18 @@ class SampledCommonTableTest {
                         2))
                 .isEqualTo(tables.run(
                         sql.formatted("minitable_low(a.n), minitable_high(a.n), minitable_high(a.s)"), "10%", 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a.n - b.n", "a.n * 1.0 / b.n", "a.s / a.n - b.s / b.n", "a.mean - b.mean"})
+    void sharingWidensNoBounds(String value) {
+        String groups =
+                "(SELECT id % 2 k, count(*) n, sum(id::float8) s, sum(id::float8) / count(*) mean FROM numbers GROUP BY 1)";
+        String sql =
+                "SELECT a.k, round(minitable_low(#)::numeric, 3), round(minitable_high(#)::numeric, 3) FROM t a JOIN t b ON a.k = b.k + 1"
+                        .replace("#", value);
+        assertThat(tables.run("WITH t AS " + groups + sql, "10%", 2))
+                .isEqualTo(tables.run(sql.replace(" t ", groups), "10%", 2));
     }
 
     @Test

@@ -1,0 +1,12 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.tree.Scalar.Variable;
+import java.util.List;
+
+/**
+ * How some groups of estimates were made.
+ *
+ * @param keys the columns of their aggregation that tell them apart
+ * @param surveys what would show that they hold one row each, if they have scaled totals
+ */
+record Grouping(List<Variable> keys, List<KeySurvey> surveys) {}
