@@ -23,4 +23,4 @@ Letting every contradicted replica go broke `ForceLossesTest`: the one server th
 **Left.** Entries that were written before this fix have no marks, and a restore of every voter with its memory and its date changes none. If the lost history has trimmed over 64 terms away, it is known only by running voters that lack those entries.
 Voters that have all just started then look exactly like two old disks beside a good one, for any bound on the terms. They take its snapshot, after their own rows are filed.
 
-**Test.** `TwoHistoriesTest`, and `RestoredMemoryTest` for the jump.
+**Test.** `TwoHistoriesTest`, which has that last case as a known bug, and `RestoredMemoryTest` for the jump.

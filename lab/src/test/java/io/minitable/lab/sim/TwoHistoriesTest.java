@@ -2,6 +2,7 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -64,9 +65,21 @@ class TwoHistoriesTest {
         scene.cluster.heal();
         scene.cluster.await("a whole cluster", () -> Simulation.staysWhole(scene.cluster));
 
-        assertThat(voters).filteredOn(node -> !node.disks().aside().isEmpty()).containsExactly(stranger);
+        assertThat(voters)
+                .as("the replicas that gave way")
+                .filteredOn(node -> !node.disks().aside().isEmpty())
+                .containsExactly(stranger);
         letTheStrangerLead();
         scene.finish();
+    }
+
+    @Test
+    @KnownBug(
+            value =
+                    "voters that have all just started cannot tell a history that is over 64 terms ahead from their own",
+            failsWith = "the replicas that gave way")
+    void soItDoesThoughAllRestartAndTheOtherHasTrimmedOver64Terms() {
+        theHistoryOfMostVotersStaysThoughTheOtherHadMoreLeadersAndWrites(true, true, 100);
     }
 
     private void letTheStrangerLead() {
