@@ -21,3 +21,16 @@
 **Left.** If every machine stops together with its date, no node's input differs from a run without the stop, so none can answer differently. Setting the dates afterwards ends it.
 
 **Test.** `ClusterClockTest.aLeaderWhoseDateStoodStillTooLearnsItFromANodeThatKeptRunning`, and the expected failure beside it.
+
+## A lead within a tablet server's clock error
+
+**Open.** It was shown on virtual time. A tablet server had not heard from the controllers for 100 s, so its bounds were 200 ms wide. A request carried a timestamp 80 ms ahead of the clock, and ages were then 74 ms short.
+Such a timestamp can only come from a tablet that followed a forgotten clock, and is refused for 30 s after the break.
+
+| option, compared by argument and not built | verdict |
+| --- | --- |
+| Hold the answer until the lower bound has passed the timestamp. | Honest timestamps fall in that width all the time. A server without controllers would delay each write by a millisecond for every second of its outage. |
+| Begin the tablet's era anew. | Its table would have no watermark while that server is written to. |
+| Let clients carry each timestamp's era. | It is exact, and costs no wait. It changes the client, the gateway and the write protocol, and is the one to try. |
+
+**Test.** `CarriedLeadTest.aLeadWithinTheErrorOfABlurredClockUnderstatesNoAge`, which is expected to fail.

@@ -17,6 +17,7 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
+import io.minitable.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,27 @@ class ControlStateTest {
 
         assertThat(tablets()).extracting(TabletDescriptor::getTabletId).containsExactly(whole.getTabletId(), childId);
         assertThat(tablets().getLast().getKeys()).isEqualTo(right(childId).getKeys());
+    }
+
+    @Test
+    @KnownBug(value = "the catalog lists only the last 16 gaps between ids", failsWith = "a lost table's id")
+    void anIdOfALostHistoryNeverPassesForThatOfADroppedTable() throws Exception {
+        long lostId = state.nextId() + 500;
+
+        for (byte key = 1; key <= 20; key++) {
+            apply(ControlCommand.newBuilder()
+                    .setEntropy(1_000)
+                    .setPlanSplit(ControlCommand.PlanSplit.newBuilder()
+                            .setTabletId(whole.getTabletId())
+                            .setKey(Key.of((long) key).toByteString())));
+        }
+        ControlCommand.ChangeCatalog.Builder drop = ControlCommand.ChangeCatalog.newBuilder();
+        drop.getChangeBuilder().setDropTable("docs");
+        apply(ControlCommand.newBuilder().setChangeCatalog(drop));
+
+        assertThat(state.catalog().gaveOut(lostId))
+                .as("a lost table's id counts as given out")
+                .isFalse();
     }
 
     @Test

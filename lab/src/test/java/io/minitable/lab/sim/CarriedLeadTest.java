@@ -8,8 +8,10 @@ import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +51,30 @@ class CarriedLeadTest {
         readWatermarksFor(leadMillis / 2);
         cutOff(onTime, NodeRole.SAMPLE);
         readWatermarksFor(leadMillis + 2_000);
+    }
+
+    @Test
+    @KnownBug(
+            value = "a lead within a tablet server's clock error goes unnoticed",
+            failsWith = "an answer that lacks the write")
+    void aLeadWithinTheErrorOfABlurredClockUnderstatesNoAge() {
+        scene.network.hold(packet -> packet.isAnswer()
+                && packet.to().equals(ahead.name())
+                && packet.method().equals(ControlMethods.HEARTBEAT));
+        scene.runSeconds(100);
+        long written = carryLead(80);
+        long answeredNanos = scene.world.nowNanos();
+
+        for (int step = 0; step < 100; step++) {
+            WatermarkReading reading = scene.reading();
+            long watermark = reading.watermark(scene.table().id());
+            if (watermark < written) {
+                assertThat(reading.maxAgeMicros(watermark).orElse(Long.MAX_VALUE))
+                        .as("the age of an answer that lacks the write")
+                        .isGreaterThanOrEqualTo((scene.world.nowNanos() - answeredNanos) / 1_000);
+            }
+            scene.world.runFor(Duration.ofMillis(5));
+        }
     }
 
     @Test
@@ -149,7 +175,7 @@ class CarriedLeadTest {
     }
 
     /** Stands for a client whose last write went to a tablet that took 30 million requests and is still cut off. */
-    private void carryLead(long leadMillis) {
+    private long carryLead(long leadMillis) {
         TabletRoute route = scene.cluster.tablets().getFirst().getRoute();
         long now = clusterTime();
         WriteRequest request = WriteRequest.newBuilder()
@@ -171,6 +197,7 @@ class CarriedLeadTest {
                                 .call(ahead.name(), TabletMethods.WRITE, request, Duration.ofSeconds(1)))
                         .getCommitTimestampsList())
                 .hasSize(1);
+        return request.getAfterTimestamp();
     }
 
     private void cutOff(SimulatedNode node, NodeRole from) {
