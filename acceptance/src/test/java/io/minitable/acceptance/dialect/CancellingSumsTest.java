@@ -64,6 +64,8 @@ class CancellingSumsTest extends BesidePostgres {
                 "SELECT sum(CASE WHEN id < 3 THEN 1 WHEN id = 3 THEN -3 END / 10.0) FROM cancelling",
                 "SELECT sum(@), sum(@) / 7, sum(@ * ln(2.0)) FROM cancelling",
                 "SELECT sum(@) FROM cancelling HAVING sum(id / 3.0) > 0",
+                "SELECT s / 7 FROM (SELECT sum(@) s FROM cancelling UNION SELECT 7) t ORDER BY 1",
+                "SELECT sum(@) FROM cancelling HAVING sum(id / 3.0) > 0 UNION ALL SELECT 7 ORDER BY 1",
                 "SELECT s * 3 FROM (SELECT 1 k, sum(@) s FROM cancelling) t JOIN cancelling ON id = k"
             })
     void everyDigitThatIsShownIsRight(String written) throws SQLException {

@@ -8,15 +8,19 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -107,6 +111,12 @@ record TermSizes(RecipeSource source, Variables variables) {
                         ? column(project.input(), below).map(found -> with(project, found.rows, found.size))
                         : Cancellation.at(value).map(checked -> with(project, project.input(), checked.sizeLeft()));
             }
+            case Aggregation groups
+            when Trees.definitions(groups.keys()).get(column) instanceof Variable key ->
+                column(groups.input(), key).map(found -> largest(groups, found));
+            case SetOperation union
+            when union.operator() == SetOperator.UNION && union.all() ->
+                united(union, union.columns().indexOf(column));
             case Relation.Filter _,
                     Relation.Sort _,
                     Relation.Limit _,
@@ -121,6 +131,39 @@ record TermSizes(RecipeSource source, Variables variables) {
                         .findFirst();
             default -> Optional.empty();
         };
+    }
+
+    private Found largest(Aggregation groups, Found key) {
+        Binding size = variables.bind("size", Scalars.aggregate("max", key.size));
+        return new Found(
+                new Aggregation(
+                        key.rows, groups.keys(), groups.groupingSets(), Trees.append(groups.aggregates(), size)),
+                size.variable());
+    }
+
+    private Optional<Found> united(SetOperation union, int position) {
+        List<Relation> sides = new ArrayList<>();
+        boolean isNeeded = false;
+        for (Relation side : union.inputs()) {
+            Variable value = side.columns().get(position);
+            Optional<Found> found = column(side, value);
+            isNeeded |= found.isPresent();
+            Binding size = variables.bind("size", found.<Scalar>map(Found::size).orElseGet(() -> own(value)));
+            sides.add(new Project(
+                    found.map(Found::rows).orElse(side), Trees.append(Binding.passThrough(side.columns()), size)));
+        }
+        if (!isNeeded) {
+            return Optional.empty();
+        }
+        Variable size = variables.create("size", SqlType.DOUBLE);
+        return Optional.of(new Found(
+                new SetOperation(
+                        SetOperator.UNION,
+                        true,
+                        sides.getFirst(),
+                        sides.getLast(),
+                        Trees.append(union.columns(), size)),
+                size));
     }
 
     private Found with(Project project, Relation input, Scalar size) {
