@@ -2,18 +2,6 @@
 
 **Found by** independent testers (models) and review, who had no time to follow them.
 
-## A merge of shards cut a small sample's history short
-
-**How it showed.** On virtual time, a larger sample was added while two shards merged. The merge ended at once, and the smaller sample could no longer be read at a watermark well within the retention.
-
-**Cause.** A replica took over if it reached back as far as the old one did in all bands together. A new band begins now, so any replica passed. A split hid that, since it copies its history.
-
-**Fix.** Each sample is judged by its own bands (`Handover`).
-
-**Cost.** Such a merge waits out the retention, as others do.
-
-**Test.** `SampleShardsTest.aLargerSampleThatComesDuringAMergeDoesNotShortenTheSmallersRetention`.
-
 ## A lost table's id can pass for a dropped one's
 
 **Open,** and shown on the state machine alone. Controllers that are restored with their memory notice no break. If they then carry out over 16 commands that take ids, the first gap leaves the catalog. A forgotten table
@@ -30,6 +18,7 @@ Listing every gap would let the catalog grow with each split. Merging old gaps w
 | Controllers that are restored with their memory reuse an id. | Possible, about once in ten billion for each id, as [one-history.md](../one-history.md) works out. Not changed. |
 | An old copy with `force_recovery` wins the race, and halts the healthy controllers. | Mended before: [the value names the last force](88-force-setting-works-twice.md). |
 | A tablet that has not started counts as sealed. | [Shown and mended before](90-unstarted-tablet-counts-as-sealed.md). |
+| A sample that is added during a merge of shards cuts a smaller one's history short. | [Shown and mended](99-leads-in-replication.md). |
 | A backup leaves out a forgotten table with no notice. | [Mended](91-unreported-losses.md). |
 | A cancelled drain begins later. | It cannot, since its permit lapses and it is withdrawn. `LateCommandsTest.aCancelledDrainDoesNotFollowAnUndrain` |
 | Controllers are copied in the middle of a restore. | `ForgottenRestoreTest` stages it. |

@@ -82,7 +82,7 @@ public final class NodeAgent implements Cluster, Role {
         this.controllerAddresses = List.copyOf(controllerAddresses);
         this.description = describe(environment, roles);
         this.memory = memory;
-        this.processId = environment.random().nextLong();
+        this.processId = roles.contains(NodeRole.GATEWAY) ? environment.random().nextLong() : 0;
         this.disk = environment.newWorker("node-memory", 1);
         this.clusterId = memory.clusterId();
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);

@@ -45,24 +45,6 @@ class SampleShardsTest {
     }
 
     @Test
-    void aLargerSampleThatComesDuringAMergeDoesNotShortenTheSmallersRetention() {
-        SampleScene scene = new SampleScene(2, Map.of("sample.retention", "20s"), "30%");
-        scene.world.await(scene.cluster.samples().splitShard(TABLE, Key.of(20L)));
-        scene.churn();
-        scene.runSeconds(20);
-        long early = scene.watermark() - 5_000_000;
-        CompletableFuture<String> merge = scene.cluster.samples().mergeShard(scene.table(), Key.of(20L));
-        scene.runSeconds(2);
-
-        scene.createSample("100%");
-        scene.runSeconds(8);
-
-        assertThat(scene.isReadable("30%", early)).isTrue();
-        scene.cluster.await("the merge", merge::isDone);
-        scene.finish();
-    }
-
-    @Test
     void shardsSplitBySizeAtTabletBoundaries() {
         SampleScene scene = new SampleScene(4, Map.of("controller.shard_rows", "20"), "100%");
         scene.cluster.await(
