@@ -15,6 +15,17 @@
 
 **Cost.** A comparison of two small maps for each statement; not timed.
 
-**Left.** The delay. It is a matter of speed, gives no wrong answer, and ends with the heavy queries. No change was tried.
+**The delay.** A user's queries waited in one line for each size of sample. Now a query from a session whose last one was quick may pass those of its login, eight at most for each that is passed, so none starves.
+That reorders bursts, and the published figures were not measured again. Single runs on an overloaded machine, with 800,000 rows and heavy sessions that group by a nearly unique column on the 100% sample:
 
-**Test.** `RoleLimitsTest.aNewCeilingBindsAnOpenSession`, which was expected to fail before.
+| longest wait of a short query | 12 heavy sessions | 150 | 150, with the fix |
+| --- | --- | --- | --- |
+| another user, or the 1% sample | 0.4 s | 0.5 s | 0.7 s |
+| the same user and sample | 0.3 s | 42 s | 3.3 s |
+
+No query failed, no node ended, and short queries took under 0.1 s once the heavy ones had ended. In the middle column the short query was its session's first, and in the last it was not; without the fix that makes no difference.
+The 11 s beside twelve sessions, which were seen on 20 million rows, did not show at this size.
+
+**Left.** A session's first query, or one after a slow one, waits behind all of its login's: 62 s in such a run. Nothing tells it from theirs before it has run. Dashboards with a login of their own do not wait.
+
+**Test.** `RoleLimitsTest.aNewCeilingBindsAnOpenSession`, which was expected to fail before. `TurnsTest.aSessionOfQuickQueriesPassesItsLoginsBacklogButCannotStarveIt`, and the first query as a known bug.

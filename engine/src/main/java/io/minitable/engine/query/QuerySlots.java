@@ -23,7 +23,7 @@ final class QuerySlots {
     }
 
     <T> CompletableFuture<T> run(Requester requester, Callable<T> task) {
-        return turns.request(requester.user(), 1)
+        return turns.request(requester, 1)
                 .begun()
                 .thenCompose(turn -> worker.call(task).whenComplete((_, _) -> turn.close()));
     }

@@ -20,13 +20,18 @@ import org.jspecify.annotations.Nullable;
  *       ends or has run for a while, so nobody waits for the end of a slow one.
  *   <li>A user's <em>load</em> is the weight of their running queries. It may grow only while it is below the room that all
  *       loads leave. So one user takes half of the room at most, two take a third each, and some is left for a newcomer.
- *   <li>Of the users who may begin a query, the one with the least load goes first. Each user's go in order.
+ *   <li>Of the users who may begin a query, the one with the least load goes first. Each user's go in order, except
+ *       that each may be passed by a few from sessions whose last query was quick.
  *   <li>A query that is known to be dear weighs more than 1. It takes no seat, and a user's dear queries take a third of
  *       the room at most. While some wait, the user may have only a few others running, which could be dear too.
  * </ul>
  */
 public final class Turns {
     private static final int BESIDE_WAITING_DEAR = 3;
+
+    private static final int MAX_OVERTAKES = 8;
+    private static final int SEAT_TIMES_OF_A_QUICK_QUERY = 10;
+    private static final int MAX_QUICK_SESSIONS = 10_000;
 
     private final int seats;
     private final long seatNanos;
@@ -36,6 +41,7 @@ public final class Turns {
     private final Map<String, User> users = new HashMap<>();
     private final SequencedSet<User> waitingUsers = new LinkedHashSet<>();
     private final SequencedSet<Turn> seated = new LinkedHashSet<>();
+    private final SequencedSet<Requester> quickSessions = new LinkedHashSet<>();
     private int load;
     private int waiting;
     private boolean isTimerSet;
@@ -44,11 +50,28 @@ public final class Turns {
         private final String name;
         private final SequencedSet<Turn> ordinary = new LinkedHashSet<>();
         private final SequencedSet<Turn> dear = new LinkedHashSet<>();
+
+        /** Those of the ordinary ones that will probably be quick. */
+        private final SequencedSet<Turn> quick = new LinkedHashSet<>();
+
+        private int overtakes;
         private int load;
         private int dearLoad;
 
         User(String name) {
             this.name = name;
+        }
+
+        Turn nextOrdinary() {
+            return quick.isEmpty() || overtakes >= MAX_OVERTAKES ? ordinary.getFirst() : quick.getFirst();
+        }
+
+        void dequeueToBegin(Turn turn) {
+            if (turn.weight == 1) {
+                overtakes = turn.equals(ordinary.getFirst()) ? 0 : overtakes + 1;
+            }
+            quick.remove(turn);
+            turn.queue().remove(turn);
         }
 
         boolean isWaiting() {
@@ -68,12 +91,14 @@ public final class Turns {
     /** One query's place. Closing it ends its turn, or its wait. */
     public final class Turn implements AutoCloseable {
         private final User user;
+        private final Requester requester;
         private final int weight;
         private final CompletableFuture<Turn> begun = new CompletableFuture<>();
         private long begunNanos;
         private boolean isClosed;
 
-        private Turn(User user, int weight) {
+        private Turn(User user, Requester requester, int weight) {
+            this.requester = requester;
             this.user = user;
             this.weight = weight;
         }
@@ -95,8 +120,8 @@ public final class Turns {
     }
 
     /** Asks for a turn, which must be closed. */
-    public Turn request(String user, int weight) {
-        Turn turn = enter(user, weight);
+    public Turn request(Requester requester, int weight) {
+        Turn turn = enter(requester, weight);
         beginNext();
         return turn;
     }
@@ -116,9 +141,12 @@ public final class Turns {
         return load - seated.size();
     }
 
-    private synchronized Turn enter(String name, int weight) {
-        var turn = new Turn(users.computeIfAbsent(name, User::new), Math.min(weight, heaviest()));
+    private synchronized Turn enter(Requester requester, int weight) {
+        var turn = new Turn(users.computeIfAbsent(requester.user(), User::new), requester, Math.min(weight, heaviest()));
         turn.queue().add(turn);
+        if (turn.weight == 1 && quickSessions.contains(requester)) {
+            turn.user.quick.add(turn);
+        }
         waitingUsers.add(turn.user);
         waiting++;
         return turn;
@@ -130,8 +158,10 @@ public final class Turns {
         }
         turn.isClosed = true;
         if (turn.queue().remove(turn)) {
+            turn.user.quick.remove(turn);
             waiting--;
         } else {
+            noteTime(turn);
             seated.remove(turn);
             addLoad(turn, -turn.weight);
         }
@@ -140,6 +170,16 @@ public final class Turns {
             if (turn.user.load == 0) {
                 users.remove(turn.user.name);
             }
+        }
+    }
+
+    private void noteTime(Turn ended) {
+        quickSessions.remove(ended.requester);
+        if (nanoTime.getAsLong() - ended.begunNanos <= SEAT_TIMES_OF_A_QUICK_QUERY * seatNanos) {
+            quickSessions.add(ended.requester);
+        }
+        if (quickSessions.size() > MAX_QUICK_SESSIONS) {
+            quickSessions.removeFirst();
         }
     }
 
@@ -157,7 +197,7 @@ public final class Turns {
         vacateSeats();
         List<Turn> taken = new ArrayList<>();
         for (Turn turn = next(); turn != null; turn = next()) {
-            turn.queue().remove(turn);
+            turn.user.dequeueToBegin(turn);
             waiting--;
             waitingUsers.remove(turn.user);
             if (turn.user.isWaiting()) {
@@ -212,6 +252,6 @@ public final class Turns {
             return user.dear.getFirst();
         }
         boolean hasRoom = user.load < free && (user.dear.isEmpty() || user.load - user.dearLoad < BESIDE_WAITING_DEAR);
-        return hasRoom && !user.ordinary.isEmpty() && seated.size() < seats ? user.ordinary.getFirst() : null;
+        return hasRoom && !user.ordinary.isEmpty() && seated.size() < seats ? user.nextOrdinary() : null;
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.engine.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.engine.query.Turns.Turn;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -18,7 +19,7 @@ class TurnsTest {
     private final Turns turns = new Turns(4, SEAT_TIME, 24, () -> nanos, (_, task) -> timers.add(task));
 
     private List<Turn> request(String user, int weight, int count) {
-        return Stream.generate(() -> turns.request(user, weight)).limit(count).toList();
+        return Stream.generate(() -> turns.request(new Requester(user, 0), weight)).limit(count).toList();
     }
 
     private void letAnHourPass() {
@@ -45,12 +46,47 @@ class TurnsTest {
     }
 
     @Test
+    void aSessionOfQuickQueriesPassesItsLoginsBacklogButCannotStarveIt() {
+        var dashboard = new Requester("ann", 1);
+        turns.request(dashboard, 1).close();
+        List<Turn> heavy = request("ann", 1, 100);
+        letAnHourPass();
+        long running = begun(heavy);
+        List<Turn> panels = Stream.generate(() -> turns.request(dashboard, 1)).limit(20).toList();
+
+        heavy.getFirst().close();
+        for (Turn panel : panels.subList(0, 8)) {
+            assertThat(panel.begun()).isDone();
+            assertThat(begun(heavy)).isEqualTo(running);
+            panel.close();
+        }
+
+        assertThat(begun(heavy)).isEqualTo(running + 1);
+        assertThat(begun(panels)).isEqualTo(8);
+    }
+
+    @Test
+    @KnownBug(value = "a session's first query waits behind all of its login's", failsWith = "the newcomer has begun")
+    void aNewSessionDoesNotWaitForAllOfItsLoginsBacklog() {
+        List<Turn> heavy = request("ann", 1, 100);
+        letAnHourPass();
+        Turn first = turns.request(new Requester("ann", 1), 1);
+
+        for (Turn slow : heavy.subList(0, 20)) {
+            slow.close();
+            letAnHourPass();
+        }
+
+        assertThat(first.begun().isDone()).as("the newcomer has begun").isTrue();
+    }
+
+    @Test
     void noWaitLetsAUserTakeMoreThanHalfOfTheRoom() {
         List<Turn> endless = request("ann", 1, 100);
         letAnHourPass();
         assertThat(begun(endless)).isEqualTo(12);
         assertThat(turns.slowLoad()).isEqualTo(12);
-        assertThat(turns.request("bob", 1).begun()).isDone();
+        assertThat(turns.request(new Requester("bob", 0), 1).begun()).isDone();
     }
 
     @Test
@@ -65,7 +101,7 @@ class TurnsTest {
     @Test
     void aUserWithLessRunningPassesAnothersBurst() {
         List<Turn> burst = request("ann", 1, 100);
-        Turn other = turns.request("bob", 1);
+        Turn other = turns.request(new Requester("bob", 0), 1);
         burst.getFirst().close();
         assertThat(other.begun()).isDone();
         assertThat(begun(burst)).isEqualTo(4);

@@ -75,7 +75,7 @@ final class SampleAttempts {
             // Waiting could only make this watermark older.
             return attempt.apply(view);
         }
-        try (Turns.Turn turn = turns.request(context.requester().user(), weight)) {
+        try (Turns.Turn turn = turns.request(context.requester(), weight)) {
             if (!turn.begun().isDone()) {
                 long sinceNanos = System.nanoTime();
                 admission.await(turn, context.cancellation());
