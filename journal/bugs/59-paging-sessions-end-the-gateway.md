@@ -11,7 +11,20 @@ ahead, a run's inputs, the sides of joins and merged distinct values count too. 
 
 **Cost.** While memory is short, more queries use the disk or DuckDB; not timed.
 
-**Left.** A cursor on a sample, or on a filtered scan, still fetches its whole result before its first row. Of 900 that began at once on a busy machine, 53 got `72000`. A page of the source is decoded whole, the one that is read ahead too. On an overloaded machine, where one
-cursor on rows with arrays of 10,000 elements took 6 s, none of 300 had its first ten rows after 80 s; the gateway lived.
+**Crowds that waited long.** Two cases were traced, each with 300 cursors that start at once, in single runs on a machine with two to four times as much work as cores.
 
-**Test.** `CrowdsTest.threeHundredAnalystsPageAtOnce`. Its case on the source passed before too.
+| rows | what was seen | verdict |
+| --- | --- | --- |
+| a filtered scan of 100,000 | No claim waited. The tablet's leader worked steadily, and all were answered in 19 to 56 s. | Plain overload: such a cursor fetches a tablet's whole result first. |
+| 100 arrays of 10,000 one-letter texts | None was answered in 70 s. The collector took 46 s of that, and 240 claims waited. | A bug. Pages were decoded whole, and an element counted as 17 bytes where it takes about 50. |
+
+Pages of a table with arrays now wait as bytes, and are decoded 32 KiB or one row at a time, by their reader. With the [places for retries](93-worker-is-shared-after-a-shortage.md), all 300 were answered in 43 to 224 s, and the collector took 13 s.
+What remains is overload too, since DuckDB is given all the rows of a listing with arrays. Such scans no longer decode ahead on another core; not timed.
+
+**Clients that stop reading.** A few hundred that left large rows unread held all the memory for such rows, so others waited, and got `53000` after a minute. A gateway now closes the connection of one that has taken nothing of a large row for 10 s, but only while others wait
+for that memory. That costs a client that pauses so long in such a shortage its session. Spilling its row was considered, but the statement holds the row's values too.
+
+**Left.** A cursor on a sample, or on a filtered scan, still fetches its whole result before its first row. Of 900 that began at once on a busy machine, 53 got `72000`.
+An idle cursor keeps the row that it stands on. Once such rows take a quarter of the heap, others' large rows wait, and get `53000` after a minute. Ending those sessions would end analysts who only page slowly.
+
+**Test.** `CrowdsTest.threeHundredAnalystsPageAtOnce`, whose case on the source passed before too, and `clientsThatStopReadingLargeRowsGiveWayToOneThatReads`. `SpoolsTest` has the late decoding, and the idle cursors as a known bug.

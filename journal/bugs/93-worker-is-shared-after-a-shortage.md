@@ -11,6 +11,9 @@ and queries share a worker.
 The neighbours start again in a fresh worker, and at first leave the spare to the query that ran out. That query returns to the shared worker at most twice, since each return can cost the others their work.
 A neighbour that had given pages gets `53000`. On a server the gateway then asks again, since it uses no page before the last.
 
+**A regression of the fix.** A crowd that filled the worker together now lost it together, came back together, and never finished: of 300 cursors that each gave DuckDB a million array elements, one had a row after 70 s.
+Retries now take places: 16 at once, then 4, then 2. All 300 were then answered, in 224 s on an overloaded machine (one run).
+
 **Tried.** Retiring the worker, so that it took no new queries and ended with its last. Its queries still answered from it, and only one could be retired at a time, to keep memory bounded.
 
 **Cost.** Each shortage makes the node's other running DuckDB queries start again. On a gateway, one that is still computing rows after it has sent some fails with `53000`. A result that waits for a slow client
@@ -19,4 +22,4 @@ is in a spool, and is safe. Not timed.
 **Left.** DuckDB reports a failed allocation only once it has stopped that query's threads. A page that a neighbour finishes in between is taken, and so is any page after a shortage that DuckDB never reports, as of a query that was cancelled meanwhile.
 Only a process for each query would close that, at a second or more for each start. No test can show it without a fault inside DuckDB.
 
-**Test.** `EngineWorkersTest.noWorkerThatRanOutOfMemoryAnswersAgain` and `theNeighbourOfAShortageStartsAgainAndLeavesTheSpareFree`, and `GreedyNeighbourTest` on real processes.
+**Test.** `EngineWorkersTest.noWorkerThatRanOutOfMemoryAnswersAgain` and `theNeighbourOfAShortageStartsAgainAndLeavesTheSpareFree`, `aCrowdThatHasLostItsWorkerReturnsInGroups`, and `GreedyNeighbourTest` on real processes.

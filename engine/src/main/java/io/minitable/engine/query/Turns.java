@@ -142,7 +142,8 @@ public final class Turns {
     }
 
     private synchronized Turn enter(Requester requester, int weight) {
-        var turn = new Turn(users.computeIfAbsent(requester.user(), User::new), requester, Math.min(weight, heaviest()));
+        var turn =
+                new Turn(users.computeIfAbsent(requester.user(), User::new), requester, Math.min(weight, heaviest()));
         turn.queue().add(turn);
         if (turn.weight == 1 && quickSessions.contains(requester)) {
             turn.user.quick.add(turn);

@@ -17,9 +17,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * runs again} in the spare, where a failure is its own.
  */
 public final class EngineWorkers implements AutoCloseable {
+    static final int PLACES_FOR_RETRIES = 16;
+
     final WorkerSlot shared;
     final WorkerSlot spare;
     final Semaphore spareIsFree = new Semaphore(1);
+
+    /** A crowd that has filled the shared worker would only fill the next one too, if it all came back at once. */
+    final Semaphore placesForRetries = new Semaphore(PLACES_FOR_RETRIES);
+
     final Counter retries;
 
     private final Path folder;

@@ -22,6 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +36,13 @@ public final class WorkerSession implements QuerySession {
     private static final int LOAD_BYTES = 512 << 10;
 
     private static final int VALUES_PAGE_BYTES = 64 << 10;
-    private static final Duration FIRST_WAIT = Duration.ofMillis(50);
+    private static final Duration WAIT_STEP = Duration.ofMillis(50);
 
-    /** Each wait for the spare is twice the last, so they add up to 51 s. */
-    private static final int MAX_WAITS = 10;
+    private static final Duration WAIT_FOR_THE_SPARE = Duration.ofMinutes(1);
+    private static final Duration WAIT_FOR_A_PLACE = Duration.ofMinutes(5);
+    private static final int MAX_RETRIES = 10;
 
-    /** Each shortage costs the neighbours their work, so after this many a query returns only for its last try. */
+    /** Each shortage costs the neighbours their work, so after this many a query waits for the spare before its last try. */
     private static final int MAX_SHARED_SHORTAGES = 2;
 
     private final EngineWorkers workers;
@@ -70,31 +72,52 @@ public final class WorkerSession implements QuerySession {
     /**
      * Runs work that uses this session. If that finds no room in the shared worker, or loses it, it is run again from an
      * empty session, in the spare, which the session then keeps. While the spare is taken, perhaps by the query that was
-     * to blame, it tries the shared worker again. So does the neighbour of a shortage at first, to leave the spare to its cause.
+     * to blame, it tries the shared worker again, with fewer other retries beside it each time. So does the neighbour of a
+     * shortage at first, to leave the spare to its cause.
      */
     public <T> T isolating(Supplier<T> work) {
         int shortages = 0;
-        for (int waits = 0; ; waits++) {
+        int places = 0;
+        for (int retries = 0; ; retries++) {
+            MinitableException failure;
             try {
                 return work.get();
-            } catch (MinitableException failure) {
-                if (loss == null || hasSpare || waits == MAX_WAITS) {
-                    throw failure;
-                }
+            } catch (MinitableException thrown) {
+                failure = thrown;
+            } finally {
+                workers.placesForRetries.release(places);
             }
             shortages += loss == Loss.OWN_SHORTAGE ? 1 : 0;
-            long steps = waits == 0 && loss == Loss.OTHERS_SHORTAGE ? 0 : 1L << waits;
-            if (shortages == MAX_SHARED_SHORTAGES) {
-                steps = (1L << MAX_WAITS) - steps;
-                waits = MAX_WAITS - 1;
+            if (loss == null || hasSpare || retries == MAX_RETRIES || shortages > MAX_SHARED_SHORTAGES) {
+                throw failure;
             }
+            boolean isMereNeighbour = retries == 0 && loss == Loss.OTHERS_SHORTAGE;
+            boolean needsSpare = shortages == MAX_SHARED_SHORTAGES && loss == Loss.OWN_SHORTAGE;
             workers.retries.increment();
             leave();
-            for (; steps > 0 && !hasSpare; steps--) {
-                throwIfCancelled();
-                hasSpare = Uninterruptibles.tryAcquireUninterruptibly(workers.spareIsFree, FIRST_WAIT);
+            if (!isMereNeighbour) {
+                awaitRoom(needsSpare ? WAIT_FOR_THE_SPARE : WAIT_STEP.multipliedBy(1L << retries), () -> false);
             }
+            int wanted = Math.min(1 << (2 * retries), EngineWorkers.PLACES_FOR_RETRIES / 2);
+            if (!hasSpare && !awaitRoom(WAIT_FOR_A_PLACE, () -> workers.placesForRetries.tryAcquire(wanted))) {
+                throw SqlState.OVERLOADED.error(
+                        "a node's queries need more memory together than it has, and this one has waited too long for its turn",
+                        "Try again later.");
+            }
+            places = hasSpare ? 0 : wanted;
         }
+    }
+
+    /** Whether it has got the other room, or else the spare, in time. */
+    private boolean awaitRoom(Duration time, BooleanSupplier otherRoom) {
+        for (long steps = time.dividedBy(WAIT_STEP); steps > 0 && !hasSpare; steps--) {
+            throwIfCancelled();
+            if (otherRoom.getAsBoolean()) {
+                return true;
+            }
+            hasSpare = Uninterruptibles.tryAcquireUninterruptibly(workers.spareIsFree, WAIT_STEP);
+        }
+        return hasSpare;
     }
 
     /** Adds rows to a temporary relation, as {@link EngineSession#load(String, RowBatch)} does. */

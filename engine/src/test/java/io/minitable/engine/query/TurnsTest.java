@@ -19,7 +19,9 @@ class TurnsTest {
     private final Turns turns = new Turns(4, SEAT_TIME, 24, () -> nanos, (_, task) -> timers.add(task));
 
     private List<Turn> request(String user, int weight, int count) {
-        return Stream.generate(() -> turns.request(new Requester(user, 0), weight)).limit(count).toList();
+        return Stream.generate(() -> turns.request(new Requester(user, 0), weight))
+                .limit(count)
+                .toList();
     }
 
     private void letAnHourPass() {
@@ -52,7 +54,8 @@ class TurnsTest {
         List<Turn> heavy = request("ann", 1, 100);
         letAnHourPass();
         long running = begun(heavy);
-        List<Turn> panels = Stream.generate(() -> turns.request(dashboard, 1)).limit(20).toList();
+        List<Turn> panels =
+                Stream.generate(() -> turns.request(dashboard, 1)).limit(20).toList();
 
         heavy.getFirst().close();
         for (Turn panel : panels.subList(0, 8)) {

@@ -2,6 +2,7 @@ package io.minitable.engine.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -17,11 +18,15 @@ import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -162,6 +167,46 @@ class EngineWorkersTest {
             assertThat(runs).hasValue(2);
             assertThat(workers.spareIsFree.availablePermits()).isOne();
         }
+    }
+
+    @Test
+    void aCrowdThatHasLostItsWorkerReturnsInGroups() throws InterruptedException {
+        int crowd = 2 * EngineWorkers.PLACES_FOR_RETRIES;
+        var gathered = new CountDownLatch(crowd);
+        var evicted = new CompletableFuture<Boolean>();
+        var mayEnd = new CompletableFuture<Boolean>();
+        var returned = new AtomicInteger();
+        Callable<Object> query = () -> {
+            try (WorkerSession session = workers.session()) {
+                var isFirst = new AtomicBoolean(true);
+                return session.isolating(() -> {
+                    if (isFirst.getAndSet(false)) {
+                        session.queryValues("SELECT 1");
+                        gathered.countDown();
+                        evicted.join();
+                    } else {
+                        returned.incrementAndGet();
+                        mayEnd.join();
+                    }
+                    return session.queryValues("SELECT 2").next()[0];
+                });
+            }
+        };
+        var answers =
+                Stream.generate(() -> new FutureTask<>(query)).limit(crowd).toList();
+        answers.forEach(Thread::startVirtualThread);
+        gathered.await();
+        runOutOfMemory();
+        evicted.complete(true);
+
+        int placesAndSpare = EngineWorkers.PLACES_FOR_RETRIES + 1;
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> workers.retries.count() == crowd && returned.get() >= placesAndSpare);
+        assertThat(returned).hasValue(placesAndSpare);
+        mayEnd.complete(true);
+        assertThat(answers)
+                .allSatisfy(answer ->
+                        assertThat(answer).succeedsWithin(Duration.ofMinutes(2)).isEqualTo(2));
     }
 
     @Test
