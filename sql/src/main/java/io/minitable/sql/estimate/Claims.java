@@ -24,9 +24,13 @@ enum Claims {
         return ifTrue ? (ifFalse ? BOTH : IF_TRUE) : (ifFalse ? IF_FALSE : NONE);
     }
 
-    /** A bare column claims no more than it did where it was made. */
+    /** A bare column claims no more than it did where it was made, and nor does a truth with a default. */
     static Claims ofShown(Scalar value) {
-        return value instanceof Scalar.Variable ? NONE : BOTH;
+        boolean isDefaulted = value instanceof Call call
+                && call.name().equals("coalesce")
+                && call.type().equals(SqlType.BOOLEAN)
+                && call.arguments().stream().allMatch(part -> part instanceof Scalar.Variable || part instanceof Scalar.Constant);
+        return value instanceof Scalar.Variable || isDefaulted ? NONE : BOTH;
     }
 
     boolean includes(boolean outcome) {
