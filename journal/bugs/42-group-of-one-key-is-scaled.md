@@ -19,8 +19,8 @@ is refused if it has 20 or more groups and none has a second sampled row. That i
 
 That left fewer than 20 such groups, as under a small `LIMIT`, and such groups beside one of several rows, such as NULL's. Now an answer that shows a group of one or two sampled rows is followed by a `KeySurvey`:
 how many of at most 50,000 sampled rows of the table have a value of their own, whatever the query's filters. If over 90% do, NULL and the commonest value aside, it is refused. An empty answer, and rows that a join repeats, can hide such groups,
-so they are surveyed too, and refused if no value repeats. Each branch of a `UNION ALL` has its own survey. Other answers pay nothing, and shards still cut their groups.
-A survey is one more read of every shard, also of those that the query itself does not need. It was not timed.
+so they are surveyed too, and refused if no value repeats. Each branch of a `UNION ALL` has its own survey. A window's rows are all at the gateway, so every partition now gets the check of lone keys (`aWindowOfAUniqueColumn`). Other answers pay nothing, and shards still cut their groups.
+A survey is one more read of every shard, also of those that the query itself does not need, and brings up to 50,000 values to the gateway. It was not timed.
 
 **A fair top list was refused** beside many groups of one key, as for `greatest(id, 20000)`. [Judging only the groups that are shown](eased-checks-let-wrong-answers-pass.md) had let wrong answers pass. All the groups are still judged, but they are
 excused if a cut from the top (a `LIMIT`, a rank or a floor) keeps only groups of 10 or more sampled rows. Scaling only lifts a group of one key, so such a cut drops none that the source would keep. Any other filter excuses nothing.

@@ -90,7 +90,7 @@ Counting on a larger sample or on the source would read what the analyst's rate 
 
 ## The panels that are refused
 
-By weight, for six analysts, on tables of 600,000 rows:
+By weight, for six analysts, on tables of 600,000 rows. The checks of averages, ties, extremes and unique columns changed none of these figures.
 
 | corpus | 1% | 5% | 50% | which |
 | --- | --- | --- | --- | --- |

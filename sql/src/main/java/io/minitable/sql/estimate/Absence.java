@@ -97,7 +97,8 @@ record Absence(List<Edge> edges, Lean reach) {
 
     /** A test has none, since it is judged where it stands. */
     private static Lean reachOf(Call call, List<Read> operands) {
-        if ((call.type().equals(SqlType.BOOLEAN) && !call.name().equals("coalesce")) || operands.stream()
+        if ((call.type().equals(SqlType.BOOLEAN) && !call.name().equals("coalesce"))
+                || operands.stream()
                         .map(Read::meaning)
                         .anyMatch(operand -> operand.lean() != Lean.NONE && operand.reach() == Lean.NONE)) {
             return Lean.NONE;

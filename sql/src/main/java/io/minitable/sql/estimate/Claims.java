@@ -29,7 +29,8 @@ enum Claims {
         boolean isDefaulted = value instanceof Call call
                 && call.name().equals("coalesce")
                 && call.type().equals(SqlType.BOOLEAN)
-                && call.arguments().stream().allMatch(part -> part instanceof Scalar.Variable || part instanceof Scalar.Constant);
+                && call.arguments().stream()
+                        .allMatch(part -> part instanceof Scalar.Variable || part instanceof Scalar.Constant);
         return value instanceof Scalar.Variable || isDefaulted ? NONE : BOTH;
     }
 

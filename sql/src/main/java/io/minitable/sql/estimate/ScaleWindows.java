@@ -171,7 +171,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
                 .toList();
     }
 
-    /** A scaled window whose partition, or whose narrow frame, is made of the sampled key may hold only the row itself. */
+    /** A scaled window may hold only the row itself, if it has a partition, or a narrow frame that is made of the sampled key. */
     private Relation withLoneKeysTested(Relation windowed, List<Binding> windows) {
         Lineage input = reader.input();
         Relation rows = windowed;
@@ -185,7 +185,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
                     && ScaleAggregates.TOTALS.contains(window.function().name())
                     && !isMoving(window, input.shape())
                     && !input.key().followsFrom(sharedBy(window))
-                    && input.key().mayFollowFrom(keys)) {
+                    && (!window.partition().isEmpty() || input.key().mayFollowFrom(keys))) {
                 Binding size = scaling.variables()
                         .bind(
                                 "keys",

@@ -112,7 +112,7 @@ final class LocalTables implements AutoCloseable {
                 .addAllSampleRates(hasSample ? List.of("100%") : List.of());
     }
 
-    /** How many rows the reads of the last query brought to the gateway. */
+    /** How many rows the reads of the last query brought to the gateway, without those of its surveys. */
     long rowsShipped() {
         return rowsShipped;
     }
@@ -284,6 +284,7 @@ final class LocalTables implements AutoCloseable {
             }
             var answer = new Answer(execution, PreparedQuery.withAge(finalQuery, null), query, cancellation);
             answer.computeAhead();
+            long ownRows = rowsShipped;
             new Surveyor((_, _) -> surveyRate)
                     .requireRepeats(
                             query,
@@ -292,6 +293,7 @@ final class LocalTables implements AutoCloseable {
                                     plan,
                                     new Execution(workers.session(), spools, cancellation),
                                     read -> feed(read, 2)));
+            rowsShipped = ownRows;
             List<List<@Nullable Object>> rows = new ArrayList<>();
             for (var row = answer.next(); row != null; row = answer.next()) {
                 rows.add(Arrays.asList(row));

@@ -173,6 +173,12 @@ class MisleadingEstimatesTest extends OnNumbers {
     }
 
     @Test
+    void aWindowOfAUniqueColumn() {
+        assertNearOrRefused(
+                "window of one row", "SELECT count(*) OVER (PARTITION BY copy), id FROM numbers LIMIT 5", "1%", 0);
+    }
+
+    @Test
     void whoAsksForBoundsIsAnswered() {
         for (String sql : List.of(RARE_AND_FREQUENT, "SELECT count(*) FROM numbers GROUP BY copy")) {
             String both = sql.replaceFirst("SELECT (.*) FROM", "SELECT minitable_high($1), $1 FROM");
@@ -185,7 +191,7 @@ class MisleadingEstimatesTest extends OnNumbers {
         assertThatThrownBy(() -> first(
                         "SELECT round(sum(DISTINCT (id + 1e18) / 2.0 * (1 - id % 2 * 2)), 2) FROM numbers WHERE id < 20",
                         null))
-                .hasMessageContaining("only 15 digits");
+                .hasMessageContaining("has lost its digits");
     }
 
     private static void assertNearOrRefused(String what, String sql, String rate, double percent) {

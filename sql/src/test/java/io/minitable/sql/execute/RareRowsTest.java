@@ -120,7 +120,7 @@ class RareRowsTest extends OnNumbers {
                 "SELECT k FROM (VALUES (200), (500)) v(k) WHERE k NOT IN (SELECT status FROM (SELECT status, rank() OVER (ORDER BY count(*) DESC) r FROM requests GROUP BY 1) t WHERE r <= 2)",
                 "SELECT CASE WHEN bool_or(status = 500) THEN 'errors' ELSE 'none' END FROM requests GROUP BY half",
                 "SELECT bool_and(status = 200)::int FROM requests GROUP BY half",
- "SELECT CASE WHEN e THEN 'errors' ELSE 'none' END FROM (SELECT coalesce(bool_or(status = 500), false) e FROM requests GROUP BY half) t",
+                "SELECT CASE WHEN e THEN 'errors' ELSE 'none' END FROM (SELECT coalesce(bool_or(status = 500), false) e FROM requests GROUP BY half) t",
                 "SELECT half FROM requests GROUP BY 1 HAVING NOT bool_or(status = 500)",
                 "SELECT half FROM requests GROUP BY 1 HAVING every(status = 200)"
             })
@@ -138,7 +138,7 @@ class RareRowsTest extends OnNumbers {
                 "SELECT max(half) > 0 FROM requests GROUP BY half ORDER BY 1",
                 "SELECT bool_or(half > 0)::int FROM requests GROUP BY half ORDER BY 1",
                 "SELECT bool_or(copy < 0) FROM requests GROUP BY half",
- "SELECT coalesce(bool_or(copy < 0), false) FROM requests GROUP BY half",
+                "SELECT coalesce(bool_or(copy < 0), false) FROM requests GROUP BY half",
                 "SELECT half FROM requests GROUP BY 1 HAVING max(half * copy) > 500",
                 "SELECT half FROM requests GROUP BY 1 HAVING bool_or(half * copy > 500)",
                 "SELECT count(*) > 10 FROM numbers WHERE copy > (SELECT max(copy) FROM numbers) - 1000"
