@@ -62,7 +62,7 @@ final class Lookalikes {
             if (value != null && !options.plainBackslashes && value.indexOf('\\') >= 0) {
                 checkBackslashes(value);
             }
-            if (value != null && !options.quotes && (value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0)) {
+            if (value != null && !options.quotes && hasLineBreak(value)) {
                 checkLineBreaks(row);
             }
         }
@@ -97,8 +97,16 @@ final class Lookalikes {
         }
     }
 
+    private static boolean hasLineBreak(String value) {
+        return value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0;
+    }
+
     private void checkLineBreaks(List<? extends @Nullable String> row) {
-        String text = row.stream().map(value -> Objects.toString(value, "")).collect(joining(delimiter));
+        // A delimiter in a value of one line was in quotes of its own, and parts nothing.
+        String text = row.stream()
+                .map(value -> Objects.toString(value, ""))
+                .map(value -> hasLineBreak(value) ? value : value.replace(delimiter, ""))
+                .collect(joining(delimiter));
         List<String> lines = text.lines().filter(line -> !line.isEmpty()).toList();
         if (lines.size() > 1 && looksLikeRows(lines)) {
             throw RowSource.badFile(
@@ -109,8 +117,8 @@ final class Lookalikes {
     }
 
     /**
-     * The lines with the quotes must fit the columns, whatever lies between. Text often holds commas and semicolons, with a space
-     * after each, so it also takes numbers in their places, or later lines that are parted without such a space.
+     * Either the lines with the quotes fit the columns, or most of those between them do. Text often holds commas and semicolons,
+     * with a space after each, so it also takes numbers in their places, or later lines that are parted without such a space.
      */
     private boolean looksLikeRows(List<String> lines) {
         Splitter atAll = Splitter.on(delimiter);
@@ -120,6 +128,12 @@ final class Lookalikes {
                 ? shape.fits(atTight.splitToList(line))
                 : atAll.splitToList(line).size() >= columns;
         Predicate<String> mayBeRow = isRow.or(line -> shape.fits(atAll.splitToList(line)));
+        List<String> between = lines.subList(1, lines.size() - 1);
+        List<String> rowsBetween = between.stream().filter(isRow).toList();
+        if (2 * rowsBetween.size() > between.size()
+                && (rowsBetween.size() > 1 || shape.hasItsNumbers(atAll.splitToList(rowsBetween.getFirst())))) {
+            return true;
+        }
         List<String> ends = List.of(lines.getFirst(), lines.getLast());
         long laterRows = lines.stream().skip(1).filter(isRow).count();
         return ends.stream().allMatch(mayBeRow)
