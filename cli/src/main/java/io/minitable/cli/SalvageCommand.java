@@ -1,5 +1,8 @@
 package io.minitable.cli;
 
+import java.util.stream.Stream;
+import java.util.zip.ZipException;
+import io.minitable.core.MinitableException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.minitable.control.agent.NodeMemory;
@@ -88,9 +91,9 @@ final class SalvageCommand implements Callable<Integer> {
         if (table == null) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(file + " holds many tables", "Name one with --table.");
         }
-        Catalog.Table found = catalogAt("../..").requireTable(table);
-        TableSchema schema = found.schema().withoutDropped();
         try (DamagedStore store = DamagedStores.open(file)) {
+            Catalog.Table found = tableIn(store, table);
+            TableSchema schema = found.schema().withoutDropped();
             ReplayedTablets replayed = ReplayedTablets.of(store, found.id());
             List<End> ends = replayed.ends().stream()
                     .filter(end -> tablet == null || end.tabletId() == tablet)
@@ -121,6 +124,17 @@ final class SalvageCommand implements Callable<Integer> {
                         String.join("; ", flaws), "The damaged stores of other servers may have them.");
             }
         }
+    }
+
+    /** The name may have passed to another table since the store was set aside with the catalog of that time. */
+    private Catalog.Table tableIn(DamagedStore store, String name) throws IOException {
+        return Stream.of(catalogAt("../.."), catalogAt("."))
+                .flatMap(catalog -> catalog.table(name).stream())
+                .filter(named -> ReplayedTablets.holdsAnyOf(store, named.id()))
+                .findFirst()
+                .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error(
+                        file + " has nothing of a table \"" + name + "\"",
+                        "Give the name that the table has now, or had when the store was set aside."));
     }
 
     private static String describe(End end) {
@@ -162,11 +176,10 @@ final class SalvageCommand implements Callable<Integer> {
 
     private void printTabletRows(CSVPrinter out) throws IOException {
         try (InputStream stored = Files.newInputStream(file);
-                InputStream rows = new BufferedInputStream(new GZIPInputStream(stored))) {
+                InputStream rows = new BufferedInputStream(unpacked(stored))) {
             AbandonedRowsHeader header = AbandonedRowsHeader.parseDelimitedFrom(rows);
             if (header == null || header.getFormatVersion() != FORMAT_VERSION) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                        file + " does not hold rows in a format that this version reads");
+                throw unknownFormat();
             }
             TableSchema schema = Messages.schema(tableOf(header).getSchema()).withoutDropped();
             out.printRecord(schema.columns().stream().map(Column::name));
@@ -178,6 +191,18 @@ final class SalvageCommand implements Callable<Integer> {
                 }
             }
         }
+    }
+
+    private InputStream unpacked(InputStream stored) throws IOException {
+        try {
+            return new GZIPInputStream(stored);
+        } catch (ZipException _) {
+            throw unknownFormat();
+        }
+    }
+
+    private MinitableException unknownFormat() {
+        return SqlState.FEATURE_NOT_SUPPORTED.error(file + " does not hold rows in a format that this version reads");
     }
 
     private TableDescriptor tableOf(AbandonedRowsHeader header) throws IOException {
@@ -193,7 +218,7 @@ final class SalvageCommand implements Callable<Integer> {
                         "Unless its table was dropped, read the file in its place in the node's data folder."));
     }
 
-    /** The last catalog of the node whose data folder is so far above the file. */
+    /** The catalog in the folder that is so far above the file. */
     private Catalog catalogAt(String upwards) throws IOException {
         return new Catalog(
                 NodeMemory.in(file.toRealPath().resolve(upwards).normalize()).catalog());

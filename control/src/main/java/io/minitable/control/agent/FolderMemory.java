@@ -83,6 +83,9 @@ final class FolderMemory implements NodeMemory {
         try (GZIPOutputStream compressed = new GZIPOutputStream(bytes)) {
             catalog.writeTo(compressed);
         }
+        for (Path role : entries(folder)) {
+            entries(role).stream().filter(FolderMemory::isDamagedStore).forEach(this::keepCatalogIn);
+        }
         DurableFiles.replace(catalogFile, bytes.toByteArray());
     }
 
@@ -94,13 +97,29 @@ final class FolderMemory implements NodeMemory {
             addEntries(role.resolve(ASIDE), found);
             for (Path part : entries(role)) {
                 addEntries(part.resolve(ASIDE), found);
-                if (found.size() < MAX_LISTED
-                        && String.valueOf(part.getFileName()).startsWith(DAMAGED_STORE)) {
+                if (found.size() < MAX_LISTED && isDamagedStore(part)) {
+                    keepCatalogIn(part);
                     found.add(setAside(part.toString(), DAMAGED_STORE_NOTE));
                 }
             }
         }
         return found;
+    }
+
+    private static boolean isDamagedStore(Path path) {
+        return String.valueOf(path.getFileName()).startsWith(DAMAGED_STORE);
+    }
+
+    /** So that its rows can be read once it has been moved, or their table is gone. A link takes no room on a full disk. */
+    private void keepCatalogIn(Path store) {
+        Path kept = store.resolve(catalogFile.getFileName());
+        try {
+            if (Files.notExists(kept) && Files.exists(catalogFile)) {
+                Files.createLink(kept, catalogFile);
+            }
+        } catch (IOException e) {
+            LOG.warn("{} cannot be made: {}", kept, e.toString());
+        }
     }
 
     private static void addEntries(Path aside, List<KeptData> found) throws IOException {

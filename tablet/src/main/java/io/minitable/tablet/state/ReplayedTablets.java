@@ -88,6 +88,23 @@ public final class ReplayedTablets {
         this.tableId = tableId;
     }
 
+    /** Whether the store has a tablet of the table or, if the damage hides that, whether it may have a row. */
+    public static boolean holdsAnyOf(DamagedStore damaged, long tableId) {
+        try {
+            return StoredTablets.records(damaged).stream().anyMatch(record -> record.getTableId() == tableId);
+        } catch (StoreException damage) {
+            return Rows.spans(tableId, KeyRange.ALL, HashBand.ALL).stream().anyMatch(span -> mayHaveRows(damaged, span));
+        }
+    }
+
+    private static boolean mayHaveRows(DamagedStore damaged, Span span) {
+        try (StoreCursor rows = damaged.cursor(span)) {
+            return rows.valid();
+        } catch (StoreException damage) {
+            return true;
+        }
+    }
+
     public static ReplayedTablets of(DamagedStore damaged, long tableId) {
         return of(damaged, tableId, Goal.ALL);
     }

@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import io.minitable.tablet.storage.StoreReader;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.protocol.AbandonReplicaRequest;
@@ -85,7 +86,7 @@ public final class StoredTablets {
         return tablets;
     }
 
-    static List<TabletRecord> records(Store store) {
+    static List<TabletRecord> records(StoreReader store) {
         List<TabletRecord> records = new ArrayList<>();
         try (StoreCursor cursor = store.cursor(StateKeys.ALL)) {
             while (cursor.valid()) {
