@@ -1,8 +1,5 @@
 package io.minitable.cli;
 
-import java.util.stream.Stream;
-import java.util.zip.ZipException;
-import io.minitable.core.MinitableException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.minitable.control.agent.NodeMemory;
@@ -10,6 +7,7 @@ import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.AbandonedRowsHeader;
@@ -39,7 +37,9 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;

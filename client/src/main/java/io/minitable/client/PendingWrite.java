@@ -1,5 +1,6 @@
 package io.minitable.client;
 
+import io.minitable.core.RowValue;
 import io.minitable.protocol.Mutation;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A write on its way, and the future that waits for it. */
 final class PendingWrite {
+    /** For a writer that makes each row by the table's present columns. */
+    static final int ALL_CELLS = Integer.MAX_VALUE;
+
     final Write write;
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
 
@@ -28,7 +32,11 @@ final class PendingWrite {
     /** The writes that wait for it, if it was given in a chain. */
     final @Nullable WriteChain chain;
 
-    PendingWrite(Write write, long deadlineNanos, @Nullable WriteChain chain) {
+    /** How many cells of a row its writer has a column for. */
+    private final int knownCells;
+
+    PendingWrite(Write write, int knownCells, long deadlineNanos, @Nullable WriteChain chain) {
+        this.knownCells = knownCells;
         this.chain = chain;
         this.write = write;
         this.deadlineNanos = deadlineNanos;
@@ -54,6 +62,7 @@ final class PendingWrite {
                 .setKey(write.key().toByteString())
                 .setValue(write.value())
                 .setIfCommitTimestamp(write.ifCommitTimestamp())
+                .setHasUncheckedCells(knownCells != ALL_CELLS && RowValue.cellCount(write.value()) > knownCells)
                 .setPosition(position);
         if (follows != null) {
             mutation.setFollows(follows);

@@ -27,6 +27,7 @@ final class Refusals {
             case NO_DEFAULT ->
                 SqlState.FEATURE_NOT_SUPPORTED.error(
                         "the table has a new column whose default cannot be filled in", REOPEN);
+            case FOREIGN_CELLS -> WriteShapes.misfit();
             case null, default -> SqlState.INTERNAL_ERROR.error("a tablet gave the unknown result " + result);
         };
     }

@@ -115,7 +115,7 @@ public final class Table {
     }
 
     private CompletableFuture<WriteResult> give(Write own) {
-        return session.write(List.of(own), check).getFirst();
+        return session.write(List.of(own), PendingWrite.ALL_CELLS, check).getFirst();
     }
 
     private List<Write> checked(List<Write> writes) {
@@ -126,18 +126,23 @@ public final class Table {
         return given;
     }
 
+    /** A row that was read from this table may have newer columns. The tablet checks those. */
+    private int knownCells() {
+        return checksShapes ? schema().cellCount() : PendingWrite.ALL_CELLS;
+    }
+
     public CompletableFuture<WriteResult> write(Write write) {
         return writeAll(List.of(write)).getFirst();
     }
 
     /** As {@link #write}, but where that would block for room, this gives nothing and writes nothing. */
     public Optional<CompletableFuture<WriteResult>> tryWrite(Write write) {
-        return session.tryWrite(checked(List.of(write)).getFirst());
+        return session.tryWrite(checked(List.of(write)).getFirst(), knownCells());
     }
 
     /** Gives the writes together, so that those for one tablet share a request. Each succeeds or fails by itself. */
     public List<CompletableFuture<WriteResult>> writeAll(List<Write> writes) {
-        return session.write(checked(writes), check);
+        return session.write(checked(writes), knownCells(), check);
     }
 
     /**
@@ -148,12 +153,12 @@ public final class Table {
      * write whose turn has not come cancels those behind it too.
      */
     public List<CompletableFuture<WriteResult>> writeInOrder(List<Write> writes) {
-        return session.writeChain(checked(writes), WriteRequest.Order.RISING, check);
+        return session.writeChain(checked(writes), knownCells(), WriteRequest.Order.RISING, check);
     }
 
     /** As {@link #writeInOrder}, but those behind a write whose condition does not hold are not applied either. */
     public List<CompletableFuture<WriteResult>> writeUntilMiss(List<Write> writes) {
-        return session.writeChain(checked(writes), WriteRequest.Order.RISING_UNTIL_MISS, check);
+        return session.writeChain(checked(writes), knownCells(), WriteRequest.Order.RISING_UNTIL_MISS, check);
     }
 
     /** Reads the row as it is now. */

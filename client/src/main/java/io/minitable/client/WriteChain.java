@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteChain {
     private final List<Write> writes;
+    private final int knownCells;
     private final Order order;
     private final WriteQueues queues;
     private final Loop loop;
@@ -30,8 +31,16 @@ final class WriteChain {
     private int taken;
     private boolean awaitsTurn;
 
-    WriteChain(List<Write> writes, Order order, WriteQueues queues, Loop loop, Duration timeout, Runnable onFinished) {
+    WriteChain(
+            List<Write> writes,
+            int knownCells,
+            Order order,
+            WriteQueues queues,
+            Loop loop,
+            Duration timeout,
+            Runnable onFinished) {
         this.writes = List.copyOf(writes);
+        this.knownCells = knownCells;
         this.order = order;
         this.queues = queues;
         this.loop = loop;
@@ -116,7 +125,7 @@ final class WriteChain {
     /** The next write, which the caller must queue, or send directly behind the one before. */
     PendingWrite take() {
         int index = taken++;
-        var pending = new PendingWrite(writes.get(index), loop.nanoTime() + timeout.toNanos(), this);
+        var pending = new PendingWrite(writes.get(index), knownCells, loop.nanoTime() + timeout.toNanos(), this);
         pending.place = places.get(index);
         pending.result.whenComplete((result, failure) -> {
             complete(results.get(index), result, failure);

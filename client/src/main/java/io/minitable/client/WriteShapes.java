@@ -1,5 +1,6 @@
 package io.minitable.client;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.Mutation;
@@ -13,15 +14,22 @@ final class WriteShapes {
         if (write.kind() == Mutation.Kind.DELETE || write.kind() == Mutation.Kind.ERASE) {
             return;
         }
+        if (!hasKeyOf(write, schema) || !schema.hasCellsOf(write.value(), write.kind() != Mutation.Kind.UPDATE)) {
+            throw misfit();
+        }
+    }
+
+    private static boolean hasKeyOf(Write write, TableSchema schema) {
         try {
-            if (schema.key(write.key().values(schema.keyTypes())).equals(write.key())
-                    && schema.hasCellsOf(write.value(), write.kind() != Mutation.Kind.UPDATE)) {
-                return;
-            }
+            return schema.key(write.key().values(schema.keyTypes())).equals(write.key());
         } catch (RuntimeException _) {
             // Foreign bytes fail to decode in any way.
+            return false;
         }
-        throw SqlState.INVALID_PARAMETER_VALUE.error(
+    }
+
+    static MinitableException misfit() {
+        return SqlState.INVALID_PARAMETER_VALUE.error(
                 "the key or the values of a write do not fit the table's columns",
                 "Make them with the key() and schema() of the Table that you give the write to.");
     }

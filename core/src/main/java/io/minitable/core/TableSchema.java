@@ -267,19 +267,29 @@ public final class TableSchema {
         return false;
     }
 
-    /** Whether each cell of the row or patch is as its column would store it, but for those of newer columns. Bytes that it cannot read may fail instead. */
+    /** How many cells a whole row has, with those of dropped columns. */
+    public int cellCount() {
+        return cellColumns.length;
+    }
+
+    /** Whether each cell of the row or patch is as its column would store it, but for those of newer columns. */
     public boolean hasCellsOf(ByteString value, boolean isWholeRow) {
         RowValue.Cursor cells = new RowValue.Cursor(value.toByteArray());
-        for (int position : cellColumns) {
-            cells.next();
-            if (position != DROPPED && (isWholeRow || !cells.isAbsent())) {
-                Object stored = columns.get(position).coerce(cells.value(columns.get(position)));
-                if (stored != null && !cells.isAbsent() && !cells.holds(stored)) {
-                    return false;
+        try {
+            for (int position : cellColumns) {
+                cells.next();
+                if (position != DROPPED && (isWholeRow || !cells.isAbsent())) {
+                    Object stored = columns.get(position).coerce(cells.value(columns.get(position)));
+                    if (stored != null && !cells.isAbsent() && !cells.holds(stored)) {
+                        return false;
+                    }
                 }
             }
+            return true;
+        } catch (RuntimeException _) {
+            // Foreign bytes fail to decode in any way.
+            return false;
         }
-        return true;
     }
 
     /** The row's values in column order. Cells of columns newer than this schema are left out. */

@@ -167,6 +167,23 @@ class JavaClientTest {
     }
 
     @Test
+    void aRowOfAWiderTableIsRefused() throws SQLException {
+        Table narrow = create("client_narrow");
+        Table wide = create("client_wide");
+        cluster.execute("ALTER TABLE client_wide ADD COLUMN added text");
+        cluster.execute("INSERT INTO client_wide VALUES (1, 'sql', 0, 'longer than a number')");
+        Row row = wide.get(wide.key(1)).join().orElseThrow();
+        Write foreign = Write.put(row.key(), row.value());
+
+        assertThatThrownBy(narrow.write(foreign)::join).hasMessageContaining("do not fit");
+        cluster.execute("ALTER TABLE client_narrow ADD COLUMN later bigint");
+        assertThatThrownBy(narrow.writeInOrder(List.of(foreign)).getFirst()::join)
+                .hasMessageContaining("do not fit");
+
+        assertThat(cluster.value("SELECT count(*) FROM client_narrow")).isEqualTo("0");
+    }
+
+    @Test
     void bytesThatWereMadeForAnotherTableAreThrownAtOnce() throws SQLException {
         cluster.execute(
                 "CREATE TABLE client_links (url text, n bigint, weight bigint NOT NULL, PRIMARY KEY (url, n))",

@@ -340,8 +340,16 @@ class ImportTest {
                         "f.csv",
                         "url,page_title,score\na,\"Hi, 1\nc, bye\",2\n",
                         "pass --no-quotes"),
-                file("rows in quotes after a quoted comma", "f.csv", "url,page_title\n\"a,1\",\"Hi\nc,bye\"\n", "pass --no-quotes"),
-                file("rows between a long and a short one", "f.csv", "url,page_title\na,\"Hi,1\nb,x\nc,y\nbye\"\n", "pass --no-quotes"),
+                file(
+                        "rows in quotes after a quoted comma",
+                        "f.csv",
+                        "url,page_title\n\"a,1\",\"Hi\nc,bye\"\n",
+                        "pass --no-quotes"),
+                file(
+                        "rows between a long and a short one",
+                        "f.csv",
+                        "url,page_title\na,\"Hi,1\nb,x\nc,y\nbye\"\n",
+                        "pass --no-quotes"),
                 file("a row before a short one", "f.csv", "score,url\n1,\"Hi\n2,x\nbye\"\n", "pass --no-quotes"),
                 file("a short row in quotes", "f.csv", "url,page_title\na,\"Hi\nb\nc,bye\"\n", "pass --no-quotes"),
                 file("a short row in quotes", "f.tsv", "url\tpage_title\na\t\"Hi\nb\nc\tbye\"\n", "pass --no-quotes"),

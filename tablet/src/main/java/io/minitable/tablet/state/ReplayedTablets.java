@@ -93,7 +93,8 @@ public final class ReplayedTablets {
         try {
             return StoredTablets.records(damaged).stream().anyMatch(record -> record.getTableId() == tableId);
         } catch (StoreException damage) {
-            return Rows.spans(tableId, KeyRange.ALL, HashBand.ALL).stream().anyMatch(span -> mayHaveRows(damaged, span));
+            return Rows.spans(tableId, KeyRange.ALL, HashBand.ALL).stream()
+                    .anyMatch(span -> mayHaveRows(damaged, span));
         }
     }
 

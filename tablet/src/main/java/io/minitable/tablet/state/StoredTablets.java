@@ -1,6 +1,5 @@
 package io.minitable.tablet.state;
 
-import io.minitable.tablet.storage.StoreReader;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.protocol.AbandonReplicaRequest;
@@ -14,6 +13,7 @@ import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.StoreCursor;
+import io.minitable.tablet.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
