@@ -5,6 +5,7 @@
 **Cause.** A start reads each file of the log whole, and so the controllers' saved state and an arbiter's tickets. Failed checksums were repaired from other nodes, but a failed read was not.
 
 **Fix.** Up to 64 unreadable pages of a file are read as zeros, which makes them ordinary damage. That file is not used again for a later segment.
+At first that [lost data to errors that pass](passing-read-errors-lose-the-log.md).
 
 **Cost.** None without a fault.
 

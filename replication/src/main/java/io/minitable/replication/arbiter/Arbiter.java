@@ -12,13 +12,17 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.Worker;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 
 /** This node as an arbiter for others. It stores their spent tickets, and keeps in memory how far their logs have come. */
 public final class Arbiter {
     private static final String FILE = "arbiter";
+    private static final String UNREAD_PREFIX = "arbiter-unread-";
     private static final int MAX_NODES = 1 << 14;
 
     private final Disk disk;
@@ -44,20 +48,42 @@ public final class Arbiter {
         return Method.live("replication." + hostName + ".arbitrate", ArbiterRequest.parser(), ArbiterResponse.parser());
     }
 
+    /** A file that cannot be read makes way for a new one, and is tried again at each start. */
     private void load() {
-        if (disk.list().contains(FILE)) {
-            ByteBuffer bytes = ReadableContent.of(disk, FILE).bytes();
-            Frames.get(bytes, 0, SpentTickets.parser(), 0)
-                    .ifPresentOrElse(
-                            all -> all.getTicketsList().forEach(ticket -> spent.put(ticket.getNodeId(), ticket)),
-                            () -> {
-                                var _ = disk.putAside(
-                                        FILE + "-" + Integer.toHexString(bytes.hashCode()),
-                                        bytes,
-                                        "Other nodes' spent tickets, in a file that failed its checksum.");
-                                disk.delete(FILE);
-                            });
+        for (String name : disk.list()) {
+            if (name.startsWith(UNREAD_PREFIX)) {
+                var _ = take(ReadableContent.withoutWaiting(disk, name).bytes());
+            } else if (name.equals(FILE)) {
+                loadLatest();
+            }
         }
+    }
+
+    private void loadLatest() {
+        ReadableContent content = ReadableContent.of(disk, FILE);
+        if (take(content.bytes())) {
+            return;
+        }
+        if (content.unread().isEmpty()) {
+            var _ = disk.putAside(
+                    FILE + "-" + Integer.toHexString(content.bytes().hashCode()),
+                    content.bytes(),
+                    "Other nodes' spent tickets, in a file that failed its checksum.");
+            disk.delete(FILE);
+        } else {
+            disk.rename(FILE, UNREAD_PREFIX + Long.toHexString(disk.newSecret()));
+        }
+    }
+
+    /** Says whether the bytes pass their checksum. */
+    private boolean take(ByteBuffer bytes) {
+        Optional<SpentTickets> all = Frames.get(bytes, 0, SpentTickets.parser(), 0);
+        all.ifPresent(found -> found.getTicketsList()
+                .forEach(ticket -> spent.merge(
+                        ticket.getNodeId(),
+                        ticket,
+                        BinaryOperator.maxBy(Comparator.comparingLong(SpentTicket::getNumber)))));
+        return all.isPresent();
     }
 
     private CompletableFuture<ArbiterResponse> answer(ArbiterRequest request) {

@@ -18,6 +18,9 @@ public interface Disk extends AutoCloseable {
     /** Reads exactly {@code length} bytes. */
     ByteBuffer read(String name, long offset, int length);
 
+    /** Gives an error that may pass a second to do so. */
+    void pauseAfterFailure();
+
     /** Writes within a file or at its end, creating it if need be. A crash before {@link #sync} may keep any part. */
     void write(String name, long offset, ByteBuffer bytes);
 

@@ -2,6 +2,7 @@ package io.minitable.replication.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,10 +10,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,11 +49,22 @@ public final class FileDisk implements Disk {
     public List<String> list() {
         return call(() -> {
             try (Stream<Path> files = Files.list(folder)) {
-                return files.filter(Files::isRegularFile)
+                return files.filter(FileDisk::isFile)
                         .map(file -> file.getFileName().toString())
                         .filter(name -> !name.endsWith(UNFINISHED))
                         .sorted()
                         .toList();
+            }
+        });
+    }
+
+    /** {@link Files#isRegularFile} would hide a file behind any error. */
+    private static boolean isFile(Path path) {
+        return call(() -> {
+            try {
+                return Files.readAttributes(path, BasicFileAttributes.class).isRegularFile();
+            } catch (NoSuchFileException _) {
+                return false;
             }
         });
     }
@@ -72,6 +87,11 @@ public final class FileDisk implements Disk {
             }
             return bytes.flip();
         });
+    }
+
+    @Override
+    public void pauseAfterFailure() {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
     }
 
     @Override

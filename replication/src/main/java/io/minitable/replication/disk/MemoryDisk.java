@@ -65,6 +65,16 @@ public final class MemoryDisk implements Disk {
         file(name).unreadable.set(offset);
     }
 
+    /** Ends a file's read errors. */
+    public synchronized void makeReadable(String name) {
+        file(name).unreadable.clear();
+    }
+
+    /** Fails only the next reads of a file. */
+    public synchronized void failReads(String name, int count) {
+        file(name).failingReads = count;
+    }
+
     /** As on Linux, what that sync should have written can still be read, but no later one writes it. */
     public synchronized void failNextSync() {
         failsNextSync = true;
@@ -90,11 +100,17 @@ public final class MemoryDisk implements Disk {
         if (offset + length > file.size) {
             throw new UncheckedIOException(new EOFException(name));
         }
-        if (!file.unreadable.get((int) offset, (int) offset + length).isEmpty()) {
+        if (file.failingReads > 0
+                || !file.unreadable.get((int) offset, (int) offset + length).isEmpty()) {
+            file.failingReads = Math.max(0, file.failingReads - 1);
             throw new UncheckedIOException(new IOException("Input/output error"));
         }
         return ByteBuffer.wrap(Arrays.copyOfRange(file.bytes, (int) offset, (int) offset + length));
     }
+
+    /** Its errors pass by count, not by time. */
+    @Override
+    public void pauseAfterFailure() {}
 
     @Override
     public synchronized void write(String name, long offset, ByteBuffer bytes) {
@@ -202,6 +218,7 @@ public final class MemoryDisk implements Disk {
     private static final class Content {
         byte[] bytes = new byte[0];
         int size;
+        int failingReads;
         final List<Undo> unsynced = new ArrayList<>();
         final BitSet onlyCached = new BitSet();
         final BitSet unreadable = new BitSet();

@@ -6,6 +6,7 @@ import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupMessage;
 import io.minitable.protocol.NodeRef;
+import io.minitable.replication.StateMachine;
 import io.minitable.replication.consensus.Members;
 import io.minitable.replication.consensus.Message;
 import io.minitable.replication.consensus.Ticker;
@@ -378,7 +379,7 @@ final class CatchUp<R> {
             replica.rejoin();
         } else if (needsSnapshot() && !replica.isApplying()) {
             // A blank replica can use any snapshot, and only a node that is gone may have had the one that was offered.
-            long neededIndex = log.isBlank() ? 1 : Math.max(missingIndex, log.baseIndex());
+            long neededIndex = log.isBlank() ? storedIndex() : Math.max(missingIndex, log.baseIndex());
             fresh().filter(peer -> peer.snapshotIndex() >= neededIndex)
                     .max(Comparator.comparingLong(Peer::snapshotIndex))
                     .ifPresent(this::fetchSnapshot);
@@ -388,6 +389,12 @@ final class CatchUp<R> {
                     .max(Comparator.comparing(Peer::end))
                     .ifPresent(peer -> fetchEntries(peer, log.commitIndex()));
         }
+    }
+
+    /** A machine that has outlived its log may be the last copy, so no older snapshot replaces it. */
+    private long storedIndex() {
+        StateMachine<R> machine = replica.applier().machine();
+        return Math.max(Applier.FIRST_INDEX, machine == null ? 0 : machine.appliedIndex());
     }
 
     private boolean needsSnapshot() {

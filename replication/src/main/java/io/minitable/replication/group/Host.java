@@ -55,6 +55,7 @@ public final class Host<R> implements ReplicationHost<R> {
     private static final GroupMembers PARTED = GroupMembers.getDefaultInstance();
     private static final int MAX_REMNANTS = 10_000;
     private static final int CHORE_TICKS = 20;
+    private static final int RETRY_TICKS = 100;
 
     final Surroundings surroundings;
     final StateStore<R> store;
@@ -152,12 +153,13 @@ public final class Host<R> implements ReplicationHost<R> {
             if (wasRemoved(groupId)) {
                 store.destroy(groupId);
             } else {
+                log(groupId).damage().expectRecords();
                 replica(groupId).restore(machine);
             }
         });
         for (Replica<R> replica : replicas.values()) {
             // If it has ever known another member, the entries that added that one may be among the damaged.
-            if (replica.log().damage().exists()
+            if (replica.log().damage().liesInHoles()
                     && replica.isAlone()
                     && replica.log().incarnations().getOthersCount() == 0) {
                 throw SqlState.DATA_CORRUPTED.error(
@@ -542,6 +544,10 @@ public final class Host<R> implements ReplicationHost<R> {
             surroundings.sharedLog().checkDisk();
             restater.restateSome();
             meters.refresh();
+        }
+        if (surroundings.ticker().now() % RETRY_TICKS == 0
+                && logs.values().stream().anyMatch(log -> log.damage().liesInHoles())) {
+            surroundings.sharedLog().retryUnreadPages();
         }
     }
 }

@@ -166,6 +166,9 @@ final class Replica<R> implements ReplicatedGroup<R> {
         stages.sendSoon();
         Replica<R> replica = host.adopt(childId);
         if (replica != null) {
+            if (index <= recoveredIndex) {
+                replica.log.damage().expectRecords();
+            }
             if (replica.isUntouched()) {
                 Incarnation parent = incarnation;
                 replica.incarnation.countAsFirstIf(() -> parent.isFirstToApply(index));
@@ -285,10 +288,13 @@ final class Replica<R> implements ReplicatedGroup<R> {
     /** Takes a machine that survived a restart. */
     void restore(StateMachine<R> machine) {
         long appliedIndex = machine.appliedIndex();
+        if (appliedIndex > Applier.FIRST_INDEX) {
+            log.damage().expectEntriesThrough(appliedIndex);
+        }
         if (log.damage().exists()) {
             // What the machine applied may have replaced the log's last entries, so it proves nothing about them.
             log.damage().skipApplied(appliedIndex);
-        } else if (appliedIndex <= log.lastIndex()) {
+        } else {
             log.commit(appliedIndex);
         }
         applier.attach(machine);
@@ -300,6 +306,9 @@ final class Replica<R> implements ReplicatedGroup<R> {
                             .setTerm(1)
                             .setMembers(founders.toBuilder().setIndex(Applier.FIRST_INDEX))
                             .build()));
+        }
+        if (log.damage().exists() && hasJoined()) {
+            beginAgain();
         }
     }
 

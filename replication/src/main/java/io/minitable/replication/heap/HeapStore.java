@@ -7,6 +7,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.HeapCheckpoint;
 import io.minitable.protocol.NodeRef;
+import io.minitable.replication.HeldEntries;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.SnapshotSink;
 import io.minitable.replication.SnapshotSource;
@@ -43,6 +44,7 @@ public final class HeapStore<R> implements StateStore<R> {
     private final Function<Long, HeapState<R>> states;
     private final Map<Long, Machine> machines = new TreeMap<>();
     private final Set<Long> receiving = new HashSet<>();
+    private final Set<Long> unread = new HashSet<>();
 
     /**
      * Uses files that the log does not, so the two may share a disk.
@@ -73,19 +75,27 @@ public final class HeapStore<R> implements StateStore<R> {
         return machine;
     }
 
-    /** Leaves out a state that fails its checksum, so that its replica fetches another's. */
+    /** Leaves out a state that fails its checksum or cannot be read, so that its replica fetches another's. */
     @Override
     public Map<Long, StateMachine<R>> load() {
         for (String name : disk.list()) {
             if (name.startsWith(PREFIX)) {
-                Frames.get(ReadableContent.of(disk, name).bytes(), 0, HeapCheckpoint.parser(), 0)
-                        .ifPresentOrElse(
-                                checkpoint -> restore(Long.parseLong(name.substring(PREFIX.length())), checkpoint),
-                                () -> LOGGER.error(
-                                        "{} fails its checksum, and will be fetched from another replica", name));
+                var _ = restore(Long.parseLong(name.substring(PREFIX.length())), ReadableContent.of(disk, name));
             }
         }
         return new TreeMap<>(machines);
+    }
+
+    /** Tries again a file that could not be read. */
+    @Override
+    public CompletableFuture<Optional<StateMachine<R>>> mend(long groupId, HeldEntries log, List<NodeRef> members) {
+        if (!unread.contains(groupId)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return worker.call(() -> Optional.of(ReadableContent.withoutWaiting(disk, PREFIX + groupId)))
+                .exceptionally(_ -> Optional.empty())
+                .thenApply(content ->
+                        content.filter(_ -> unread.remove(groupId)).flatMap(found -> restore(groupId, found)));
     }
 
     @Override
@@ -111,9 +121,22 @@ public final class HeapStore<R> implements StateStore<R> {
 
     @Override
     public void destroy(long groupId) {
+        unread.remove(groupId);
         Optional.ofNullable(machines.remove(groupId)).ifPresent(machine -> machine.state.onRemoved());
         // A file that outlives its replica is found, and destroyed again, at the next start.
         var _ = worker.run(() -> disk.delete(PREFIX + groupId));
+    }
+
+    private Optional<StateMachine<R>> restore(long groupId, ReadableContent content) {
+        Optional<HeapCheckpoint> checkpoint = Frames.get(content.bytes(), 0, HeapCheckpoint.parser(), 0);
+        if (checkpoint.isEmpty() && content.unread().isEmpty()) {
+            LOGGER.error("{}{} fails its checksum, and will be fetched from another replica", PREFIX, groupId);
+        } else if (checkpoint.isEmpty()) {
+            LOGGER.error(
+                    "{}{} cannot be read, and will be fetched from another replica or tried again", PREFIX, groupId);
+            unread.add(groupId);
+        }
+        return checkpoint.map(sound -> restore(groupId, sound));
     }
 
     private StateMachine<R> restore(long groupId, HeapCheckpoint checkpoint) {
@@ -125,6 +148,7 @@ public final class HeapStore<R> implements StateStore<R> {
         state.restore(checkpoint.getState());
         Machine machine = new Machine(state, checkpoint);
         machines.put(groupId, machine);
+        unread.remove(groupId);
         return machine;
     }
 

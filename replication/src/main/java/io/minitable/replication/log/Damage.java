@@ -23,6 +23,7 @@ public final class Damage {
     private final List<Fragment> fragments = new ArrayList<>();
     private LogEnd lostEnd = LogEnd.NONE;
     private long lostCommitIndex;
+    private boolean inHoles;
 
     /** The latest committed point that recovery read, which may lie beyond the log's end. */
     private GroupPosition committed = GroupPosition.getDefaultInstance();
@@ -42,9 +43,39 @@ public final class Damage {
         return exists() && lostCommitIndex > log.lastIndex();
     }
 
+    /** Whether what it lacks lay in records that fail their checksums or cannot be read. */
+    public boolean liesInHoles() {
+        return exists() && inHoles;
+    }
+
+    /**
+     * Compares the log with the index that its machine has stored. An entry is synced before it is applied, so a log that never
+     * reached that far has lost its end, and nothing tells where that was.
+     */
+    public void expectEntriesThrough(long appliedIndex) {
+        if (appliedIndex > Math.max(log.lastIndex(), exists() ? lostEnd.index() : 0)) {
+            lostCommitIndex = Math.max(lostCommitIndex, appliedIndex);
+            loseEnd();
+        }
+    }
+
+    /** Notes that the group may have been here before the start. If it has no records, they may all lie in pages that were not read. */
+    public void expectRecords() {
+        if (log.isBlank() && !exists() && shared.hasUnreadPages()) {
+            loseEnd();
+        }
+    }
+
+    private void loseEnd() {
+        lostEnd = LogEnd.UNKNOWN;
+        inHoles = shared.hasUnreadPages();
+        log.restate();
+    }
+
     /** Notes that the process has gone back in time. What it appended since may differ from what others have from it. */
     public void markRewound() {
         lostEnd = LogEnd.UNKNOWN;
+        inHoles = false;
         log.truncateFrom(log.commitIndex() + 1);
         log.restate();
     }
@@ -236,6 +267,7 @@ public final class Damage {
     void restore(LogEnd storedEnd, List<Fragment> apart, GroupState state) {
         if (storedEnd.isAfter(log.end())) {
             lostEnd = storedEnd;
+            inHoles = !state.hasLostEnd() || state.getLostInHoles();
             committed = state.hasCommitted() && !state.getCommitted().hasMembers()
                     ? state.getCommitted().toBuilder()
                             .setMembers(state.getBase().getMembers())
@@ -249,7 +281,9 @@ public final class Damage {
 
     void store(GroupState.Builder state) {
         if (exists()) {
-            state.setLostEnd(lostEnd.stored()).setLostCommitIndex(lostCommitIndex);
+            state.setLostEnd(lostEnd.stored())
+                    .setLostCommitIndex(lostCommitIndex)
+                    .setLostInHoles(inHoles);
         }
     }
 

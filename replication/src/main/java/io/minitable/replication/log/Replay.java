@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One group's records, as recovery reads them. A hole may have held any of them, so the entries on its two sides are
  * separate fragments, and only a record after it tells where the log ended.
+ *
+ * <p>A hole may be gone at a later start, as when a read error has passed. So a state that was stored because of one does not
+ * overrule the records before it.
  */
 final class Replay {
     private final List<Fragment> fragments = new ArrayList<>();
@@ -22,6 +25,9 @@ final class Replay {
     private int term;
     private LogEnd end = LogEnd.NONE;
     private int holes;
+
+    /** How far the log has reached since its last state without damage, if no hole lies between. */
+    private LogEnd furthestEnd = LogEnd.UNKNOWN;
 
     /** The fragment that the next entry continues, unless the log may have changed unseen. */
     private @Nullable Fragment open;
@@ -33,6 +39,7 @@ final class Replay {
         if (holesSoFar > holes) {
             holes = holesSoFar;
             end = LogEnd.UNKNOWN;
+            furthestEnd = LogEnd.UNKNOWN;
             open = null;
             keepCopies();
         }
@@ -61,6 +68,7 @@ final class Replay {
             }
             open = extended;
             end = extended.end();
+            furthestEnd = Comparators.max(furthestEnd, end);
             term = Math.max(term, Math.max(Terms.number(entry.getTerm()), record.getTerm()));
         } else {
             add(record.getState(), position);
@@ -72,7 +80,8 @@ final class Replay {
     }
 
     private void add(GroupState newState, long position) {
-        state = newState;
+        boolean missedTheBase = newState.getLostInHoles() && newState.getBase().getIndex() < base().index();
+        state = missedTheBase ? newState.toBuilder().setBase(state.getBase()).build() : newState;
         statePosition = position;
         term = Math.max(term, state.getTerm());
         if (state.getReplacesEntries()) {
@@ -89,6 +98,9 @@ final class Replay {
         end = state.hasEnd() ? LogEnd.of(state.getEnd()) : end;
         if (state.hasLostEnd()) {
             open = null;
+            furthestEnd = state.getLostInHoles() ? Comparators.max(furthestEnd, end) : LogEnd.UNKNOWN;
+        } else {
+            furthestEnd = end;
         }
     }
 
@@ -128,21 +140,33 @@ final class Replay {
                 apart.add(fragment);
             }
         }
-        apart.addAll(strays);
         if (whole.has(end)) {
             whole.after(end.index()).clear();
         }
+        if (state.getLostInHoles()) {
+            apart.addAll(fragments.stream()
+                    .filter(fragment -> !apart.contains(fragment) && !whole.has(fragment.end()))
+                    .toList());
+        }
+        apart.addAll(strays);
         GroupPosition committed = state.getCommitted();
         if (whole.has(new LogEnd(committed.getTerm(), committed.getIndex()))) {
             whole.commitIndex = Math.max(whole.commitIndex, committed.getIndex());
         }
         log.restore(state, statePosition, term, whole);
-        LogEnd lostEnd = Comparators.max(end, LogEnd.of(state.getLostEnd()));
+        LogEnd lostEnd = Comparators.max(end, lostEnd());
         // A node that never had entries of the group, or has left it, has promised nothing.
         if (!log.isBlank() || state.hasLostEnd() || apart.stream().anyMatch(this::isAfterRemoval)) {
             log.damage().restore(lostEnd, apart, state);
         }
         return log;
+    }
+
+    private LogEnd lostEnd() {
+        LogEnd stored = LogEnd.of(state.getLostEnd());
+        return stored.equals(LogEnd.UNKNOWN) && furthestEnd.index() >= state.getLostCommitIndex()
+                ? furthestEnd
+                : stored;
     }
 
     private boolean isAfterRemoval(Fragment fragment) {

@@ -9,6 +9,7 @@ import io.minitable.replication.disk.Bookmark;
 import io.minitable.replication.disk.Disk;
 import io.minitable.replication.disk.Frames;
 import io.minitable.replication.disk.ReadableContent;
+import io.minitable.replication.disk.UnreadPages;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,7 +39,7 @@ final class Segments {
     private final Disk disk;
     private final Set<Integer> outdated = new HashSet<>();
     private final Map<Integer, SegmentFile> files = new ConcurrentHashMap<>();
-    private final Set<Integer> withBadSectors = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, UnreadPages> unread = new ConcurrentHashMap<>();
     private final Queue<String> spares = new ConcurrentLinkedQueue<>();
 
     Segments(Disk disk) {
@@ -103,7 +104,7 @@ final class Segments {
             Entry last = entries.get(to - 1);
             SegmentFile file = file(segment(start));
             String name = file.name();
-            ByteBuffer bytes = disk.read(name, offset(start), (int) (last.position - start) + last.sizeBytes);
+            ByteBuffer bytes = read(segment(start), offset(start), (int) (last.position - start) + last.sizeBytes);
             for (Entry entry : entries.subList(from, to)) {
                 GroupLogRecord record = Frames.get(
                                 bytes,
@@ -122,9 +123,27 @@ final class Segments {
         return contents;
     }
 
+    /** Good records may lie on both sides of a bad sector. */
+    private ByteBuffer read(int segment, int offset, int length) {
+        UnreadPages pages = unread.get(segment);
+        return pages == null ? disk.read(name(segment), offset, length) : pages.readAround(offset, length);
+    }
+
+    boolean hasUnreadPages() {
+        return !unread.isEmpty();
+    }
+
+    boolean doesAnUnreadPageReadAgain() {
+        return unread.values().stream().anyMatch(UnreadPages::doesAnyReadAgain);
+    }
+
     /** Visits a segment's good records, and the holes between them. */
     SegmentScan scan(int segment, boolean last, SegmentScan.Visitor visitor) {
-        ByteBuffer bytes = content(segment);
+        ReadableContent content = ReadableContent.of(disk, name(segment));
+        if (!content.unread().isEmpty()) {
+            unread.put(segment, content.unread());
+        }
+        ByteBuffer bytes = content.bytes();
         SegmentScan scan = new SegmentScan(file(segment), bytes, visitor);
         boolean hasHeader = hasHeader(file(segment), bytes);
         if (file(segment).secret().isEmpty() || (hasHeader && bytes.getShort(4) < FORMAT)) {
@@ -138,24 +157,17 @@ final class Segments {
     boolean copyAside(int segment, int damagedOffset) {
         return disk.putAside(
                 name(segment) + "-at-" + damagedOffset,
-                content(segment),
+                ReadableContent.withoutWaiting(disk, name(segment)).bytes(),
                 "A file of the replication log that failed its checksum at byte " + damagedOffset + ".");
     }
 
+    /** Fails unless it has all that the scan had, since the file is given up afterwards. */
     void copyAside(int segment, long groupId) {
         var _ = disk.putAside(
                 name(segment) + "-of-" + groupId,
-                content(segment),
+                read(segment, 0, Math.toIntExact(disk.size(name(segment)))),
                 "A file of the replication log with good entries of group " + groupId
                         + " from beyond a hole, which may be their last copy.");
-    }
-
-    private ByteBuffer content(int segment) {
-        ReadableContent content = ReadableContent.of(disk, name(segment));
-        if (!content.isWhole()) {
-            withBadSectors.add(segment);
-        }
-        return content.bytes();
     }
 
     /**
@@ -163,11 +175,8 @@ final class Segments {
      * So may a sync that failed, and no later one would then write it.
      */
     void keep(int segment, int lastWriteOffset, int endOffset) {
-        if (withBadSectors.contains(segment)) {
-            // This fails if an end that looks torn only cannot be read. It may be the last copy, and be readable later.
-            var _ = disk.read(
-                    name(segment), lastWriteOffset, Math.toIntExact(disk.size(name(segment))) - lastWriteOffset);
-        }
+        // An end that looks torn only because it was not read may be the last copy, and be readable later.
+        Optional.ofNullable(unread.get(segment)).ifPresent(pages -> pages.requireNoneFrom(lastWriteOffset));
         if (endOffset == HEADER_BYTES) {
             delete(segment);
         } else {
@@ -186,7 +195,7 @@ final class Segments {
 
     /** Ends the use of a segment, and keeps its file for a later one unless enough are waiting. */
     void retire(int segment) {
-        if (!withBadSectors.remove(segment) && spares.size() < MAX_SPARES && files.containsKey(segment)) {
+        if (unread.remove(segment) == null && spares.size() < MAX_SPARES && files.containsKey(segment)) {
             disk.rename(name(segment), SPARE_PREFIX + segment);
             files.remove(segment);
             spares.add(SPARE_PREFIX + segment);

@@ -9,6 +9,7 @@ import io.minitable.replication.disk.Frames;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Pace;
+import io.minitable.rpc.RestartNeeded;
 import io.minitable.rpc.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ public final class SharedLog {
     private boolean bookmarked;
     private int recordsInSegment;
     private boolean writing;
+    private boolean retrying;
     private boolean closed;
     private long unsyncedBytes;
     private long cachedBytes;
@@ -224,6 +226,25 @@ public final class SharedLog {
     public void checkDisk() {
         haltOnFailure(reader.call(segments::freeBytes).thenAccept(this::noteFreeSpace));
         haltOnFailure(reader.call(segments::keepBookmark).thenAccept(kept -> bookmarked = kept));
+    }
+
+    /** Only a start reads the log, so the node starts again if a page that the last one could not read has come back. */
+    public void retryUnreadPages() {
+        if (segments.hasUnreadPages() && !retrying) {
+            retrying = true;
+            haltOnFailure(reader.call(segments::doesAnUnreadPageReadAgain).thenAccept(reads -> {
+                retrying = false;
+                if (reads && !closed) {
+                    throw environment.halt(
+                            "a part of the log that could not be read has come back", new RestartNeeded());
+                }
+            }));
+        }
+    }
+
+    /** Whether recovery could not read all of the files that are still in use. */
+    boolean hasUnreadPages() {
+        return segments.hasUnreadPages();
     }
 
     private void noteFreeSpace(long bytes) {

@@ -3,9 +3,11 @@ package io.minitable.replication.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -52,6 +54,14 @@ class DiskTest {
             assertThat(restarted.bookmark()).contains(new Bookmark(3, 5));
             restarted.removeBookmark();
             assertThat(restarted.bookmark()).isEmpty();
+        }
+    }
+
+    @Test
+    void aFileThatCannotBeLookedAtIsNotLeftOutOfTheList() throws IOException {
+        Files.createSymbolicLink(folder.resolve("loop"), folder.resolve("loop"));
+        try (Disk disk = new FileDisk(folder)) {
+            assertThatThrownBy(disk::list).isInstanceOf(UncheckedIOException.class);
         }
     }
 

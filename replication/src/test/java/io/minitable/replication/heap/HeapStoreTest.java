@@ -1,0 +1,74 @@
+package io.minitable.replication.heap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.minitable.core.Settings;
+import io.minitable.replication.ReplicatedGroup;
+import io.minitable.replication.ReplicationHost;
+import io.minitable.replication.disk.MemoryDisk;
+import io.minitable.simulation.VirtualProcess;
+import io.minitable.simulation.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HeapStoreTest {
+    private static final long GROUP = 1;
+    private static final ByteString COMMAND = ByteString.copyFromUtf8("kept");
+
+    private final World world = new World(1);
+    private final Settings settings = new Settings(Map.of());
+    private final MemoryDisk disk = new MemoryDisk();
+
+    @Test
+    void aStateThatNoMemberCouldReadIsTakenWhenItReadsAgain() {
+        VirtualProcess first = world.start("node", settings);
+        HeapStore<Boolean> store = new HeapStore<>(first, disk, _ -> new LastCommand());
+        ReplicationHost<Boolean> host = ReplicationHost.start(first, "test", disk, store);
+        world.await(host.create(GROUP, store.create(GROUP, List.of(first.self()))));
+        world.runFor(Duration.ofSeconds(5));
+        world.await(host.group(GROUP).orElseThrow().propose(COMMAND));
+        world.await(host.flush());
+        first.crash();
+        disk.makeUnreadable("state-1", 0);
+
+        VirtualProcess second = world.start(first.self(), settings);
+        LastCommand state = new LastCommand();
+        ReplicatedGroup<Boolean> group = ReplicationHost.start(
+                        second, "test", disk, new HeapStore<>(second, disk, _ -> state))
+                .group(GROUP)
+                .orElseThrow();
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(state.save()).isEmpty();
+        disk.makeReadable("state-1");
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(state.save()).isEqualTo(COMMAND);
+        assertThat(world.await(group.propose(COMMAND))).isTrue();
+    }
+
+    private static final class LastCommand implements HeapState<Boolean> {
+        private ByteString last = ByteString.EMPTY;
+
+        @Override
+        public Boolean apply(long index, ByteString command) {
+            last = command;
+            return true;
+        }
+
+        @Override
+        public ByteString save() {
+            return last;
+        }
+
+        @Override
+        public void restore(ByteString saved) {
+            last = saved;
+        }
+
+        @Override
+        public void onChange(ReplicatedGroup<Boolean> group) {}
+    }
+}
