@@ -16,6 +16,9 @@ and the tablet returned to the lost history. If the lost history had had more le
 **What failed.** The first fix had a leader begin a new term when a member had applied more than it had. That missed a leader whose log had grown longer, and stays only for leaders that are restored with their memory.
 Letting every contradicted replica go broke `ForceLossesTest`: the one server that had seen a move gave way to old copies that were out of service, so the force lost its writes. Such a replica now waits for the controllers' verdict.
 
+**A fault of the fix,** in seed 87 at d453613f. A tablet had moved twice, and the one server that had stayed went back to before that. None of its voters was of the live history, so it never gave way, and a new learner copied it.
+Most voters of later members that include the node now count too. That seed passes on that commit with this change; no staged test has the case yet.
+
 **Considered.** Terms from the date, so that the later history wins. They trust clocks, and change what the controllers read into a term.
 
 **Cost.** The log has format 3, which earlier builds refuse. An entry takes 8 bytes more on disk and 4 on the wire, and a trimmed group's state record up to 512. Speed was not measured.

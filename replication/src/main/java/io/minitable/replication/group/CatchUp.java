@@ -55,6 +55,9 @@ final class CatchUp<R> {
     /** When each member of another history last showed that it is. */
     private final Map<Long, Long> partedTicks = new LinkedHashMap<>();
 
+    /** Later members, of another history, that include this node. None of their voters need be among this log's. */
+    private GroupMembers rivalMembers = GroupMembers.getDefaultInstance();
+
     private GroupMembers newestMembers = GroupMembers.getDefaultInstance();
     private @Nullable NodeRef contact;
     private CompletableFuture<Void> transfer = Futures.done();
@@ -315,6 +318,10 @@ final class CatchUp<R> {
      */
     private void noteParted(NodeRef sender, GroupMessage.Report report) {
         partedTicks.put(sender.getId(), ticker.now());
+        if (report.getMembers().getIndex() > log.committedMembers().getIndex()
+                && Members.isMember(report.getMembers(), surroundings.selfId())) {
+            rivalMembers = report.getMembers();
+        }
         if (isOutvoted()
                 && !replica.isApplying()
                 && (report.getShapeIndex() >= replica.shapeIndex() || host.store.isWrittenOff(log.groupId()))) {
@@ -324,7 +331,10 @@ final class CatchUp<R> {
 
     private boolean isOutvoted() {
         partedTicks.values().removeIf(tick -> ticker.since(tick) >= FRESH_TICKS);
-        List<NodeRef> voters = log.committedMembers().getVotersList();
+        return haveParted(log.committedMembers().getVotersList()) || haveParted(rivalMembers.getVotersList());
+    }
+
+    private boolean haveParted(List<NodeRef> voters) {
         return 2
                         * voters.stream()
                                 .filter(voter -> partedTicks.containsKey(voter.getId()))
@@ -341,7 +351,8 @@ final class CatchUp<R> {
 
     private void inquire() {
         Map<Long, NodeRef> targets = Members.others(
-                List.of(log.committedMembers(), log.effectiveMembers(), newestMembers), surroundings.selfId());
+                List.of(log.committedMembers(), log.effectiveMembers(), newestMembers, rivalMembers),
+                surroundings.selfId());
         if (contact != null) {
             targets.put(contact.getId(), contact);
         }
