@@ -107,3 +107,4 @@ specification that it was built to. None of them is in this repository.
 - [The speed of the features beside the main job](other-features.md)
 - [What TLS costs](tls-cost.md)
 - [The write path against the first release, on quiet cores](write-path-against-the-release.md)
+- [What the fixes since the second release cost](cost-of-the-fixes.md)
