@@ -21,7 +21,7 @@ A damaged replica stores its short end, and the next start cut the whole log bac
 - A group that has a machine, or whose split is applied again, but has no records counts as damaged while any page is unread.
 - A node with a damaged replica tries the pages every 5 s, and starts again in place when one reads.
 - The controllers' state is read again while no member offers one. An arbiter's file is renamed instead of deleted, and merged at a later start.
-- A listing of the folder fails if a file cannot be looked at.
+- A file that cannot be looked at is still listed.
 
 The new tests found one more fault. Entries on both sides of a lasting bad sector could be read back in one piece, which halted the node after each start. Reads now go around the sector.
 

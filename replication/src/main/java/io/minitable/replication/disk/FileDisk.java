@@ -10,11 +10,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -49,22 +47,12 @@ public final class FileDisk implements Disk {
     public List<String> list() {
         return call(() -> {
             try (Stream<Path> files = Files.list(folder)) {
-                return files.filter(FileDisk::isFile)
+                // Asked the other way round, any error would hide a file.
+                return files.filter(file -> !Files.isDirectory(file))
                         .map(file -> file.getFileName().toString())
                         .filter(name -> !name.endsWith(UNFINISHED))
                         .sorted()
                         .toList();
-            }
-        });
-    }
-
-    /** {@link Files#isRegularFile} would hide a file behind any error. */
-    private static boolean isFile(Path path) {
-        return call(() -> {
-            try {
-                return Files.readAttributes(path, BasicFileAttributes.class).isRegularFile();
-            } catch (NoSuchFileException _) {
-                return false;
             }
         });
     }

@@ -61,7 +61,7 @@ class DiskTest {
     void aFileThatCannotBeLookedAtIsNotLeftOutOfTheList() throws IOException {
         Files.createSymbolicLink(folder.resolve("loop"), folder.resolve("loop"));
         try (Disk disk = new FileDisk(folder)) {
-            assertThatThrownBy(disk::list).isInstanceOf(UncheckedIOException.class);
+            assertThat(disk.list()).containsExactly("loop");
         }
     }
 
