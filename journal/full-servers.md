@@ -29,7 +29,7 @@ level 0 needs room for a second copy of its inputs.
 
 The final code was then run three times beside the old, all at once, at 70,000 changes a second: **4.53, 4.58 and 4.60 against 7.30, 7.32 and 7.35**, with peaks of 1.26 to 1.33
 against 1.20 to 1.22. So the target of 4 is missed. The table's 4.0 was probably flattered by its rate, at which compactions fall behind and merge more at a time.
-Rows that do not compress, overwritten evenly, gave 7.8 and a peak of 1.64, against 8.4 and 1.40 in the first round.
+Rows that do not compress, overwritten evenly, gave 7.8 and a peak of 1.64, against 8.4 and 1.40 before.
 
 A get took 24 to 41 µs in all variants, in no order that meant anything. Whole filters in place of partitioned ones did not stand out (26, 29
 and 25), and the library has no symbols to profile with. **Gets are no cheaper.**

@@ -1,7 +1,7 @@
 # Storage layout and the cost of a write
 
 **The problem.** The target is twice PostgreSQL's mutations a CPU-second. At `baseline` we did 0.8 times in batches and 1.1
-times singly (`bench/writes`, 3 million rows). The first round of work ended at 1.4 and 1.7. [The second](write-cost.md)
+times singly (`bench/writes`, 3 million rows). The work on this page ended at 1.4 and 1.7. [Later work](write-cost.md)
 changed some of the options below. `docs/performance.md` has the runs.
 
 ## Strata

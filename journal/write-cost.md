@@ -10,7 +10,7 @@ async-profiler on the three tablet servers, in a stretch without compaction: Roc
 writes 19%, flushes 6%, the log 5%, parsing 1%. Compaction comes on top. A throwaway program then wrote the workload's mix
 straight to RocksDB, with the variants of each table running at once. Cells are CPU µs a mutation.
 
-**Sorting first.** The earlier round had found no gain from it. That was wrong, though we do not know why.
+**Sorting first.** An earlier trial had found no gain from it. That was wrong, though we do not know why.
 
 | 1.5 million rows | sort | insert | flush | sum |
 | --- | --- | --- | --- | --- |

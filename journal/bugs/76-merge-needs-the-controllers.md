@@ -1,6 +1,6 @@
 # A merge took keys down for as long as the controllers were away
 
-**Found by** review in an earlier round, and shown on real processes by an independent tester (a model).
+**Found by** review, and shown on real processes by an independent tester (a model).
 
 **How it showed.** The controllers were paused between a merge's freeze and its absorption. The frozen keys took no read or write until they resumed, though writes should not need them. Merges start by themselves.
 

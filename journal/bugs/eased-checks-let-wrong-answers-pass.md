@@ -12,7 +12,6 @@
 
 **Cost.** A top list by an expression of the key was refused again beside many groups of one key, until [a narrower excuse](42-group-of-one-key-is-scaled.md) was found.
 
-**Left.** A tie behind arithmetic was [mended later](41-sample-says-there-are-no-errors.md). A sum that cancels keeps its doubles under `UNION`, `SELECT DISTINCT`
-and `unnest`, and its second run can fail on another column of over 38 digits. No fix of those was tried.
+**Mended later.** [A tie behind arithmetic](41-sample-says-there-are-no-errors.md), and [a sum that cancels](33-exact-numbers-through-doubles.md) under `UNION`, `SELECT DISTINCT` or `unnest`.
 
-**Tests.** `RareRowsTest`, and `CancellingSumsTest`. What is left is expected to fail there.
+**Tests.** `RareRowsTest` and `CancellingSumsTest`.

@@ -14,7 +14,7 @@ Deletes are exempt, so that `erase` can remove such a row that is already stored
 
 **Cost.** `writeAll` and its kin encode each row twice, on the caller's thread; not timed. `put`, `insert` and `update` do not.
 
-**Left.** Bytes of another table that are also a valid row of this one cannot be told apart. Cells past the table's last column are not looked at: refusing them,
-as the first fix did, kept a program from writing back a row that has a newer column (`aRowWithANewerColumnCanBeWrittenBack`).
+**Left.** Bytes of another table that are also a valid row of this one cannot be told apart. The client does not look at cells past its last column: refusing them,
+as the first fix did, kept a program from writing back a row that has a newer column (`aRowWithANewerColumnCanBeWrittenBack`). [The leader checks those](java-row-of-a-wider-table.md).
 
 **Test.** `JavaClientTest.bytesThatWereMadeForAnotherTableAreThrownAtOnce`.
