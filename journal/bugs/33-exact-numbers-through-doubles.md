@@ -28,7 +28,7 @@ So did six digits for the logarithms of one row: `max(abs(ln(a) - ln(a + 0.5)))`
 That costs one more sum of doubles for each such sum or variance, on the source and on whole samples. A top list by such a sum is no longer cut on the shards, since the group that is cut might be the one that
 cancelled. Neither was timed. Estimates are untouched.
 
-**Left.** Arrays of quotients are compared as doubles, with the notice. A value that was cut loses its size in an array, a scalar subquery, a shared `WITH` query or an aggregate such as `max`, so arithmetic on it afterwards shows 15 digits, of which nine
+**Left.** Sorts, groups and `INTERSECT` still use doubles, with the notice. A value that was cut loses its size in an array, a scalar subquery, a shared `WITH` query or an aggregate such as `max`, so arithmetic on it afterwards shows 15 digits, of which nine
 or more are right. A sum with `random()` in its terms is not tested.
 
 **Tests.** `CancellingSumsTest`, and in `SameAsPostgresTest`: `numericsHaveTheSameDigits` and `aggregatesOfQuotientsKeepWhatIsLeftWhenTheirDigitsCancel`.

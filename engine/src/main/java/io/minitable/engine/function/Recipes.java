@@ -55,6 +55,7 @@ public final class Recipes {
                 BigDecimal last = stack.pop();
                 yield binary(word, stack.pop(), last);
             }
+            case "width_bucket" -> bucket();
             case "least" -> extreme(BigDecimal::min);
             case "greatest" -> extreme(BigDecimal::max);
             case "stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop" -> spread(word);
@@ -101,6 +102,16 @@ public final class Recipes {
             chosen = choose.apply(stack.pop(), chosen);
         }
         return chosen;
+    }
+
+    /** The operands are a value, two bounds that differ, and a count. */
+    private BigDecimal bucket() {
+        BigDecimal count = stack.pop();
+        BigDecimal last = stack.pop();
+        BigDecimal first = stack.pop();
+        BigDecimal passed =
+                stack.pop().subtract(first).multiply(count).divide(last.subtract(first), 0, RoundingMode.FLOOR);
+        return passed.min(count).add(BigDecimal.ONE).max(BigDecimal.ZERO);
     }
 
     /** The operands are a count, a sum and a sum of squares. */

@@ -9,6 +9,7 @@ import io.minitable.gateway.wire.Formats;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Parameters;
+import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.value.PgType;
@@ -137,7 +138,9 @@ final class CursorCommands {
         BoundQuery arguments = context.bindValues(execute.arguments(), target.parameterTypes(), parameters);
         return new Plan(arguments.parameterTypes(), target.columns(), () -> {
             context.requireNoReadPastSample(arguments);
-            Plan plan = dispatcher.plan(statement, target.with(context.values(arguments)), context);
+            var exact = new BoundQuery(
+                    ExactDigits.required(arguments.relation()), arguments.parameterTypes(), arguments.variables());
+            Plan plan = dispatcher.plan(statement, target.with(context.values(exact)), context);
             target.requireSameColumns(plan.columns());
             return plan.action().get();
         });

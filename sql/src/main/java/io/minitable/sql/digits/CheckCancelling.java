@@ -37,12 +37,14 @@ import java.util.function.BiFunction;
  * </pre>
  *
  * @param leavesDoubles whether anything that is not approximate is made of a floating numeric
- * @param makesFloats whether a float is made of one, which has no notice
+ * @param passesOn whether a float or a key is made of one
  * @param decides whether this run rounds or compares doubles that have no recipe
  */
-record CheckCancelling(
-        Variables variables, Effort effort, boolean leavesDoubles, boolean makesFloats, boolean decides) {
-    /** Roundings and comparisons allow for three lost digits. */
+record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles, boolean passesOn, boolean decides) {
+    /** Roundings and comparisons allow for two lost digits. */
+    private static final double MOST_LOST_IF_DECIDED = 1e2;
+
+    /** The last three digits of a float may vary. */
     private static final double FEW_LOST = 1e3;
 
     /** Many terms of both signs often lose three digits, and exact ones can take a hundred times as long. */
@@ -60,8 +62,11 @@ record CheckCancelling(
     /** No value is this far below its size. */
     private static final double NEVER = 1e300;
 
-    /** @param bound the query as it was before it got its recipes */
-    static Relation apply(Relation query, Relation bound, Variables variables, Effort effort) {
+    /**
+     * @param bound the query as it was before it got its recipes
+     * @param hasKeys whether it sorts or groups by doubles
+     */
+    static Relation apply(Relation query, Relation bound, Variables variables, Effort effort, boolean hasKeys) {
         if (!Trees.containsScalar(query, part -> part.type().isFloatingNumeric())) {
             return query;
         }
@@ -69,20 +74,22 @@ record CheckCancelling(
                 bound,
                 part -> !isApproximate(part.type())
                         && part.children().stream().anyMatch(child -> isApproximate(child.type())));
-        boolean decides = (effort == Effort.FUNCTIONS && leavesDoubles)
-                || Trees.containsScalar(
-                        query, part -> PlanFunction.OFF_BOUNDARY.is(part) || PlanFunction.TOO_CLOSE.is(part));
+        boolean decides = Trees.containsScalar(
+                query,
+                part -> PlanFunction.OFF_BOUNDARY.is(part)
+                        || PlanFunction.TOO_CLOSE.is(part)
+                        || PlanFunction.TERMS_SIZE.is(part));
         boolean makesFloats = Trees.containsScalar(
                 bound,
                 part -> part instanceof Scalar.Cast cast
                         && cast.type().is(PgType.FLOAT8)
                         && cast.value().type().isFloatingNumeric());
-        var checks = new CheckCancelling(variables, effort, leavesDoubles, makesFloats, decides);
+        var checks = new CheckCancelling(variables, effort, leavesDoubles, makesFloats || hasKeys, decides);
         Relation checked = Trees.rewrite(query, checks::rewrite);
         return leavesDoubles && checked instanceof Project top ? checks.shown(top) : checked;
     }
 
-    private static boolean isApproximate(SqlType type) {
+    static boolean isApproximate(SqlType type) {
         return (type.is(PgType.NUMERIC_ARRAY) ? type.element() : type).isFloatingNumeric();
     }
 
@@ -100,12 +107,12 @@ record CheckCancelling(
     }
 
     private Relation rewrite(Relation operator) {
-        if (operator.inputs().size() > 1
-                || operator.scalars().stream().noneMatch(scalar -> isApproximate(scalar.type()))) {
+        if (operator.scalars().stream()
+                .noneMatch(scalar -> Scalars.contains(scalar, part -> isApproximate(part.type())))) {
             return operator;
         }
         var sizes = new TermSizes(new RecipeSource(variables, CompareExactly.rowsOf(operator)), variables);
-        Relation checked = operator.map(input -> input, scalar -> checked(scalar, sizes));
+        Relation checked = operator.map(input -> input, scalar -> checked(withSizesOfTerms(scalar, sizes), sizes));
         return switch (checked) {
             case Aggregation groups ->
                 withTotalsChecked(
@@ -114,11 +121,27 @@ record CheckCancelling(
                         sizes,
                         (rows, folds) -> new Aggregation(rows, groups.keys(), groups.groupingSets(), folds));
             case Windowing windowing -> withTotalsChecked(operator, windowing.windows(), sizes, Windowing::new);
-            case Relation.Sort _ -> operator;
+            case Relation.Sort sort -> new Relation.Sort(sizes.source().rows(), sort.keys());
+            case Relation.Join join ->
+                CompareExactly.withColumnsOf(
+                        operator,
+                        new Relation.Join(
+                                join.kind(),
+                                sizes.source().rows().inputs().getFirst(),
+                                sizes.source().rows().inputs().getLast(),
+                                join.condition()));
             default ->
                 CompareExactly.withColumnsOf(
                         operator, checked.map(_ -> sizes.source().rows(), scalar -> scalar));
         };
+    }
+
+    private static Scalar withSizesOfTerms(Scalar scalar, TermSizes sizes) {
+        return Trees.replace(
+                scalar,
+                part -> PlanFunction.TERMS_SIZE.is(part)
+                        ? sizes.of(part.children().getFirst()).orElse(part)
+                        : part);
     }
 
     /** A column has been checked where it was computed. */
@@ -132,7 +155,7 @@ record CheckCancelling(
     }
 
     private Scalar withOperandsChecked(Scalar value, TermSizes sizes) {
-        if (!isApproximate(value.type())) {
+        if (!isApproximate(value.type()) && !(value instanceof Aggregate || value instanceof Scalar.Window)) {
             return value;
         }
         boolean addsSizes = TermSizes.follows(value) || isTotal(value);
@@ -205,18 +228,31 @@ record CheckCancelling(
         Optional<Scalar> recipe =
                 cheap.or(() -> source.with(Effort.FUNCTIONS, variables).recipe(value));
         boolean canBeExact = recipe.isPresent() || hasRecipe(value, source, Effort.EVERYWHERE);
-        boolean isStrict = cheap.isPresent() || decides || (makesFloats && hasRecipe(value, source, Effort.TOTALS));
-        Scalar test = PlanFunction.HAS_CANCELLED.call(
-                SqlType.BOOLEAN,
-                value,
-                size,
-                Numbers.real(canBeExact || decides ? LARGE : HUGE),
-                Numbers.real(isStrict ? FEW_LOST : MANY_LOST),
-                Numbers.real(!canBeExact ? NEVER : cheap.isEmpty() && recipe.isPresent() ? MOST_LOST : MANY_LOST));
+        // From a size of 0, there is no exception for small terms or for a zero.
+        Scalar test;
+        if (canBeExact && decides) {
+            test = hasCancelled(value, size, 0, MOST_LOST_IF_DECIDED, NEVER);
+        } else if (passesOn && hasRecipe(value, source, Effort.TOTALS)) {
+            test = hasCancelled(value, size, 0, FEW_LOST, NEVER);
+        } else if (canBeExact) {
+            test = hasCancelled(
+                    value,
+                    size,
+                    LARGE,
+                    cheap.isPresent() ? FEW_LOST : MANY_LOST,
+                    cheap.isEmpty() && recipe.isPresent() ? MOST_LOST : MANY_LOST);
+        } else {
+            test = hasCancelled(value, size, decides ? LARGE : HUGE, decides ? FEW_LOST : MANY_LOST, NEVER);
+        }
         Scalar otherwise = recipe.map(found -> Recipe.valueOf(found, value.type()))
                 .orElseGet(() -> PlanFunction.CANCELLED.call(value.type(), size));
         boolean isCutLater = decides || (leavesDoubles && canBeExact);
         return new Call("case", List.of(test, otherwise, isCutLater ? value : cut(value, size)), value.type());
+    }
+
+    private static Scalar hasCancelled(Scalar value, Scalar size, double large, double ifLarge, double ifSmall) {
+        return PlanFunction.HAS_CANCELLED.call(
+                SqlType.BOOLEAN, value, size, Numbers.real(large), Numbers.real(ifLarge), Numbers.real(ifSmall));
     }
 
     private boolean hasRecipe(Scalar value, RecipeSource source, Effort spent) {

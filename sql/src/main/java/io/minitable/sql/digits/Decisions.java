@@ -59,15 +59,11 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
             when !textOnly
                     && cast.value().type().isFloatingNumeric()
                     && (cast.type().is(PgType.FLOAT8) || cast.type().is(PgType.FLOAT4)) -> asFloat(cast);
+            case Call call when !textOnly && placesDouble(call) -> placed(call);
             case Call call
             when !textOnly
                     && !call.arguments().isEmpty()
                     && call.arguments().getFirst().type().isFloatingNumeric() -> call(call);
-            case Call call
-            when !textOnly && comparesElements(call) -> {
-                onDoubles.run();
-                yield call;
-            }
             default -> part;
         };
         if (!decided.equals(part) && Trees.size(decided) > MAX_PARTS) {
@@ -76,11 +72,41 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
         return decided;
     }
 
-    private static boolean comparesElements(Call call) {
-        return call.name().matches("[=<>@&]+|in|is distinct from|array_(positions?|remove|replace|sort)")
-                && call.arguments().stream()
-                        .anyMatch(array -> array.type().is(PgType.NUMERIC_ARRAY)
-                                && array.type().element().isFloatingNumeric());
+    private static boolean placesDouble(Call call) {
+        return call.name().equals("width_bucket")
+                ? call.arguments().stream().anyMatch(operand -> operand.type().isFloatingNumeric())
+                : call.name().matches("[=<>@&]+|in|is distinct from|equals any|array_(positions?|remove|replace|sort)")
+                        && call.arguments().stream()
+                                .anyMatch(array -> array.type().is(PgType.NUMERIC_ARRAY)
+                                        && array.type().element().isFloatingNumeric());
+    }
+
+    private Scalar placed(Call call) {
+        if (!guards(call) || call.name().equals("array_sort")) {
+            onDoubles.run();
+            return call;
+        }
+        return switch (call.name()) {
+            case "equals any" -> new Placings(source).inArray(call);
+            case "width_bucket" -> call.arguments().size() == 2 ? amongBounds(call) : new Placings(source).bucket(call);
+            default -> Placings.amongElements(call);
+        };
+    }
+
+    /** Of {@code width_bucket} with an array. If that is written out, it counts the bounds that the value has reached. */
+    private Scalar amongBounds(Call call) {
+        Scalar value = call.arguments().getFirst();
+        return Placings.writtenElements(call.arguments().getLast())
+                .flatMap(bounds -> bounds.stream()
+                        .map(bound -> Scalars.cast(
+                                compared(new Call(">=", List.of(value, bound), SqlType.BOOLEAN)), SqlType.INTEGER))
+                        .reduce((one, other) -> Scalars.call("+", one, other)))
+                .orElseGet(() -> new Placings(source).inArray(call));
+    }
+
+    /** No digit of an estimate or of a random number is certain, so their doubles may decide. */
+    private boolean guards(Scalar decision) {
+        return effort != Effort.PLAIN && !Scalars.isVolatile(decision);
     }
 
     private Scalar call(Call call) {
@@ -101,10 +127,6 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
                         ? rounded(call, first, digits)
                         : call;
             case "to_char" -> formatted(call);
-            case "width_bucket", "equals any" -> {
-                onDoubles.run();
-                yield call;
-            }
             default -> call;
         };
     }
@@ -162,11 +184,8 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
 
     private Scalar compared(Call call) {
         List<Scalar> recipes = source.operands(call.arguments()).orElse(null);
-        if (recipes == null
-                && effort != Effort.PLAIN
-                && Comparisons.isComparison(call.name())
-                && !Scalars.isVolatile(call)) {
-            return unlessTooClose(call);
+        if (recipes == null && guards(call)) {
+            return Comparisons.isComparison(call.name()) ? unlessTooClose(call) : Placings.amongCandidates(call);
         } else if (recipes == null) {
             onDoubles.run();
             return call;
@@ -188,11 +207,9 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
 
     private Scalar unlessTooClose(Call comparison) {
         Scalar gap = PlanFunction.DISTANCE.call(SqlType.DOUBLE, comparison.arguments());
-        Scalar size =
-                Scalars.call("abs", Numbers.asDouble(comparison.arguments().getLast()));
         Scalar error = PlanFunction.SUM.call(
                 SqlType.DOUBLE,
-                PlanFunction.PRODUCT.call(SqlType.DOUBLE, Numbers.real(ErrorBounds.RELATIVE), size),
+                Boundaries.marginOf(comparison.arguments().getLast()),
                 slack(comparison.arguments().getFirst(), 0));
         return Scalars.call(
                 "case",
@@ -203,7 +220,10 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
 
     /** The error of a sum whose terms cancel. It is allowed for where that costs only a second run. Those who ask for many digits have small terms. */
     private Scalar slack(Scalar value, int digits) {
-        Scalar unseen = Numbers.real(effort.coversAggregates() ? 0 : CANCELLED / Math.pow(10, digits / 2.0));
+        Scalar unseen = PlanFunction.SUM.call(
+                SqlType.DOUBLE,
+                Numbers.real(effort.coversAggregates() ? 0 : CANCELLED / Math.pow(10, digits / 2.0)),
+                Boundaries.errorOf(value));
         return ErrorBounds.ofWrittenTerms(value)
                 .<Scalar>map(error -> PlanFunction.SUM.call(SqlType.DOUBLE, unseen, error))
                 .orElse(unseen);
@@ -237,7 +257,9 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
     /** Cutting compares the value with the whole units, which are where sums of quotients tend to land. */
     private Scalar ofDouble(Scalar rounding, Scalar value, int digits) {
         String name = rounding instanceof Call call ? call.name() : "round";
-        if (name.equals("sign") || (effort == Effort.PLAIN && !name.equals("round"))) {
+        if (name.equals("sign") && guards(value)) {
+            return Boundaries.unlessNear(Boundaries.sizeOf(value), slack(value, 0), rounding);
+        } else if (name.equals("sign") || (effort == Effort.PLAIN && !name.equals("round"))) {
             onDoubles.run();
         }
         return name.equals("sign")
@@ -250,7 +272,7 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
     private Scalar certainTo(Scalar value, int digits, boolean toNearest) {
         Scalar enough = PlanFunction.CERTAIN_BELOW.call(
                 value.type(), value, Numbers.real(Math.pow(10, DOUBLE_DIGITS - digits)));
-        return effort != Effort.PLAIN && !Scalars.isVolatile(value)
+        return guards(value)
                 ? PlanFunction.OFF_BOUNDARY.call(
                         value.type(),
                         enough,

@@ -1,8 +1,11 @@
 package io.minitable.sql.digits;
 
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
@@ -44,9 +47,23 @@ public record ExactDigits(Relation relation, List<String> floatingColumns, boole
         Relation withRecipes = columns.equals(top.bindings()) ? query : new Project(rows, columns);
         return new ExactDigits(
                 OuterDigits.unmarked(
-                        estimated ? withRecipes : CheckCancelling.apply(withRecipes, bound, variables, effort)),
+                        estimated
+                                ? withRecipes
+                                : CheckCancelling.apply(
+                                        withRecipes, bound, variables, effort, comparisons.comparesDoubles())),
                 floating,
                 comparisons.comparesDoubles());
+    }
+
+    /** The query, made to fail where it would give a double for a numeric. That is for values which another statement will take for exact. */
+    public static Relation required(Relation query) {
+        return query.map(
+                input -> input,
+                value -> CheckCancelling.isApproximate(value.type())
+                                && !(value instanceof Scalar.Constant)
+                                && !Trees.containsScalar(query, Scalars::isVolatile)
+                        ? new Scalar.Cast(new Scalar.Cast(value, SqlType.TEXT), value.type())
+                        : value);
     }
 
     private static boolean isFloating(Binding column) {

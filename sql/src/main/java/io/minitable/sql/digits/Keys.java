@@ -37,9 +37,10 @@ import java.util.function.UnaryOperator;
  * </pre>
  *
  * @param jsonOnly leaves the numerics to their doubles
+ * @param isCertain whether no estimate is among the values
  * @param onDoubles is told of each numeric key that has no recipe
  */
-record Keys(RecipeSource source, Variables variables, boolean jsonOnly, Runnable onDoubles) {
+record Keys(RecipeSource source, Variables variables, boolean jsonOnly, boolean isCertain, Runnable onDoubles) {
     /** A value's key, the value as text, and the way back from that text. */
     private record Key(Scalar compared, Scalar text, UnaryOperator<Scalar> restore) {}
 
@@ -93,9 +94,9 @@ record Keys(RecipeSource source, Variables variables, boolean jsonOnly, Runnable
         };
     }
 
-    /** {@code IN} and its kin compare keys only if both sides have them. */
+    /** {@code IN} and its kin compare keys if both sides have them. Otherwise numerics fail, so that a run with more recipes is tried. */
     private Scalar amongRows(Subquery any) {
-        var inner = new Keys(new RecipeSource(variables, any.relation()), variables, jsonOnly, onDoubles);
+        var inner = new Keys(source.of(any.relation()), variables, jsonOnly, isCertain, onDoubles);
         List<Scalar> operands = new ArrayList<>();
         List<Binding> columns = new ArrayList<>();
         for (Variable column : any.relation().columns()) {
@@ -103,7 +104,12 @@ record Keys(RecipeSource source, Variables variables, boolean jsonOnly, Runnable
             Optional<Key> outside = of(operand);
             Optional<Key> inside = inner.of(column);
             boolean byKeys = outside.isPresent() && inside.isPresent();
-            operands.add(byKeys ? outside.get().compared : operand);
+            boolean isRefused =
+                    !byKeys && isCertain && operand.type().isFloatingNumeric() && !Scalars.isVolatile(operand);
+            operands.add(
+                    byKeys
+                            ? outside.get().compared
+                            : isRefused ? Boundaries.refusedFromZero(Boundaries.sizeOf(operand), operand) : operand);
             columns.add(variables.bind(column.name(), byKeys ? inside.get().compared : column));
         }
         return operands.equals(any.operands())

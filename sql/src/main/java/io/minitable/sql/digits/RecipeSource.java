@@ -39,6 +39,11 @@ final class RecipeSource {
         return requireNonNull(rows.get());
     }
 
+    /** A source of other rows, whose searches take the same trouble. */
+    RecipeSource of(Relation others) {
+        return new RecipeSource(searches, others);
+    }
+
     /** Takes the same rows with more columns. */
     void widen(Relation wider) {
         rows.set(wider);

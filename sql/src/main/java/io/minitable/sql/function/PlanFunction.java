@@ -74,6 +74,13 @@ public enum PlanFunction {
             + " ELSE {0} END"),
     /** What stands for the size of its terms afterwards, since cutting adds to the error. */
     SIZE_ONCE_CUT("CASE WHEN {1} > 10 * abs({0}) THEN {1} * 10 ELSE {1} END"),
+    /** The size of a number's terms. It is the number's own, unless a rewrite finds that they are larger. */
+    TERMS_SIZE("abs(CAST({0} AS DOUBLE))"),
+    /** How far a double lies from the nearest element of an array. */
+    GAP_TO_ELEMENTS("list_min(list_transform({1}, lambda element: abs(element - {0})))"),
+    /** How far a double lies from the nearest edge of the buckets between two bounds. It is infinite if there are none. */
+    BUCKET_GAP("CASE WHEN {3} > 0 AND {1} <> {2} THEN abs({0} - {1} - \"/\"({2} - {1}, {3})"
+            + " * least(greatest(round(\"/\"(({0} - {1}) * {3}, {2} - {1})), 0), {3})) ELSE CAST('inf' AS DOUBLE) END"),
     /** The size of a variance's terms, from the variance and the largest size of its values. */
     VARIANCE_SIZE("{1} * (sqrt({0}) + {1} * 1e-15)"),
     /** The power of two to a multiple of one part in the second argument that lies just beyond a double. */
@@ -105,6 +112,7 @@ public enum PlanFunction {
     RECIPE_SEQUENCE(call -> "(" + call.join(" || '" + Recipes.SEPARATOR + "' || ") + ")"),
     RECIPE_VALUE(call -> call.fill(Literals.cast(JavaFunction.NUMERIC.sql("{0}"), call.type()))),
     RECIPE_SCALE(JavaFunction.NUMERIC_SCALE.sql("{0}")),
+    RECIPE_KEYS("list_transform({0}, lambda recipe: " + JavaFunction.NUMERIC_KEY.sql("recipe") + ")"),
     RECIPE_KEY(JavaFunction.NUMERIC_KEY.sql("{0}"));
 
     /** A template for the bigint that is equal and sorts as a double does. */

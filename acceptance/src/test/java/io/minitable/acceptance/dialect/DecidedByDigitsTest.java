@@ -1,0 +1,87 @@
+package io.minitable.acceptance.dialect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.minitable.acceptance.TestCluster;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a double would decide wrongly. In the queries, # is the accounts' balances, of which two are zero but for their doubles. */
+class DecidedByDigitsTest extends BesidePostgres {
+    @BeforeAll
+    static void load() throws SQLException {
+        try (Pair pair = connect()) {
+            pair.run(
+                    "CREATE TABLE decided (id integer PRIMARY KEY, acct integer, cents integer, zeros integer[] DEFAULT '{0}')",
+                    "INSERT INTO decided VALUES (1, 1, 10), (2, 1, 20), (3, 1, -30), (4, 2, 500), (5, 3, 10), (6, 3, 70), (7, 3, -80)");
+        }
+        TestCluster.shared().createSamples("decided", "100%");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT acct FROM # WHERE EXISTS (SELECT FROM decided WHERE s <> id - id) ORDER BY 1",
+                "SELECT l.* FROM #, LATERAL (SELECT s > 0, s < 0) l ORDER BY acct",
+                "SELECT acct FROM # WHERE s IN (SELECT id - id FROM decided) ORDER BY 1",
+                "SELECT acct FROM # WHERE s > ALL (SELECT id - id FROM decided) ORDER BY 1",
+                "SELECT id FROM decided WHERE id - 1 IN (SELECT s FROM #) ORDER BY 1",
+                "SELECT acct FROM (SELECT * FROM # UNION SELECT 9, 0) z WHERE s > 0 ORDER BY 1",
+                "SELECT s IN (0, 1) FROM # ORDER BY acct",
+                "SELECT sign(s) FROM # ORDER BY acct",
+                "SELECT s IS DISTINCT FROM 0 FROM # ORDER BY acct",
+                "SELECT width_bucket(s, 0, 10, 5), width_bucket(s, 10, 0, 5), width_bucket(5, s, s + 10, 2) FROM # ORDER BY acct",
+                "SELECT width_bucket(s, ARRAY[0, 1.5]), width_bucket(acct / 2.0, '{0,1.5}'::numeric[]) FROM # ORDER BY acct",
+                "SELECT s = ANY (zeros) FROM # JOIN decided USING (acct) ORDER BY id",
+                "SELECT id / 3.0 * 3 = ANY (string_to_array('1.0,3,' || id, ',')::numeric[]) FROM decided ORDER BY id",
+                "SELECT count(DISTINCT s) FROM #",
+                "SELECT rank() OVER (ORDER BY s) FROM # ORDER BY acct",
+                "SELECT acct FROM #, unnest(ARRAY(SELECT s)) e WHERE e > 0 ORDER BY 1",
+                "SELECT (array_agg(s ORDER BY acct))[1] > 0 FROM #",
+                "SELECT floor(sum(((id % 2 * 2 - 1) * 1e6 + id * 0.01) / 10) * 1000) FROM decided WHERE id > 1",
+                "SELECT zeros::numeric[] = '{}' FROM decided WHERE id = 1"
+            })
+    void isDecidedAsInPostgres(String written) throws SQLException {
+        try (Pair pair = connect();
+                Statement settings = pair.actual().createStatement()) {
+            for (String rate : List.of("off", "100%")) {
+                settings.execute("SET minitable.sample = '" + rate + "'");
+                assertThat(pair.differences(expanded(written))).as(rate).isEmpty();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ARRAY[id / 3.0 * 3] = ARRAY[id / 1.0] FROM decided",
+                "SELECT 1 IN (SELECT mode() WITHIN GROUP (ORDER BY 1 / 3.0 * 3 + id - id) FROM decided)",
+                "SELECT e IN (1, 2) FROM unnest(ARRAY(SELECT id / 3.0 * 3 FROM decided)) e"
+            })
+    void whatOnlyADoubleCouldDecideIsAnError(String sql) {
+        assertThatThrownBy(() -> TestCluster.shared().query(sql)).hasFieldOrPropertyWithValue("SQLState", "22003");
+    }
+
+    @Test
+    void anArgumentOfExecuteHasAllItsDigits() throws SQLException {
+        try (Pair pair = connect()) {
+            pair.run(
+                    "CREATE TABLE decided_stored (id integer PRIMARY KEY, a numeric(38,16))",
+                    "PREPARE store(int, numeric) AS INSERT INTO decided_stored VALUES ($1, $2)",
+                    "EXECUTE store(1, power(1.1, 30))",
+                    "EXECUTE store(2, 2::numeric ^ 62)");
+            assertThat(pair.differences("SELECT a::text FROM decided_stored ORDER BY id"))
+                    .isEmpty();
+        }
+    }
+
+    private static String expanded(String sql) {
+        return sql.replace("#", "(SELECT acct, sum(cents / 100.0) s FROM decided GROUP BY acct) b");
+    }
+}
