@@ -24,10 +24,7 @@ public final class DamagedStores {
     private DamagedStores() {}
 
     static void setAside(Path directory) {
-        Path aside = directory.resolveSibling(directory.getFileName() + SUFFIX);
-        for (int number = 2; Files.exists(aside); number++) {
-            aside = directory.resolveSibling(directory.getFileName() + SUFFIX + "-" + number);
-        }
+        Path aside = nextPlace(directory);
         try {
             Files.move(directory, aside);
             DurableFiles.syncEntryOf(aside);
@@ -35,6 +32,29 @@ public final class DamagedStores {
             throw new UncheckedIOException(e);
         }
         LOG.error("Moved the store to {}; delete it once every tablet is ready", aside);
+    }
+
+    /** Keeps the files of a store that is about to be opened, but for one. Links take no room while the store has them too. */
+    static void linkAside(Path directory, Path leftOut) {
+        Path aside = nextPlace(directory);
+        try (Stream<Path> files = Files.list(directory)) {
+            DurableFiles.createFolders(aside);
+            for (Path file : files.filter(file -> !file.equals(leftOut) && !Files.isDirectory(file)).toList()) {
+                Files.createLink(aside.resolve(file.getFileName()), file);
+            }
+            DurableFiles.sync(aside);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        LOG.error("Kept the store's files in {}; delete it once every tablet is ready", aside);
+    }
+
+    private static Path nextPlace(Path directory) {
+        Path aside = directory.resolveSibling(directory.getFileName() + SUFFIX);
+        for (int number = 2; Files.exists(aside); number++) {
+            aside = directory.resolveSibling(directory.getFileName() + SUFFIX + "-" + number);
+        }
+        return aside;
     }
 
     public static boolean isOne(Path folder) {

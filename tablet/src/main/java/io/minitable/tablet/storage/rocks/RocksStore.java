@@ -54,6 +54,7 @@ public final class RocksStore implements Store {
 
     private final LongSupplier freeBytes;
     private final Compactor compactor;
+    private final ManifestMark manifestMark;
     private final FileProbe fileProbe = new FileProbe(FileProbe.TIME_A_CALL);
 
     /** Reused, as it keeps the memory of its largest batch. Guarded by this object's monitor. */
@@ -80,6 +81,8 @@ public final class RocksStore implements Store {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        manifestMark = new ManifestMark(directory);
+        manifestMark.keepFilesIfCut();
         database = openOrSetAside();
         database.run(_ -> database.fitCompactionsIn(freeBytes.getAsLong(), this.options));
         compactor = new Compactor(this, this.options, freeBytes);
@@ -109,8 +112,10 @@ public final class RocksStore implements Store {
     }
 
     private RocksDatabase open() {
-        return new RocksDatabase(
+        RocksDatabase opened = new RocksDatabase(
                 directory, options, false, new UnreadableFiles(UnreadableFiles.PATIENCE, this::hasRoomForACopy));
+        manifestMark.advance();
+        return opened;
     }
 
     /** Whether the store could be fetched again while it lies aside. */
@@ -177,6 +182,7 @@ public final class RocksStore implements Store {
         try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             open.run(rocks -> rocks.flush(flush, open.families()));
         }
+        manifestMark.advance();
         releaseBatchMemory();
     }
 

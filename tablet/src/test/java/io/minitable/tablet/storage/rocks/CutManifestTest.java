@@ -1,0 +1,87 @@
+package io.minitable.tablet.storage.rocks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.testing.KnownBug;
+import io.minitable.tablet.storage.DamagedStore;
+import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.StoreOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** RocksDB takes a list of files that was cut short for a torn write, and deletes the files that it no longer names. */
+class CutManifestTest {
+    private static final StoreOptions SMALL = new StoreOptions(1 << 20, 1 << 20);
+    private static final byte[] EARLY = "early".getBytes(UTF_8);
+    private static final byte[] LATE = "late".getBytes(UTF_8);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void theFilesThatItNoLongerNamesAreKept() throws IOException {
+        Path directory = folder.resolve("store");
+        byte[] whole = writeTwiceAndCut(directory);
+
+        for (int start = 0; start < 2; start++) {
+            try (RocksStore store = new RocksStore(directory, SMALL)) {
+                assertThat(store.get(Space.ROWS, EARLY)).isEqualTo(EARLY);
+            }
+        }
+
+        Path kept = folder.resolve("store.corrupt");
+        assertThat(folder.toFile().list()).containsExactlyInAnyOrder("store", "store.corrupt");
+        Files.write(manifest(kept), whole);
+        try (RocksStore store = new RocksStore(kept, SMALL)) {
+            assertThat(store.get(Space.ROWS, LATE)).isEqualTo(LATE);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "files that a cut manifest no longer names are kept, but not read", failsWith = "the later row")
+    void theirRowsCanBeSalvaged() throws IOException {
+        Path directory = folder.resolve("store");
+        writeTwiceAndCut(directory);
+        new RocksStore(directory, SMALL).close();
+
+        try (DamagedStore kept = DamagedStores.open(folder.resolve("store.corrupt"))) {
+            assertThat(kept.get(Space.ROWS, LATE)).as("the later row").isEqualTo(LATE);
+        }
+    }
+
+    @Test
+    void aSoundStoreLeavesNothingAside() {
+        for (int start = 0; start < 3; start++) {
+            try (RocksStore store = new RocksStore(folder.resolve("store"), SMALL)) {
+                writeAndFlush(store, EARLY);
+            }
+        }
+        assertThat(folder.toFile().list()).containsExactly("store");
+    }
+
+    /** Gives the manifest as it was. */
+    private static byte[] writeTwiceAndCut(Path directory) throws IOException {
+        byte[] shorter;
+        try (RocksStore store = new RocksStore(directory, SMALL)) {
+            writeAndFlush(store, EARLY);
+            shorter = Files.readAllBytes(manifest(directory));
+            writeAndFlush(store, LATE);
+        }
+        byte[] whole = Files.readAllBytes(manifest(directory));
+        Files.write(manifest(directory), shorter);
+        return whole;
+    }
+
+    private static void writeAndFlush(RocksStore store, byte[] key) {
+        store.write(batch -> batch.put(Space.ROWS, key, key));
+        store.flush();
+    }
+
+    private static Path manifest(Path directory) throws IOException {
+        return directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+    }
+}
