@@ -11,10 +11,13 @@ The tablet came back `ready`, and its count was 156 under one leader and 148 und
 The replica is stored as damaged, with an unknown end and the store's index as committed. Sound members fill its log. Otherwise the group stops and says so, and a force goes on from the store.
 That holds for the controllers, for a mended store, for a log that is older than its store because a running node's folder was copied, and for a log that is gone. No older snapshot replaces such a store.
 
+Replicas were ranked for a force by their logs alone, so `cluster status` then advised a controller with an older state. A store's index now counts too. Only a run on real processes shows that.
+
 **Considered.** Going on from the store without an operator. The store does not know its last entry's term, nor whether acknowledged entries came after it.
 
 **Cost.** A group of one with such a store now waits for a force. Before, it dropped new writes until the log had caught up.
 
-**Left.** A lost end that no store has flushed still passes for a torn write once the bookmark is gone. So does one whose entries had replaced as many uncommitted ones, since a store keeps an index but no term.
+**Left.** The ranking still puts the log's last term first, which can mislead while the survivors cannot reach each other to even out their logs.
+A lost end that no store has flushed still passes for a torn write once the bookmark is gone. So does one whose entries had replaced as many uncommitted ones, since a store keeps an index but no term.
 
 **Test.** `StoreAheadOfLogTest`.

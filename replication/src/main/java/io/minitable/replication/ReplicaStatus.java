@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * A replica's progress.
  *
- * @param lastTerm with {@code lastIndex}, the end of its log: the highest is the best to force
+ * @param lastTerm with {@code lastIndex}, the end of its log
  * @param hasState whether it has a state machine; without one it cannot be forced
  * @param damaged whether its log is known to lack entries that it had, and no other replica has given them yet
  * @param waitingFor the nodes that must report before it may vote again
@@ -20,4 +20,9 @@ public record ReplicaStatus(
         boolean hasState,
         boolean damaged,
         List<NodeRef> waitingFor,
-        boolean caughtUp) {}
+        boolean caughtUp) {
+    /** Where a force would go on from, since a machine may be ahead of its log. With the latest term, the highest is the best to force. */
+    public long furthestIndex() {
+        return Math.max(lastIndex, appliedIndex);
+    }
+}

@@ -71,7 +71,7 @@ class StoreAheadOfLogTest {
         groups.nodes.forEach(TestNode::restart);
         world.runFor(Duration.ofSeconds(10));
         assertThat(groups.leader(GROUP)).isEmpty();
-        assertThat(first.group(GROUP).status().appliedIndex()).isEqualTo(index);
+        assertThat(first.group(GROUP).status().furthestIndex()).isEqualTo(index);
 
         world.await(first.group(GROUP).force());
         long forcedIndex = groups.write(GROUP, 1);

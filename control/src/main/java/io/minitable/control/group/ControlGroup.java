@@ -202,7 +202,7 @@ public final class ControlGroup {
         ReplicaStatus status = group.status();
         return ControllerLog.newBuilder()
                 .setLastTerm(status.lastTerm())
-                .setLastIndex(status.lastIndex())
+                .setLastIndex(status.furthestIndex())
                 .setDamaged(status.damaged())
                 .addAllWaitingFor(
                         status.waitingFor().stream().map(NodeRef::getName).toList())
@@ -220,7 +220,7 @@ public final class ControlGroup {
                 status.waitingFor().stream().map(NodeRef::getName).toList(),
                 status.damaged() ? "damaged log" : "log",
                 status.lastTerm(),
-                status.lastIndex(),
+                status.furthestIndex(),
                 forceTokenOf(group).orElse("missing, as it has lost its state"));
     }
 

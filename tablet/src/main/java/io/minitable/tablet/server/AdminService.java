@@ -215,7 +215,7 @@ public final class AdminService {
                 .map(ReplicatedGroup::status)
                 .ifPresent(status -> response.setTerm(status.term())
                         .setLastLogTerm(status.lastTerm())
-                        .setLastLogIndex(status.lastIndex())
+                        .setLastLogIndex(status.furthestIndex())
                         .setHasUnapplied(status.appliedIndex() < status.lastIndex()));
         Replica replica = replicas.serving(request.getTabletId());
         if (replica != null) {

@@ -39,7 +39,8 @@ public final class DamagedStores {
         Path aside = nextPlace(directory);
         try (Stream<Path> files = Files.list(directory)) {
             DurableFiles.createFolders(aside);
-            for (Path file : files.filter(file -> !file.equals(leftOut) && !Files.isDirectory(file)).toList()) {
+            for (Path file : files.filter(file -> !file.equals(leftOut) && !Files.isDirectory(file))
+                    .toList()) {
                 Files.createLink(aside.resolve(file.getFileName()), file);
             }
             DurableFiles.sync(aside);

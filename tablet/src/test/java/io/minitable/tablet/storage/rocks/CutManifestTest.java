@@ -3,10 +3,10 @@ package io.minitable.tablet.storage.rocks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.testing.KnownBug;
 import io.minitable.tablet.storage.DamagedStore;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.StoreOptions;
+import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
