@@ -13,6 +13,19 @@ aggregates break ties alike.
 
 **Cost.** Not measured. A listing of a sorted lateral subquery is sorted before its first row is sent. Each use of a sorted common table that is computed once sorts it again.
 
-**Left.** The order that PostgreSQL happens to give to groups, to the rows above a window with an order of its own, and to the right side of a join that is not lateral is not kept.
+**Found again** by an independent tester (a model), for rows that use no outer row themselves. `ARRAY(SELECT (SELECT sum(k) FROM u WHERE id = e) FROM generate_series(12, 1, -1) e)` was
+scrambled, and stored so. `FROM top, LATERAL (…) LIMIT 3` gave other rows than the first three, and `INSERT … ON CONFLICT DO NOTHING` kept other rows than the first.
 
-**Test.** `OuterRowsTest`, which combines sources, steps and consumers by a seed, beside PostgreSQL. Its test of windows over an uncorrelated sort passed before the fix too.
+**Cause.** Both earlier fixes asked whether the ordered rows were correlated. But DuckDB also joins the outer rows to their subquery, and may swap the sides.
+
+**Fix.** The question is now what lies between the rows and whatever takes them (`RowOrder.needsNumbers`). Any subquery that differs by row, and any lateral join, makes them carry numbers. So does any
+other join or subquery above a sort. Review found more places where the order was dropped, and it is now carried there too: recursions, unions of sets or of single rows, windows without partitions, and the
+rows that are joined to a lone row. The planner left out a sort by the primary key, since the read has that order. It now does so only if the query has no join, union, subquery or window.
+
+**Cost.** Not measured. Such rows are numbered and sorted before the first is sent, so a limit no longer ends a long series that has a correlated subquery or `IN`. The sort can spill to disk. A read in key order
+is sorted again beside a join, union, subquery or window.
+
+**Left.** The order that PostgreSQL's planner chooses is not kept: that of groups, of partitions, and of a join that is not lateral. Such a join of series gets no numbers, so that a limit still ends it.
+The rows of a correlated recursion get none either.
+
+**Tests.** `OuterRowsTest` and `CarriedOrderTest` combine sources, steps and consumers by a seed, beside PostgreSQL. The first one's test of windows over an uncorrelated sort, and the second one's of an endless join, passed before the fixes too.

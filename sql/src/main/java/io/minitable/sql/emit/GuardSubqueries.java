@@ -184,7 +184,7 @@ final class GuardSubqueries {
         return subquery.kind() == Scalar.SubqueryKind.SCALAR && !hasAtMostOneRow(subquery.relation());
     }
 
-    private static boolean hasAtMostOneRow(Relation relation) {
+    static boolean hasAtMostOneRow(Relation relation) {
         return switch (relation) {
             case Aggregation aggregation ->
                 aggregation.keys().isEmpty() && aggregation.groupingSets().isEmpty();

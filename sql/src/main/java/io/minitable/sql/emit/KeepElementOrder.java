@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 
 /**
  * Gives the elements of a set, the rows of a list and those of a sorted subquery in their order to whatever takes rows as they come.
- * SQL promises no order there, but PostgreSQL keeps it and queries rely on that. DuckDB turns whatever uses an outer row into a
- * hash join.
+ * SQL promises no order there, but PostgreSQL keeps it and queries rely on that. DuckDB turns each subquery into a join, which
+ * keeps the order of neither side.
  *
  * <pre>
  * SELECT array_agg(e) FROM t, unnest(a) e  →  SELECT array_agg(e ORDER BY t's row, n) FROM t, unnest(a) WITH ORDINALITY u (e, n)
@@ -41,12 +41,12 @@ final class KeepElementOrder {
             Frame.Exclusion.NO_OTHERS);
 
     private final Variables variables;
-    private final RowOrder ofLateralRows;
+    private final RowOrder ofJoinedRows;
     private final RowOrder ofAnyRows;
 
     KeepElementOrder(Variables variables) {
         this.variables = variables;
-        this.ofLateralRows = new RowOrder(variables, false);
+        this.ofJoinedRows = new RowOrder(variables, false);
         this.ofAnyRows = new RowOrder(variables, true);
     }
 
@@ -114,24 +114,24 @@ final class KeepElementOrder {
                 .orElse(rows);
     }
 
-    /** Rows need no numbers if their own {@code SELECT} sorts them. */
+    /** Rows need no numbers if their own {@code SELECT} sorts them. A later rewrite may part a subquery from that sort. */
     private Optional<Placed> placedUnlessSorted(Relation rows) {
-        Relation limited = rows instanceof Project project ? project.input() : rows;
+        Relation limited = rows instanceof Project project && !Trees.hasScalar(project, Subquery.class::isInstance) ? project.input() : rows;
         return (limited instanceof Limit limit ? limit.input() : limited) instanceof Sort
                 ? Optional.empty()
-                : ofLateralRows.placed(rows);
+                : ofJoinedRows.placed(rows);
     }
 
     private Relation inOrder(Relation operator) {
         return switch (operator) {
             case Sort sort ->
-                (Trees.contains(sort, Unnest.class::isInstance) ? ofAnyRows : ofLateralRows)
+                (Trees.contains(sort, Unnest.class::isInstance) ? ofAnyRows : ofJoinedRows)
                         .placed(sort.input())
                         .map(found -> new Sort(found.rows(), followed(sort.keys(), found.order())))
                         .orElse(sort);
             case Limit limit when limit.input() instanceof Sort -> limit;
             case Limit limit ->
-                ofLateralRows
+                ofJoinedRows
                         .placed(limit.input())
                         .map(found -> Widening.hidden(limit, new Limit(found.sorted(), limit.count(), limit.offset())))
                         .orElse(limit);

@@ -9,6 +9,7 @@ import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Recursion;
 import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Relation.Unnest;
@@ -16,20 +17,23 @@ import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Relation.With;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Finds the order in which PostgreSQL would yield some rows, and turns it into columns.
  *
- * @param ofAnyRows also where no outer row is used, and DuckDB keeps the order until it groups or sorts
+ * @param ofAnyRows also where DuckDB only streams the rows, and so keeps their order until it groups or sorts
  */
 record RowOrder(Variables variables, boolean ofAnyRows) {
     /** The same rows, with more columns to sort them by. */
@@ -39,9 +43,9 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
         }
     }
 
-    /** Nothing unless the rows come from a set, a list or a sort. */
+    /** Nothing unless the rows come from a set, a list, a recursion or a sort. */
     Optional<Placed> placed(Relation rows) {
-        if (!ofAnyRows && isCorrelated(rows)) {
+        if (!ofAnyRows && needsNumbers(rows)) {
             return new RowOrder(variables, true).placed(rows);
         }
         return switch (rows) {
@@ -62,7 +66,8 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
                 placed(limit.input())
                         .map(found ->
                                 new Placed(new Limit(found.sorted(), limit.count(), limit.offset()), found.order));
-            case Windowing windowing when ofAnyRows -> byOwnNumbers(windowing);
+            case Recursion recursion when ofAnyRows && !isCorrelated(recursion) -> Optional.of(asTheyCome(recursion));
+            case Windowing windowing -> windowed(windowing);
             case Filter filter ->
                 placed(filter.input())
                         .map(found -> new Placed(new Filter(found.rows, filter.condition()), found.order));
@@ -79,20 +84,33 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
                 placed(with.body())
                         .map(found -> new Placed(new With(with.name(), with.definition(), found.rows), found.order));
             case Join join when !join.kind().keepsRight() -> joined(join);
-            case SetOperation union
-            when union.all()
-                    && union.operator() == SetOperator.UNION
-                    && (isCorrelated(union) || union.inputs().stream().anyMatch(this::hasOrder)) ->
-                Optional.of(united(union));
+            case SetOperation union when isUnionAll(union) -> united(union);
             default -> Optional.empty();
         };
     }
 
-    private boolean hasOrder(Relation rows) {
-        return Trees.contains(
-                rows,
-                operator ->
-                        isLateralSet(operator) || (operator instanceof Sort && (ofAnyRows || isCorrelated(operator))));
+    /**
+     * Whether DuckDB joins here, and so may swap the sides, where PostgreSQL passes the rows on in their order. Its order is its
+     * planner's choice only in a join that uses no outer row. Numbers would keep a limit from ending such a join of long series, so
+     * they are added only if something has been sorted already.
+     */
+    private boolean needsNumbers(Relation operator) {
+        if (isCorrelated(operator) || (operator instanceof Join join && isCorrelated(join.right()))) {
+            return true;
+        }
+        if (!(operator instanceof Join) && !Trees.hasScalar(operator, Subquery.class::isInstance)) {
+            return false;
+        }
+        return Trees.contains(operator, Sort.class::isInstance)
+                || Trees.hasScalar(GuardSubqueries.rewrite(operator, variables), RowOrder::differsByRow);
+    }
+
+    private static boolean differsByRow(Scalar part) {
+        return part instanceof Subquery && !Trees.variables(part).isEmpty();
+    }
+
+    private static boolean isUnionAll(Relation rows) {
+        return rows instanceof SetOperation union && union.all() && union.operator() == SetOperator.UNION;
     }
 
     private static boolean isCorrelated(Relation rows) {
@@ -101,6 +119,27 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
 
     private static boolean isLateralSet(Relation operator) {
         return operator instanceof Unnest && isCorrelated(operator);
+    }
+
+    /** PostgreSQL sorts the rows for windows that have keys, and leaves them as they are for the others. */
+    private Optional<Placed> windowed(Windowing windowing) {
+        List<Window> windows = windowing.scalars().stream().map(Window.class::cast).toList();
+        List<SortKey> keys = windows.stream()
+                .map(Window::order)
+                .max(Comparator.comparingInt(List::size))
+                .orElseThrow();
+        if (windows.stream().allMatch(window -> window.partition().isEmpty()) && keys.isEmpty()) {
+            return placed(windowing.input())
+                    .map(found -> new Placed(new Windowing(found.rows, windowing.windows()), found.order));
+        }
+        if (!ofAnyRows) {
+            return Optional.empty();
+        }
+        boolean isOneSort = windows.stream()
+                .allMatch(window -> window.partition().isEmpty()
+                        && window.order().equals(keys.subList(0, window.order().size())));
+        return byOwnNumbers(windowing)
+                .or(() -> isOneSort ? Optional.of(numbered(windowing, keys)) : Optional.empty());
     }
 
     private static Optional<Placed> byOwnNumbers(Windowing windowing) {
@@ -120,26 +159,36 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
         return new Placed(new Values(Trees.append(values.columns(), position), rows), List.of(ascending(position)));
     }
 
-    private Placed united(SetOperation union) {
-        List<Relation> sides = new ArrayList<>();
-        for (Relation side : union.inputs()) {
-            Placed rows = placed(side).orElseGet(() -> new Placed(side, List.of()));
-            Placed numbered = numbered(rows.rows, rows.order);
-            List<Binding> columns = new ArrayList<>(Binding.passThrough(side.columns()));
-            columns.add(variables.bind("side", Scalars.integer(sides.size())));
-            columns.add(variables.bind("number", numbered.order.getFirst().value()));
-            sides.add(new Project(numbered.rows, columns));
+    /** A chain of unions is taken as one, so that the rows of each branch are numbered once. */
+    private Optional<Placed> united(SetOperation union) {
+        List<Relation> branches = branches(union).toList();
+        List<Optional<Placed>> found = branches.stream().map(this::placed).toList();
+        if (found.stream().allMatch(Optional::isEmpty)
+                && !isCorrelated(union)
+                && !(ofAnyRows && branches.stream().allMatch(GuardSubqueries::hasAtMostOneRow))) {
+            return Optional.empty();
         }
         List<Variable> added =
-                List.of(variables.create("side", SqlType.INTEGER), variables.create("number", SqlType.BIGINT));
-        return new Placed(
-                new SetOperation(
-                        SetOperator.UNION,
-                        true,
-                        sides.getFirst(),
-                        sides.getLast(),
-                        Stream.concat(union.columns().stream(), added.stream()).toList()),
-                added.stream().map(RowOrder::ascending).toList());
+                List.of(variables.create("branch", SqlType.INTEGER), variables.create("number", SqlType.BIGINT));
+        List<Variable> columns =
+                Stream.concat(union.columns().stream(), added.stream()).toList();
+        return IntStream.range(0, branches.size())
+                .mapToObj(index -> branch(index, branches.get(index), found.get(index)))
+                .reduce((left, right) -> new SetOperation(SetOperator.UNION, true, left, right, columns))
+                .map(rows -> new Placed(
+                        rows, added.stream().map(RowOrder::ascending).toList()));
+    }
+
+    private static Stream<Relation> branches(Relation rows) {
+        return isUnionAll(rows) ? rows.inputs().stream().flatMap(RowOrder::branches) : Stream.of(rows);
+    }
+
+    private Relation branch(int index, Relation rows, Optional<Placed> found) {
+        Placed numbered = found.map(placed -> numbered(placed.rows, placed.order)).orElseGet(() -> asTheyCome(rows));
+        List<Binding> columns = new ArrayList<>(Binding.passThrough(rows.columns()));
+        columns.add(variables.bind("branch", Scalars.integer(index)));
+        columns.add(variables.bind("number", numbered.order.getFirst().value()));
+        return new Project(numbered.rows, columns);
     }
 
     private Placed withPositions(Unnest unnest) {
@@ -158,10 +207,10 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
                 Trees.append(input.order, ascending(position.variable())));
     }
 
-    /** PostgreSQL loops over a set or a lateral subquery for each row before it. Other rows on the right it may hash. */
+    /** PostgreSQL loops over a set or a lateral subquery for each row before it, and over anything for a lone row. Other rows it may hash. */
     private Optional<Placed> joined(Join join) {
         Optional<Placed> right = Optional.of(join.right())
-                .filter(rows -> isCorrelated(rows) || Trees.contains(rows, Unnest.class::isInstance))
+                .filter(rows -> isCorrelated(rows) || Trees.contains(rows, Unnest.class::isInstance) || GuardSubqueries.hasAtMostOneRow(join.left()))
                 .flatMap(this::placed);
         return (right.isPresent() ? Optional.of(numbered(join.left())) : placed(join.left()))
                 .map(left -> new Placed(

@@ -17,7 +17,7 @@ public record Plan(List<Read> reads, Relation finalQuery) {
         var reads = new Reads(variables, origins);
         Relation separate = Trees.rewrite(
                 query, operator -> new SeparateAggregates(reads).apply(new AggregateEachBranch(reads).apply(operator)));
-        Relation split = new SplitAtTables(reads).apply(separate);
+        Relation split = SplitAtTables.apply(separate, reads);
         Relation finalQuery = MergeProjections.apply(Trees.replaceAll(
                 split,
                 scalar -> scalar instanceof Aggregate aggregate ? SampleAggregates.overRows(aggregate) : scalar));

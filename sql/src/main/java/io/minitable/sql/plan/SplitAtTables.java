@@ -34,9 +34,17 @@ import java.util.Set;
  * Aggregation[k; avg(x)](Filter(Scan))  →  Project[k, s / n](Aggregation[k; s = sum(s'), n = sum(n')](read[k; sum(x), count(x)]))
  * Limit(Sort(Filter(Scan)))             →  Limit(Sort(read[each server's first rows]))
  * </pre>
+ *
+ * @param keepsReadOrder whether the rows of a read come out of the query in their order, so that key order needs no sort
  */
-record SplitAtTables(Reads reads) {
-    Relation apply(Relation query) {
+record SplitAtTables(Reads reads, boolean keepsReadOrder) {
+    static Relation apply(Relation query, Reads reads) {
+        boolean mayReorder = Trees.containsScalar(query, Scalar.Subquery.class::isInstance)
+                || Trees.contains(query, operator -> operator instanceof Windowing || operator.inputs().size() > 1);
+        return new SplitAtTables(reads, !mayReorder).apply(query);
+    }
+
+    private    Relation apply(Relation query) {
         return split(query, Set.copyOf(query.columns()));
     }
 
@@ -132,14 +140,15 @@ record SplitAtTables(Reads reads) {
                         input.steps().isEmpty() || input.steps().stream().anyMatch(Step.Join.class::isInstance))
                 .filter(input -> input.canInline(sort.scalars()))
                 .orElse(null);
+        Set<Variable> withKeys = Trees.variables(sort.scalars());
+        withKeys.addAll(needed);
         if (pipeline != null && reads.isKeyScan(pipeline) && pipeline.isKeyOrder(sort.keys(), false)) {
-            return Optional.of(reads.rows(pipeline, used(sort, needed), count));
+            return Optional.of(keepsReadOrder ? reads.rows(pipeline, used(sort, needed), count)
+                 : new Sort(reads.rows(pipeline, used(sort, withKeys), count), sort.keys()));
         }
         if (pipeline == null || count == Long.MAX_VALUE || reads.hasFewRows(pipeline)) {
             return Optional.empty();
         }
-        Set<Variable> withKeys = Trees.variables(sort.scalars());
-        withKeys.addAll(needed);
         return Optional.of(new Sort(
                 reads.firstRows(
                         pipeline, used(sort, withKeys), List.of(), sort.keys(), count, enough(pipeline, sort, count)),

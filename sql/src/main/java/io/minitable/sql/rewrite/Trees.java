@@ -139,7 +139,8 @@ public final class Trees {
         return contains(relation, operator -> hasScalar(operator, test));
     }
 
-    private static boolean hasScalar(Relation operator, Predicate<Scalar> test) {
+    /** Whether any part of the operator's own expressions passes the test. */
+    public static boolean hasScalar(Relation operator, Predicate<Scalar> test) {
         return operator.scalars().stream().anyMatch(scalar -> Scalars.contains(scalar, test));
     }
 
