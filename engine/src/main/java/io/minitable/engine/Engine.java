@@ -98,6 +98,8 @@ public final class Engine implements AutoCloseable {
         options.setProperty("autoinstall_known_extensions", "false");
         options.setProperty("autoload_known_extensions", "false");
         options.setProperty("allow_community_extensions", "false");
+        // It fails with an internal error on an aggregate of a correlated aggregate that has an unused count.
+        options.setProperty("disabled_optimizers", "partial_aggregate_pushdown");
         options.setProperty("integer_division", "true");
         options.setProperty("ieee_floating_point_ops", "false");
         options.setProperty("default_null_order", "nulls_last_on_asc_first_on_desc");

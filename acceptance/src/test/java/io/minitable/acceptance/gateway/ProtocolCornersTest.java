@@ -55,6 +55,16 @@ class ProtocolCornersTest {
     }
 
     @Test
+    void onlyAPortalWithRowsCanBeExecutedAfterItsEnd() throws Exception {
+        try (Wire wire = new Wire(TestCluster.shared())) {
+            wire.send(parse("SELECT 1"), BIND, EXECUTE, EXECUTE, SYNC);
+            assertThat(wire.readThrough('Z')).isEqualTo("1 2 D C C Z");
+            wire.send(parse("RESET search_path"), BIND, EXECUTE, EXECUTE, SYNC);
+            assertThat(wire.readThrough('Z')).isEqualTo("1 2 C 55000 Z");
+        }
+    }
+
+    @Test
     void aQueryStringDropsTheUnnamedStatement() throws Exception {
         try (Wire wire = new Wire(TestCluster.shared())) {
             wire.send(parse("SELECT 1"), SYNC).readThrough('Z');

@@ -232,6 +232,9 @@ final class Conversation {
     }
 
     private void execute(Portal portal, int maxRows) {
+        if (portal.hasStarted() && portal.columns() == null) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error("the portal has run, and cannot be run again");
+        }
         Prepared statement = portal.prepared();
         if (statement != null && !portal.hasStarted()) {
             memory.ensure(StatementMemory.toRun(statement, portal.parameterBytes()));

@@ -55,6 +55,7 @@ final class ExpressionBinder {
     private final Typing typing;
     private final Scope scope;
     private final Map<String, Window> windows;
+    private final @Nullable TwinExpressions twins;
     private boolean sawAggregate;
 
     ExpressionBinder(BindContext context, Scope scope) {
@@ -62,6 +63,12 @@ final class ExpressionBinder {
     }
 
     ExpressionBinder(BindContext context, Scope scope, Map<String, Window> windows) {
+        this(context, scope, windows, null);
+    }
+
+    /** @param twins given only where grouping sets can tell equal expressions apart */
+    ExpressionBinder(BindContext context, Scope scope, Map<String, Window> windows, @Nullable TwinExpressions twins) {
+        this.twins = twins;
         this.context = context;
         this.typing = context.typing();
         this.scope = scope;
@@ -69,7 +76,12 @@ final class ExpressionBinder {
     }
 
     Scalar bind(Expression expression) {
-        return context.budget().enter(() -> context.budget().measured(dispatch(expression)));
+        return context.budget().enter(() -> context.budget().measured(twins == null ? dispatch(expression) : twins.operand(() -> dispatch(expression))));
+    }
+
+    /** An item of the select list or a key. */
+    Scalar whole(Expression expression) {
+        return twins == null ? bind(expression) : twins.whole(() -> bind(expression));
     }
 
     void noteAggregate() {
@@ -137,7 +149,7 @@ final class ExpressionBinder {
             columns.forEach(column -> context.relations().noteRead(column.value()));
             return columns;
         }
-        Scalar value = bind(item.value());
+        Scalar value = whole(item.value());
         return List.of(
                 new Named(Objects.requireNonNullElseGet(item.alias(), () -> ColumnNames.of(item.value())), value));
     }

@@ -50,7 +50,7 @@ final class SelectBinder {
         this.context = context;
         this.select = select;
         this.scope = source.enter(outer);
-        this.expressions = new ExpressionBinder(context, scope, select.windows());
+        this.expressions = new ExpressionBinder(context, scope, select.windows(), hasGroupingSets() && !context.describing() ? new TwinExpressions(context) : null);
         this.relation = source.output().relation();
     }
 
@@ -62,10 +62,10 @@ final class SelectBinder {
                 written.add(Map.entry(item.value(), items.getLast().value()));
             }
         }
-        if (select.groupBy().stream().anyMatch(Grouping.class::isInstance)) {
+        if (hasGroupingSets()) {
             separateGroupedTwins();
         }
-        filter(expressions.condition("WHERE", select.where()));
+        filter(new ExpressionBinder(context, scope, select.windows()).condition("WHERE", select.where()));
         Budget.checkColumns(orderBy.size() + select.distinctOn().size());
         order = orderBy.stream()
                 .map(key -> new SortKey(reference("ORDER BY", key.value()), key.descending(), key.nullsFirst()))
@@ -89,6 +89,10 @@ final class SelectBinder {
             keepFirstOfEach();
         }
         return new Ordered(new Output(relation, items), order);
+    }
+
+    private boolean hasGroupingSets() {
+        return select.groupBy().stream().anyMatch(Grouping.class::isInstance);
     }
 
     /** PostgreSQL makes the rows of a set after it has sorted, unless it sorts by them, and so after {@code DISTINCT ON}. */
@@ -165,7 +169,7 @@ final class SelectBinder {
                                                 parts.getFirst())
                                         .orElseGet(() -> expressions.bind(expression));
                             default -> {
-                                Scalar bound = expressions.bind(expression);
+                                Scalar bound = expressions.whole(expression);
                                 yield written.stream()
                                         .filter(item -> item.getKey().equals(expression))
                                         .map(Map.Entry::getValue)

@@ -4,6 +4,7 @@ import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.Literals;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.Names;
 import io.minitable.sql.value.PgType;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -25,7 +26,10 @@ final class Conversions {
 
     /** A cast as PostgreSQL does it. */
     static UnaryOperator<Object> cast(SqlType from, SqlType to) {
-        if (TEXTS.contains(to.kind()) && (TEXTS.contains(from.kind()) || Numbers.isExact(from))) {
+        if (to.is(PgType.NAME)) {
+            UnaryOperator<Object> toText = cast(from, SqlType.TEXT);
+            return value -> Names.cut((String) toText.apply(value));
+        } else if (TEXTS.contains(to.kind()) && (TEXTS.contains(from.kind()) || Numbers.isExact(from))) {
             return value -> text(value instanceof String ? value : Arithmetic.fit(value, from));
         } else if (MOMENTS.contains(from.kind()) && MOMENTS.contains(to.kind())) {
             return Literals.type(from).equals(Literals.type(to)) ? value -> value : Conversions::dateOrTimestamp;

@@ -5,6 +5,7 @@ import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.Names;
 import io.minitable.sql.value.PgType;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -14,6 +15,9 @@ public final class Casts {
     /** A quotient or a float as the decimal digits that it stands for: 15 of them, or all that a large whole number has. */
     private static final String QUOTIENT_DIGITS =
             "CASE WHEN abs({0}) < 1e14 THEN printf('%.15g', {0}) ELSE CAST({0} AS VARCHAR) END";
+
+    /** In the hexadecimal UTF-8 of a text, the most bytes that a name holds and that end with a whole character. */
+    private static final String NAME_BYTES = "^((?:..){0," + Names.MAX_BYTES + "})(?:$|[^89AB])";
 
     /** There is no year 0. */
     private static final String YEAR = "([1-9]\\d{3}|0[1-9]\\d\\d|00[1-9]\\d|000[1-9])";
@@ -35,7 +39,9 @@ public final class Casts {
     }
 
     private static String template(SqlType from, SqlType to) {
-        if (Coercions.isString(to.kind())) {
+        if (to.is(PgType.NAME)) {
+            return "decode(unhex(regexp_extract(hex(" + toText(from) + "), " + Template.text(NAME_BYTES) + ", 1)))";
+        } else if (Coercions.isString(to.kind())) {
             return to.is(PgType.CHAR) ? "left(" + toText(from) + ", 1)" : toText(from);
         } else if (Coercions.isString(from.kind()) || from.is(PgType.JSON)) {
             return fromText(to);
@@ -147,7 +153,7 @@ public final class Casts {
                         + Literals.cast(
                                 "CAST(regexp_extract({0}, " + Template.text(ISO_TIMESTAMP) + ") AS TIMESTAMP)", to)
                         + " ELSE " + inAnyLayout(to, "'Z'") + " END";
-            case TIME -> castOr("\\s*\\d\\d?:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?\\s*", to, inAnyLayout(to, "'Z'"));
+            case TIME -> castOr("\\s*([01]?\\d|2[0-3]):\\d\\d(:[0-5]\\d(\\.\\d{1,6})?)?\\s*", to, inAnyLayout(to, "'Z'"));
             case INTERVAL ->
                 castOr(
                         "(?i)\\s*(-?\\d+ ?(years?|months?|mons?|weeks?|days?|hours?|minutes?|mins?|seconds?|secs?|milliseconds?|ms)\\s*)+"

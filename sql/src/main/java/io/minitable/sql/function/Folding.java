@@ -12,6 +12,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
+import io.minitable.sql.value.Names;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
 import java.math.BigDecimal;
@@ -93,7 +94,10 @@ public final class Folding {
                 ? value.toString()
                 : TextValues.format(from, value, zone);
         if (from == PgType.BPCHAR) {
-            return text.replaceFirst("(?<! ) ++$", "");
+            text = text.replaceFirst("(?<! ) ++$", "");
+        }
+        if (to == PgType.NAME) {
+            return Names.cut(text);
         }
         return to == PgType.CHAR && !text.isEmpty() ? text.substring(0, text.offsetByCodePoints(0, 1)) : text;
     }

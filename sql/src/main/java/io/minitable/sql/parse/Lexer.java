@@ -6,6 +6,7 @@ import io.minitable.sql.parse.Token.Kind;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression.Operator;
 import io.minitable.sql.value.Utf8;
+import io.minitable.sql.value.Names;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.util.regex.Matcher;
@@ -13,7 +14,6 @@ import java.util.regex.Pattern;
 
 /** Cuts text into PostgreSQL's tokens, with {@code standard_conforming_strings} on. */
 final class Lexer {
-    private static final int MAX_NAME_BYTES = 63;
     private static final Pattern NUMBER =
             Pattern.compile("0[xX][0-9a-fA-F_]{1,64}+|0[oO][0-7_]{1,64}+|0[bB][01_]{1,128}+"
                     + "|(?:[0-9][0-9_]*+(?:\\.(?!\\.)[0-9_]*+)?|\\.[0-9][0-9_]*+)(?:[eE][-+]?[0-9]++)?");
@@ -124,13 +124,13 @@ final class Lexer {
             throw Errors.unsupported("U& quoting", "Write the characters themselves, or use E'\\uXXXX'.");
         }
         if (at(position) != '\'') {
-            return token(Kind.WORD, truncate(word), start);
+            return token(Kind.WORD, Names.cut(word), start);
         }
         return switch (word) {
             case "e" -> token(Kind.STRING, escapedString(), start);
             case "n" -> token(Kind.STRING, quoted('\''), start);
             case "b", "x" -> throw Errors.unsupported("a bit string");
-            default -> token(Kind.WORD, truncate(word), start);
+            default -> token(Kind.WORD, Names.cut(word), start);
         };
     }
 
@@ -139,15 +139,7 @@ final class Lexer {
         if (name.isEmpty()) {
             throw error("zero-length delimited identifier");
         }
-        return token(Kind.QUOTED_NAME, truncate(name), start);
-    }
-
-    private static String truncate(String name) {
-        String kept = name.length() > MAX_NAME_BYTES ? name.substring(0, MAX_NAME_BYTES + 1) : name;
-        while (kept.getBytes(UTF_8).length > MAX_NAME_BYTES) {
-            kept = kept.substring(0, kept.offsetByCodePoints(kept.length(), -1));
-        }
-        return kept;
+        return token(Kind.QUOTED_NAME, Names.cut(name), start);
     }
 
     private String quoted(char quote) {
@@ -255,7 +247,7 @@ final class Lexer {
         boolean standard = true;
         do {
             standard &= "+-*/<>=".indexOf(at(position++)) >= 0;
-        } while (position - start < MAX_NAME_BYTES
+        } while (position - start < Names.MAX_BYTES
                 && Operator.CHARACTERS.indexOf(at(position)) >= 0
                 && !text.startsWith("--", position)
                 && !text.startsWith("/*", position));

@@ -1,5 +1,6 @@
 package io.minitable.sql.value;
 
+import io.minitable.core.SqlState;
 import io.minitable.engine.function.Regions;
 import java.time.Clock;
 import java.time.DateTimeException;
@@ -78,7 +79,12 @@ final class DateTimeParser {
             throw BadInput.dateSyntax("time", text);
         }
         try {
-            return LocalTime.ofNanoOfDay(microOfDay(matcher) * 1000);
+            long micros = microOfDay(matcher);
+            if (micros == IntervalText.MICROS_PER_DAY) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                        "24:00 as a time of day is not supported", "Use '23:59:59.999999', or an interval.");
+            }
+            return LocalTime.ofNanoOfDay(micros * 1000);
         } catch (DateTimeException outOfRange) {
             throw BadInput.dateRange(text);
         }

@@ -20,6 +20,9 @@ final class NumberText {
     private static final int DOUBLE_DIGITS = 15;
     private static final int FLOAT_DIGITS = 6;
 
+    /** Less than lies between any large float and the middle to its neighbour. */
+    private static final BigDecimal NUDGE = new BigDecimal("0.1");
+
     private NumberText() {}
 
     static long parseInteger(String typeName, String text, long min, long max) {
@@ -91,14 +94,14 @@ final class NumberText {
     static String formatDouble(double value) {
         String shortest = Math.abs(value) < Double.MIN_NORMAL
                 ? orOneDigit(value, Double.toString(value), Double::parseDouble)
-                : Double.toString(value);
+                : Math.abs(value) < 0x1p53 ? Double.toString(value) : offTheMiddle(value, Double.toString(value), Double::parseDouble);
         return formatFloating(value, shortest, DOUBLE_DIGITS);
     }
 
     static String formatFloat(float value) {
         String shortest = Math.abs(value) < Float.MIN_NORMAL
                 ? orOneDigit(value, Float.toString(value), Float::parseFloat)
-                : Float.toString(value);
+                : Math.abs(value) < 0x1p24 ? Float.toString(value) : offTheMiddle(value, Float.toString(value), Float::parseFloat);
         return formatFloating(value, shortest, FLOAT_DIGITS);
     }
 
@@ -106,6 +109,21 @@ final class NumberText {
     private static String orOneDigit(double value, String text, ToDoubleFunction<String> parse) {
         String digit = new BigDecimal(value).round(new MathContext(1)).toString();
         return value != 0 && parse.applyAsDouble(digit) == value ? digit : text;
+    }
+
+    /** The shortest digits of a large float can lie just between it and its neighbour. PostgreSQL then prints more. */
+    private static String offTheMiddle(double value, String text, ToDoubleFunction<String> parse) {
+        if (!Double.isFinite(value)) {
+            return text;
+        }
+        BigDecimal digits = new BigDecimal(text).stripTrailingZeros();
+        for (int count = digits.precision();
+                parse.applyAsDouble(digits.add(NUDGE).toString()) != value
+                        || parse.applyAsDouble(digits.subtract(NUDGE).toString()) != value;
+                count++) {
+            digits = new BigDecimal(value).round(new MathContext(count, RoundingMode.HALF_EVEN));
+        }
+        return digits.toString();
     }
 
     /** Java finds the shortest digits; PostgreSQL differs only in where it puts the exponent. */

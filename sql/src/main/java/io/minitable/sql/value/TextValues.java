@@ -32,7 +32,8 @@ public final class TextValues {
     /** The clock has the session's zone, and gives 'now' and 'today' their meaning. */
     public static Object parse(PgType type, String text, Clock clock) {
         return switch (type) {
-            case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN, JSON, VOID -> text;
+            case TEXT, VARCHAR, BPCHAR, UNKNOWN, JSON, VOID -> text;
+            case NAME -> Names.cut(text);
             case JSONB -> JsonbWriter.normalize(text);
             case CHAR -> text.isEmpty() ? text : text.substring(0, text.offsetByCodePoints(0, 1));
             case BOOL -> parseBoolean(text);
