@@ -26,6 +26,7 @@ rows that are joined to a lone row. The planner left out a sort by the primary k
 is sorted again beside a join, union, subquery or window.
 
 **Left.** The order that PostgreSQL's planner chooses is not kept: that of groups, of partitions, and of a join that is not lateral. Such a join of series gets no numbers, so that a limit still ends it.
-The rows of a correlated recursion get none either.
+Nor do the rows of a recursion that is correlated or has no condition. Numbering the latter was tried, and `LIMIT` no longer ended it. One that has a condition and is endless all the same now runs until it is stopped, if a
+subquery or `row_number()` lies under its limit.
 
 **Tests.** `OuterRowsTest` and `CarriedOrderTest` combine sources, steps and consumers by a seed, beside PostgreSQL. The first one's test of windows over an uncorrelated sort, and the second one's of an endless join, passed before the fixes too.

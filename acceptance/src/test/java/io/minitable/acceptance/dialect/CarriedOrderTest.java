@@ -74,7 +74,8 @@ class CarriedOrderTest extends BesidePostgres {
             cluster.execute("SET minitable.sample = '" + sample + "'");
             for (int count = 0; count < QUERIES; count++) {
                 String rows = pick(PASSING).formatted(pick(ORDERED));
-                String query = pick(TAKING).formatted(random.nextBoolean() ? rows : pick(PASSING).formatted(rows));
+                String query = pick(TAKING)
+                        .formatted(random.nextBoolean() ? rows : pick(PASSING).formatted(rows));
                 Answer expected = Answer.of(both.expected(), query);
                 Answer actual = Answer.of(both.actual(), query);
                 if (expected.error() != null || !expected.rows().equals(actual.rows())) {
@@ -105,6 +106,15 @@ class CarriedOrderTest extends BesidePostgres {
                                             + " FROM generate_series(1, 1000000000000) a, generate_series(1, 3) b LIMIT 5")
                             .rows())
                     .hasSize(5);
+        }
+    }
+
+    @Test
+    void aLimitStillEndsAnEndlessRecursion() throws SQLException {
+        try (Pair both = connect()) {
+            assertThat(both.differences("WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r)"
+                            + " SELECT n, row_number() OVER () FROM r LIMIT 2"))
+                    .isEmpty();
         }
     }
 }

@@ -34,7 +34,8 @@ class SmallDifferencesTest extends BesidePostgres {
             // A plan for given values confuses some of these keys in PostgreSQL too.
             postgres.execute("SET plan_cache_mode = force_generic_plan");
             pair.run("PREPARE twins (integer, integer) AS " + query.formatted("generate_series(1, 3) t (a)"));
-            assertThat(Answer.of(pair.expected(), "EXECUTE twins (1, 1)").rows()).isNotEmpty();
+            assertThat(Answer.of(pair.expected(), "EXECUTE twins (1, 1)").rows())
+                    .isNotEmpty();
             assertThat(pair.differences("EXECUTE twins (1, 1)")).isEmpty();
         }
     }

@@ -76,7 +76,9 @@ final class ExpressionBinder {
     }
 
     Scalar bind(Expression expression) {
-        return context.budget().enter(() -> context.budget().measured(twins == null ? dispatch(expression) : twins.operand(() -> dispatch(expression))));
+        return context.budget()
+                .enter(() -> context.budget()
+                        .measured(twins == null ? dispatch(expression) : twins.operand(() -> dispatch(expression))));
     }
 
     /** An item of the select list or a key. */

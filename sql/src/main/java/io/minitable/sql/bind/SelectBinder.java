@@ -50,7 +50,11 @@ final class SelectBinder {
         this.context = context;
         this.select = select;
         this.scope = source.enter(outer);
-        this.expressions = new ExpressionBinder(context, scope, select.windows(), hasGroupingSets() && !context.describing() ? new TwinExpressions(context) : null);
+        this.expressions = new ExpressionBinder(
+                context,
+                scope,
+                select.windows(),
+                hasGroupingSets() && !context.describing() ? new TwinExpressions(context) : null);
         this.relation = source.output().relation();
     }
 

@@ -67,7 +67,8 @@ final class TwinExpressions {
 
     /** The mark goes on the operands, so that a twin that is no key does not contain the one that is. */
     private Scalar marked(Scalar value) {
-        Scalar inside = value.map(operand -> operand instanceof Constant ? operand : context.typing().call("coalesce", operand));
+        Scalar inside = value.map(operand ->
+                operand instanceof Constant ? operand : context.typing().call("coalesce", operand));
         return inside.equals(value) ? context.typing().call("coalesce", value) : inside;
     }
 }

@@ -116,7 +116,9 @@ final class KeepElementOrder {
 
     /** Rows need no numbers if their own {@code SELECT} sorts them. A later rewrite may part a subquery from that sort. */
     private Optional<Placed> placedUnlessSorted(Relation rows) {
-        Relation limited = rows instanceof Project project && !Trees.hasScalar(project, Subquery.class::isInstance) ? project.input() : rows;
+        Relation limited = rows instanceof Project project && !Trees.hasScalar(project, Subquery.class::isInstance)
+                ? project.input()
+                : rows;
         return (limited instanceof Limit limit ? limit.input() : limited) instanceof Sort
                 ? Optional.empty()
                 : ofJoinedRows.placed(rows);

@@ -66,7 +66,8 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
                 placed(limit.input())
                         .map(found ->
                                 new Placed(new Limit(found.sorted(), limit.count(), limit.offset()), found.order));
-            case Recursion recursion when ofAnyRows && !isCorrelated(recursion) -> Optional.of(asTheyCome(recursion));
+            case Recursion recursion
+            when ofAnyRows && !isCorrelated(recursion) && canEnd(recursion) -> Optional.of(asTheyCome(recursion));
             case Windowing windowing -> windowed(windowing);
             case Filter filter ->
                 placed(filter.input())
@@ -109,6 +110,12 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
         return part instanceof Subquery && !Trees.variables(part).isEmpty();
     }
 
+    /** One that tests nothing is ended by a limit above it, which a sort would never reach. */
+    private static boolean canEnd(Recursion recursion) {
+        return !recursion.all()
+                || Trees.contains(recursion.step(), operator -> operator instanceof Filter || operator instanceof Join);
+    }
+
     private static boolean isUnionAll(Relation rows) {
         return rows instanceof SetOperation union && union.all() && union.operator() == SetOperator.UNION;
     }
@@ -123,7 +130,8 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
 
     /** PostgreSQL sorts the rows for windows that have keys, and leaves them as they are for the others. */
     private Optional<Placed> windowed(Windowing windowing) {
-        List<Window> windows = windowing.scalars().stream().map(Window.class::cast).toList();
+        List<Window> windows =
+                windowing.scalars().stream().map(Window.class::cast).toList();
         List<SortKey> keys = windows.stream()
                 .map(Window::order)
                 .max(Comparator.comparingInt(List::size))
@@ -138,8 +146,7 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
         boolean isOneSort = windows.stream()
                 .allMatch(window -> window.partition().isEmpty()
                         && window.order().equals(keys.subList(0, window.order().size())));
-        return byOwnNumbers(windowing)
-                .or(() -> isOneSort ? Optional.of(numbered(windowing, keys)) : Optional.empty());
+        return byOwnNumbers(windowing).or(() -> isOneSort ? Optional.of(numbered(windowing, keys)) : Optional.empty());
     }
 
     private static Optional<Placed> byOwnNumbers(Windowing windowing) {
@@ -175,8 +182,8 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
         return IntStream.range(0, branches.size())
                 .mapToObj(index -> branch(index, branches.get(index), found.get(index)))
                 .reduce((left, right) -> new SetOperation(SetOperator.UNION, true, left, right, columns))
-                .map(rows -> new Placed(
-                        rows, added.stream().map(RowOrder::ascending).toList()));
+                .map(rows ->
+                        new Placed(rows, added.stream().map(RowOrder::ascending).toList()));
     }
 
     private static Stream<Relation> branches(Relation rows) {
@@ -184,7 +191,8 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
     }
 
     private Relation branch(int index, Relation rows, Optional<Placed> found) {
-        Placed numbered = found.map(placed -> numbered(placed.rows, placed.order)).orElseGet(() -> asTheyCome(rows));
+        Placed numbered =
+                found.map(placed -> numbered(placed.rows, placed.order)).orElseGet(() -> asTheyCome(rows));
         List<Binding> columns = new ArrayList<>(Binding.passThrough(rows.columns()));
         columns.add(variables.bind("branch", Scalars.integer(index)));
         columns.add(variables.bind("number", numbered.order.getFirst().value()));
@@ -210,7 +218,9 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
     /** PostgreSQL loops over a set or a lateral subquery for each row before it, and over anything for a lone row. Other rows it may hash. */
     private Optional<Placed> joined(Join join) {
         Optional<Placed> right = Optional.of(join.right())
-                .filter(rows -> isCorrelated(rows) || Trees.contains(rows, Unnest.class::isInstance) || GuardSubqueries.hasAtMostOneRow(join.left()))
+                .filter(rows -> isCorrelated(rows)
+                        || Trees.contains(rows, Unnest.class::isInstance)
+                        || GuardSubqueries.hasAtMostOneRow(join.left()))
                 .flatMap(this::placed);
         return (right.isPresent() ? Optional.of(numbered(join.left())) : placed(join.left()))
                 .map(left -> new Placed(

@@ -153,7 +153,8 @@ public final class Casts {
                         + Literals.cast(
                                 "CAST(regexp_extract({0}, " + Template.text(ISO_TIMESTAMP) + ") AS TIMESTAMP)", to)
                         + " ELSE " + inAnyLayout(to, "'Z'") + " END";
-            case TIME -> castOr("\\s*([01]?\\d|2[0-3]):\\d\\d(:[0-5]\\d(\\.\\d{1,6})?)?\\s*", to, inAnyLayout(to, "'Z'"));
+            case TIME ->
+                castOr("\\s*([01]?\\d|2[0-3]):\\d\\d(:[0-5]\\d(\\.\\d{1,6})?)?\\s*", to, inAnyLayout(to, "'Z'"));
             case INTERVAL ->
                 castOr(
                         "(?i)\\s*(-?\\d+ ?(years?|months?|mons?|weeks?|days?|hours?|minutes?|mins?|seconds?|secs?|milliseconds?|ms)\\s*)+"

@@ -40,11 +40,14 @@ import java.util.Set;
 record SplitAtTables(Reads reads, boolean keepsReadOrder) {
     static Relation apply(Relation query, Reads reads) {
         boolean mayReorder = Trees.containsScalar(query, Scalar.Subquery.class::isInstance)
-                || Trees.contains(query, operator -> operator instanceof Windowing || operator.inputs().size() > 1);
+                || Trees.contains(
+                        query,
+                        operator -> operator instanceof Windowing
+                                || operator.inputs().size() > 1);
         return new SplitAtTables(reads, !mayReorder).apply(query);
     }
 
-    private    Relation apply(Relation query) {
+    private Relation apply(Relation query) {
         return split(query, Set.copyOf(query.columns()));
     }
 
@@ -143,8 +146,10 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder) {
         Set<Variable> withKeys = Trees.variables(sort.scalars());
         withKeys.addAll(needed);
         if (pipeline != null && reads.isKeyScan(pipeline) && pipeline.isKeyOrder(sort.keys(), false)) {
-            return Optional.of(keepsReadOrder ? reads.rows(pipeline, used(sort, needed), count)
-                 : new Sort(reads.rows(pipeline, used(sort, withKeys), count), sort.keys()));
+            return Optional.of(
+                    keepsReadOrder
+                            ? reads.rows(pipeline, used(sort, needed), count)
+                            : new Sort(reads.rows(pipeline, used(sort, withKeys), count), sort.keys()));
         }
         if (pipeline == null || count == Long.MAX_VALUE || reads.hasFewRows(pipeline)) {
             return Optional.empty();

@@ -94,14 +94,18 @@ final class NumberText {
     static String formatDouble(double value) {
         String shortest = Math.abs(value) < Double.MIN_NORMAL
                 ? orOneDigit(value, Double.toString(value), Double::parseDouble)
-                : Math.abs(value) < 0x1p53 ? Double.toString(value) : offTheMiddle(value, Double.toString(value), Double::parseDouble);
+                : Math.abs(value) < 0x1p53
+                        ? Double.toString(value)
+                        : offTheMiddle(value, Double.toString(value), Double::parseDouble);
         return formatFloating(value, shortest, DOUBLE_DIGITS);
     }
 
     static String formatFloat(float value) {
         String shortest = Math.abs(value) < Float.MIN_NORMAL
                 ? orOneDigit(value, Float.toString(value), Float::parseFloat)
-                : Math.abs(value) < 0x1p24 ? Float.toString(value) : offTheMiddle(value, Float.toString(value), Float::parseFloat);
+                : Math.abs(value) < 0x1p24
+                        ? Float.toString(value)
+                        : offTheMiddle(value, Float.toString(value), Float::parseFloat);
         return formatFloating(value, shortest, FLOAT_DIGITS);
     }
 
