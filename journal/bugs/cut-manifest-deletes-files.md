@@ -11,6 +11,7 @@
 **Cost.** One more sync and a small write for each flush, not measured. A folder that was copied while its node ran may be listed as kept data.
 
 **Left.** Nothing here reads the files that the manifest no longer names. So if every replica's manifest is cut, and no store opens in a state that its log continues, the tablet stays `unavailable`.
+That happened in three of four runs on real processes, as a rule because compactions had removed the earlier state's files. Such a store is kept twice, in the room of one.
 Its rows are in the kept files, and need RocksDB's own tools or a backup. Rebuilding the manifest takes `RepairDB`, which the Java binding lacks.
 
 **Test.** `CutManifestTest`, where what is left is an expected failure.
