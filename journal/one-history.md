@@ -46,8 +46,8 @@ Wrong guesses:
 | Random ids | Replication relies on ids that rise, to know a group that is newer than a process. Every id would be long. |
 | **Skip to the cluster's time at each break of the clock** | Old disks can prevail only if no controller ran on, which is exactly a break. Ids still rise, and stay short until the first full restart. |
 
-The catalog records each gap. That replaces tombstones: a table is known to be dropped if its id is below the counter, in no
-gap, and not in the catalog. Catalog versions skip likewise, so the same test tells a node whether the controllers know the
+The catalog records each gap. At first that replaced tombstones: a table was known to be dropped if its id was below the counter, in no
+gap, and not in the catalog. [The controllers now record each end](bugs/99-leads-in-the-controllers.md). Catalog versions skip likewise, so the same test tells a node whether the controllers know the
 version that it remembers. PostgreSQL's oids have 32 bits and were made from the table's id, so a table made after a gap
 has an ordinal for them.
 

@@ -8,7 +8,7 @@
 
 **Left.** A group of one, as after a force while the others are down, has no other date and uses its own. Starting from its ceiling was considered, and lost: only the date takes a forced controller past the ids and timestamps that it has forgotten, if the other nodes have restarted too.
 
-**Test.** `RestartedControllersTest.aLeaderThatHearsNoOtherDateDoesNotSetTheClockByItsOwn`.
+**Test.** `RestartedControllersTest.aLeaderThatHearsNoOtherDateDoesNotSetTheClockByItsOwn`. `aControllerThatIsForcedAloneDoesNotSetTheClockByItsOwnDate`, beside it, shows what is left, and is expected to fail.
 
 ## A controller's machine that stood still with its date
 

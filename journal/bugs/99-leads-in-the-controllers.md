@@ -2,14 +2,32 @@
 
 **Found by** independent testers (models) and review, who had no time to follow them.
 
-## A lost table's id can pass for a dropped one's
+## A lost table's id could pass for a dropped one's
 
-**Open,** and shown on the state machine alone. Controllers that are restored with their memory notice no break. If they then carry out over 16 commands that take ids, the first gap leaves the catalog. A forgotten table
-whose id lay in it counts as dropped, so a server that returns with its replicas would delete them. That needs the controllers' dates to have gone back too, and every node that ran on to be out of reach meanwhile, since either tells them.
+**Shown** on virtual time, with real controllers and modelled tablet servers. Controllers that are restored with their memory and date notice no break. If they carried out over 16 commands that take ids before any node
+that ran on reached them, the replicas of a table that they had forgotten were all deleted. A forgotten column was never recalled either.
 
-Listing every gap would let the catalog grow with each split. Merging old gaps would take ids and versions of this history for forgotten ones. Neither was built.
+**Cause.** A drop was inferred: the id was below the counter, in no listed gap, and not in the catalog. The catalog lists only the last 16 gaps, since it travels to every node. Versions were judged in the same way.
 
-**Test.** `ControlStateTest.anIdOfALostHistoryNeverPassesForThatOfADroppedTable`, which is expected to fail.
+**Fix.** The controllers keep annals, which are in their snapshot and not in the catalog. Replicas are deleted only if those record the table's end, and any other unknown table is listed in `kept_data`. The annals also take each gap between
+versions that leaves the catalog. So a node with a lost catalog is asked for it, and gets no newer one from the controllers before.
+
+| option, compared by argument | verdict |
+| --- | --- |
+| List every gap in the catalog. | It would grow with each split, on every node. |
+| Merge old gaps. | Ids and versions of this history would pass for forgotten ones. |
+| Keep a gap until every node has been heard. | A node that joined in the lost history is not known. |
+
+**Cost.** A new field in the snapshot, of at most 2.3 MB by calculation. A flag in a leader's first command begins the annals, so older logs replay as they did. The leader's review now always walks all replicas, as it did after any full restart. Nothing was timed.
+
+**Left.**
+
+- The annals hold 65,536 records of each kind. An older end leaves its replicas listed and kept. After more versions than that, a lost catalog is not recalled, and its tables are kept without their names.
+- Ids from before the annals are judged by the old rule.
+- The lost catalog has the same blind spot, and no annals. If its history made over 16 tables or splits, a table that the restored controllers made meanwhile looks like one that it dropped. That table leaves service with all its rows, until `recover_table`.
+  By reading, its roles and views can likewise win over ones that were changed meanwhile. To tell, one would need the point where the histories parted, which neither side has recorded.
+
+**Test.** `LongAfterARestoreTest`, of which three cases failed before and one is the expected failure of the last point, and `ControlStateTest.anIdOfALostHistoryNeverPassesForThatOfADroppedTable`.
 
 ## The others
 

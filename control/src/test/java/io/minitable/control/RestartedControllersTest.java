@@ -7,6 +7,7 @@ import io.minitable.control.agent.NodeMemory;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.replication.disk.MemoryDisk;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +119,27 @@ class RestartedControllersTest {
 
         assertThat(cluster.gateway.agent.clock().lowerBoundMicros() - cluster.gateway.process.wallClockMicros())
                 .isBetween(-200_000L, 200_000L);
+    }
+
+    @Test
+    @KnownBug(value = "a controller that is forced alone has no other date to go by", failsWith = "the clock's lead")
+    void aControllerThatIsForcedAloneDoesNotSetTheClockByItsOwnDate() {
+        cluster.createTable("docs", 1);
+        cluster.controllers().forEach(Node::crash);
+        first.dateError = Duration.ofDays(1);
+        cluster.settings.put("controller.force_recovery", "c1@1");
+        first.restart();
+        cluster.runSeconds(10);
+        cluster.start("c2", NodeRole.CONTROLLER);
+        cluster.start("c3", NodeRole.CONTROLLER);
+        cluster.runUntil(this::allHealthy);
+
+        first.process.setWallClockError(Duration.ZERO);
+        cluster.runSeconds(10);
+
+        assertThat(cluster.gateway.agent.clock().lowerBoundMicros() - cluster.gateway.process.wallClockMicros())
+                .as("the clock's lead on the date")
+                .isLessThan(10_000_000L);
     }
 
     private void force() {

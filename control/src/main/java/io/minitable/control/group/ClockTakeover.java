@@ -76,6 +76,7 @@ final class ClockTakeover {
     private CompletableFuture<Timeline> commit(Timeline timeline, long clusterId, ControlLog log) {
         ControlCommand.TakeOver.Builder command = ControlCommand.TakeOver.newBuilder()
                 .setClusterId(clusterId)
+                .setKeepsAnnals(true)
                 .setClock(timeline.state(environment.loop().nanoTime()));
         if (state.clusterId() != 0
                 && timeline.unbrokenSinceMicros() != state.clock().getUnbrokenSinceMicros()) {

@@ -145,6 +145,11 @@ public final class Leadership implements ControlContext {
     }
 
     @Override
+    public boolean accountsFor(long version) {
+        return state.accountsFor(version);
+    }
+
+    @Override
     public <Q extends MessageLite, R extends MessageLite> void serve(
             Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
         environment.rpc().serve(method, request -> asLeader(_ -> handler.apply(request)));

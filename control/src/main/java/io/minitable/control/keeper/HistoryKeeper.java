@@ -70,7 +70,7 @@ public final class HistoryKeeper implements ControlPlugin {
     }
 
     private CompletableFuture<HistoryReportReply> take(HistoryReport report) {
-        if (!context.catalog().accountsFor(report.getCatalogVersion())) {
+        if (!context.accountsFor(report.getCatalogVersion())) {
             throw SqlState.UNAVAILABLE.error("the controllers have yet to be reminded of this node's catalog");
         }
         int pauseMillis = Math.max(

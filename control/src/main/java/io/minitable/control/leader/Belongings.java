@@ -49,7 +49,7 @@ final class Belongings {
                         inventory.node().getId() == NodeRegistry.refOf(node).getId())
                 .flatMap(inventory -> inventory.replicas().values().stream())
                 .map(TabletReplicaReport::getTableId)
-                .filter(id -> catalog.keptTable(id).isPresent() || catalog.isForgotten(id))
+                .filter(id -> catalog.keptTable(id).isPresent() || term.state().isForgottenTable(id))
                 .distinct()
                 .sorted()
                 .toList();

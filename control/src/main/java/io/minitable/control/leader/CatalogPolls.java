@@ -26,6 +26,11 @@ final class CatalogPolls {
 
     CompletableFuture<ReadCatalogResponse> read(ReadCatalogRequest request) {
         long knownVersion = request.getKnownVersion();
+        if (term.state().catalog().accountsFor(knownVersion) && !term.state().accountsFor(knownVersion)) {
+            // The node cannot see that its catalog is a forgotten one, and would replace it before it has reminded
+            // anyone.
+            throw term.tryAgain();
+        }
         if (!request.getWait()) {
             return term.log().barrier().thenApply(_ -> response(knownVersion));
         }

@@ -121,14 +121,13 @@ final class KeptDataKeeper {
         catalog.state()
                 .getKeptTablesList()
                 .forEach(kept -> holders.put(kept.getTable().getId(), new TreeSet<>()));
-        // Without a gap in the ids nothing can have been forgotten, and the walk over all replicas is spared.
-        if (catalog.state().getSkippedIdsCount() > 0) {
-            for (TabletTracker.Inventory inventory : tablets.inventories()) {
-                for (TabletReplicaReport replica : inventory.replicas().values()) {
-                    if (holders.containsKey(replica.getTableId()) || catalog.isForgotten(replica.getTableId())) {
-                        holders.computeIfAbsent(replica.getTableId(), _ -> new TreeSet<>())
-                                .add(inventory.node().getName());
-                    }
+        for (TabletTracker.Inventory inventory : tablets.inventories()) {
+            for (TabletReplicaReport replica : inventory.replicas().values()) {
+                if (holders.containsKey(replica.getTableId())
+                        || (catalog.table(replica.getTableId()).isEmpty()
+                                && term.state().isForgottenTable(replica.getTableId()))) {
+                    holders.computeIfAbsent(replica.getTableId(), _ -> new TreeSet<>())
+                            .add(inventory.node().getName());
                 }
             }
         }

@@ -184,7 +184,7 @@ public final class Leader {
             return CompletableFuture.completedFuture(response.build());
         }
         time.requireRemembered(request.getClock());
-        if (!term.state().catalog().accountsFor(request.getRememberedVersion())) {
+        if (!term.state().accountsFor(request.getRememberedVersion())) {
             return CompletableFuture.completedFuture(
                     HeartbeatResponse.newBuilder().setWantsReminder(true).build());
         }
@@ -279,7 +279,7 @@ public final class Leader {
 
     private CompletableFuture<OperationResponse> answer(OperationRequest request, long endNanos) {
         time.requireRemembered(request.getReachedMicros());
-        if (!term.state().catalog().accountsFor(request.getCatalogVersion())) {
+        if (!term.state().accountsFor(request.getCatalogVersion())) {
             throw term.tryAgain();
         }
         long requestId = request.getRequestId();

@@ -97,8 +97,7 @@ final class NodeTracker {
     }
 
     private void note(Map<Long, Long> versions, long nodeId, long version) {
-        if (term.state().nodes().node(nodeId).isPresent()
-                && term.state().catalog().accountsFor(version)) {
+        if (term.state().nodes().node(nodeId).isPresent() && term.state().accountsFor(version)) {
             versions.merge(nodeId, version, Math::max);
         }
     }

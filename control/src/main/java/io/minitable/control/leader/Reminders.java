@@ -63,7 +63,7 @@ final class Reminders {
                             .formatted(Micros.toInstant(remembered.getForcedAt()));
             throw term.environment().halt(reason, SqlState.CONFIGURATION_ERROR.error("a replaced history"));
         }
-        if (own.accountsFor(remembered.getVersion())) {
+        if (term.state().accountsFor(remembered.getVersion())) {
             return Futures.done();
         }
         ControlCommand.RecallCatalog.Builder command =

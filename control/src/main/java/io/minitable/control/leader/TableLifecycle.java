@@ -290,14 +290,11 @@ final class TableLifecycle {
                         && term.directory().tables().stream().noneMatch(table -> table.mayHaveUnreported(tabletId)));
     }
 
-    /** Only a table that this history made, and no longer has, is known to have been dropped. */
     private boolean isDiscarded(TabletReplicaReport replica) {
         long tableId = replica.getTableId();
-        Catalog catalog = term.state().catalog();
         return tableId != 0
                 && term.directory().table(tableId).isEmpty()
-                && catalog.gaveOut(tableId)
-                && catalog.keptTable(tableId).isEmpty();
+                && term.state().hasEnded(tableId);
     }
 
     static boolean isMember(TabletDescriptor tablet, long nodeId) {

@@ -28,6 +28,9 @@ public interface ControlContext {
     /** As applied here so far. */
     Catalog catalog();
 
+    /** Whether the catalog version is of this history, or of a forgotten one that has been recalled. */
+    boolean accountsFor(long version);
+
     /** Answers the method while this controller leads, and otherwise sends the caller to the leader. */
     <Q extends MessageLite, R extends MessageLite> void serve(
             Method<Q, R> method, Function<Q, CompletableFuture<R>> handler);

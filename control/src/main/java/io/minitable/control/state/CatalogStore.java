@@ -21,9 +21,10 @@ final class CatalogStore implements CatalogEditor {
     /** The catalog travels whole to every node. */
     private static final int MAX_CATALOG_BYTES = 8 << 20;
 
-    /** More commands than restored controllers can carry out before a node tells them that they went back. */
+    /** As many as the nodes are told of. The controllers go by their {@link Annals} for what is older. */
     private static final int RECENT_GAPS = 16;
 
+    private final Annals annals = new Annals();
     private Catalog catalog =
             new Catalog(CatalogState.newBuilder().setVersion(1).setNextId(1).build());
     private long nextId = 1;
@@ -58,6 +59,27 @@ final class CatalogStore implements CatalogEditor {
             idGap = 0;
         }
         return nextId++;
+    }
+
+    Annals annals() {
+        return annals;
+    }
+
+    /** Whether the version is of a forgotten history and has not been recalled, though the catalog alone would pass it. */
+    boolean isInOlderGap(long version) {
+        return annals.leftOut(version)
+                && !catalog.state().getRecalledVersionsList().contains(version);
+    }
+
+    boolean accountsFor(long version) {
+        return catalog.accountsFor(version) && !isInOlderGap(version);
+    }
+
+    /** Whether a table of this id is out of service, and nothing shows that it was meant to go. */
+    boolean isForgottenTable(long id) {
+        boolean isUnrecorded =
+                annals.covers(id) && id < nextId && catalog.table(id).isEmpty();
+        return (catalog.isForgotten(id) || isUnrecorded) && !annals.hasEnded(id);
     }
 
     long peekNextId() {
@@ -192,6 +214,7 @@ final class CatalogStore implements CatalogEditor {
                 }
             }
         });
+        annals.noteEnd(tableId);
     }
 
     /** Adds a kept table, or replaces the one with its id. */
@@ -243,10 +266,13 @@ final class CatalogStore implements CatalogEditor {
                         .setTo(version);
             }
             if (next.getRecentVersionGapsCount() > RECENT_GAPS) {
+                annals.noteVersionGap(next.getRecentVersionGaps(0));
                 next.removeRecentVersionGaps(0);
             }
             versionGap = 0;
+            CatalogState before = catalog.state();
             catalog = new Catalog(next.setVersion(version).setNextId(nextId).build());
+            annals.noteChange(before, catalog.state());
         }
     }
 }

@@ -86,6 +86,25 @@ public final class ControlState {
         return catalog.catalog();
     }
 
+    /** As {@link Catalog#accountsFor}, but it also knows the gaps that the catalog no longer lists. */
+    public boolean accountsFor(long version) {
+        return catalog.accountsFor(version);
+    }
+
+    /** Whether a table of this id is out of service, and nothing shows that it was meant to go. */
+    public boolean isForgottenTable(long id) {
+        return catalog.isForgottenTable(id);
+    }
+
+    /** Whether this history has dropped, truncated or discarded the table. One from before the annals has no record. */
+    public boolean hasEnded(long tableId) {
+        return catalog.annals().hasEnded(tableId)
+                || (!catalog.annals().covers(tableId)
+                        && catalog().gaveOut(tableId)
+                        && catalog().table(tableId).isEmpty()
+                        && catalog().keptTable(tableId).isEmpty());
+    }
+
     /** No gateway can begin a statement under a catalog that is older than this. */
     public long spreadVersion() {
         return spreadVersion;
@@ -213,6 +232,9 @@ public final class ControlState {
         clock = command.getClock();
         raiseCeiling(ceilingMicros);
         clusterId = clusterId == 0 ? command.getClusterId() : clusterId;
+        if (command.getKeepsAnnals()) {
+            catalog.annals().beginAt(nextId());
+        }
         if (command.getSkipTo() != 0) {
             catalog.skipTo(command.getSkipTo());
         }
@@ -284,6 +306,7 @@ public final class ControlState {
                 .setCatalog(catalog().state())
                 .addAllNodes(nodes.all())
                 .addAllTables(directory.save());
+        catalog.annals().save().ifPresent(snapshot::setAnnals);
         requests.forEach(
                 (id, result) -> snapshot.addRequestsBuilder().setRequestId(id).setResult(result));
         plugins.forEach(
@@ -302,6 +325,7 @@ public final class ControlState {
         clock = snapshot.getClock();
         spreadVersion = snapshot.getSpreadVersion();
         catalog.restore(snapshot.getCatalog(), snapshot.getNextId());
+        catalog.annals().restore(snapshot.getAnnals());
         nodes.restore(snapshot.getNodesList());
         directory.restore(snapshot.getTablesList());
         requests.clear();

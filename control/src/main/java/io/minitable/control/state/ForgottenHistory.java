@@ -43,7 +43,7 @@ final class ForgottenHistory {
 
     void recall(Reminder reminder) {
         Catalog remembered = reminder.catalog();
-        if (store.catalog().accountsFor(remembered.version())) {
+        if (store.accountsFor(remembered.version())) {
             return;
         }
         store.skipTo(Math.max(remembered.version(), remembered.state().getNextId()) + 1);
@@ -137,7 +137,7 @@ final class ForgottenHistory {
             } else {
                 takeOutOfService(doubted.toBuilder().setReason(MIXED).build());
             }
-        } else if (store.catalog().isForgotten(id)) {
+        } else if (store.isForgottenTable(id)) {
             // A later catalog that still had the table would have made it a kept one.
             boolean hasEnded = reminder.followsKeptTables()
                     && store.catalog().state().getRecalledVersionsList().stream()
@@ -272,7 +272,7 @@ final class ForgottenHistory {
 
     /** Lets the replicas of a table that is out of service be deleted. */
     void discard(long tableId) {
-        if (!store.catalog().isForgotten(tableId)) {
+        if (!store.isForgottenTable(tableId)) {
             var _ = store.catalog().requireKeptTable(tableId);
         }
         store.release(tableId);

@@ -9,6 +9,7 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.ClockState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.KeySpan;
@@ -17,7 +18,6 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
-import io.minitable.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,9 +56,13 @@ class ControlStateTest {
     }
 
     @Test
-    @KnownBug(value = "the catalog lists only the last 16 gaps between ids", failsWith = "a lost table's id")
     void anIdOfALostHistoryNeverPassesForThatOfADroppedTable() throws Exception {
+        apply(ControlCommand.newBuilder()
+                .setTakeOver(ControlCommand.TakeOver.newBuilder()
+                        .setClock(ClockState.newBuilder().setEpoch(1))
+                        .setKeepsAnnals(true)));
         long lostId = state.nextId() + 500;
+        long lostVersion = state.catalog().version() + 500;
 
         for (byte key = 1; key <= 20; key++) {
             apply(ControlCommand.newBuilder()
@@ -71,9 +75,22 @@ class ControlStateTest {
         drop.getChangeBuilder().setDropTable("docs");
         apply(ControlCommand.newBuilder().setChangeCatalog(drop));
 
-        assertThat(state.catalog().gaveOut(lostId))
-                .as("a lost table's id counts as given out")
-                .isFalse();
+        long ownVersion = state.catalog().version();
+        for (int i = 0; i < 20; i++) {
+            ControlCommand.ChangeCatalog.Builder role = ControlCommand.ChangeCatalog.newBuilder();
+            role.getChangeBuilder().getCreateRoleBuilder().setName("role" + i);
+            apply(ControlCommand.newBuilder().setEntropy(1_000).setChangeCatalog(role));
+        }
+        ControlState fromSnapshot = new ControlState();
+        fromSnapshot.restore(state.save());
+
+        for (ControlState each : List.of(state, fromSnapshot)) {
+            assertThat(each.hasEnded(lostId)).as("the lost table has ended").isFalse();
+            assertThat(each.isForgottenTable(lostId)).isTrue();
+            assertThat(each.hasEnded(tableId)).isTrue();
+            assertThat(each.accountsFor(lostVersion)).isFalse();
+            assertThat(each.accountsFor(ownVersion)).isTrue();
+        }
     }
 
     @Test
