@@ -15,8 +15,6 @@ import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.ReadCatalogResponse;
-import io.minitable.protocol.TableWatermark;
-import io.minitable.protocol.WatermarkReply;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
@@ -32,8 +30,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -65,8 +61,6 @@ public final class NodeAgent implements Cluster, Role {
     private final CatalogLease lease;
     private final long run;
     private final Counter failedHeartbeats;
-    private final long processId;
-    private final Map<Long, Long> watermarksByTable = new TreeMap<>();
     private volatile long clusterId;
     private List<KeptData> setAside = List.of();
     private boolean lookedAside;
@@ -82,7 +76,6 @@ public final class NodeAgent implements Cluster, Role {
         this.controllerAddresses = List.copyOf(controllerAddresses);
         this.description = describe(environment, roles);
         this.memory = memory;
-        this.processId = roles.contains(NodeRole.GATEWAY) ? environment.random().nextLong() : 0;
         this.disk = environment.newWorker("node-memory", 1);
         this.clusterId = memory.clusterId();
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
@@ -190,8 +183,6 @@ public final class NodeAgent implements Cluster, Role {
                 .addAllSetAside(setAside)
                 .setYetToLook(!lookedAside)
                 .putAllDetours(environment.rpc().detours())
-                .setProcessId(processId)
-                .putAllWatermarks(watermarks())
                 .build();
         return controllers
                 .call(ControlMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)
@@ -203,21 +194,6 @@ public final class NodeAgent implements Cluster, Role {
                             ? beat(response.getAskedAtMicros())
                             : join(response.getClusterId()).thenRun(() -> accept(response, sentNanos));
                 });
-    }
-
-    private synchronized Map<Long, Long> watermarks() {
-        Catalog known = catalog.current();
-        watermarksByTable
-                .keySet()
-                .removeIf(id -> known.gaveOut(id) && known.table(id).isEmpty());
-        return new TreeMap<>(watermarksByTable);
-    }
-
-    @Override
-    public synchronized void noteWatermarks(WatermarkReply reply) {
-        reply.getTablesList().stream()
-                .filter(TableWatermark::hasReady)
-                .forEach(table -> watermarksByTable.merge(table.getTableId(), table.getWatermark(), Math::max));
     }
 
     private CompletableFuture<Empty> remind() {

@@ -16,7 +16,6 @@ import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.GroupMembers;
-import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.PluginBytes;
@@ -190,11 +189,6 @@ public final class Leadership implements ControlContext {
     @Override
     public boolean hasHeardEveryone() {
         return requireLeader().hasHeardEveryone();
-    }
-
-    @Override
-    public List<HeartbeatRequest> gatewayHeartbeats() {
-        return requireLeader().gatewayHeartbeats();
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.minitable.control.keeper;
 
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.protocol.CatalogState;
-import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
@@ -14,9 +13,10 @@ import java.util.Optional;
 /**
  * Which watermarks may be lower than one that was given out. Controllers cannot tell a restart of all of them from old copies of
  * their disks, so either begins a new <em>history</em>, as a force does. A watermark is in doubt until it has passed the time at
- * which that was noticed, or witnesses have shown that no higher one was given out: all the gateways, or all the replicas of one shard.
+ * which that was noticed, or all the replicas of one shard have shown that no higher one was given out.
  *
  * <p>Only a process that has kept running is a witness. Whatever a node reads from its disk may be as old as the controllers' own.
+ * Gateways are no witnesses, since a forgotten history may have had more of them.
  */
 final class Doubts {
     private final ControlContext context;
@@ -27,9 +27,6 @@ final class Doubts {
 
     /** A time that a caller had reached before this clock did. Then the controllers were restored with their memory. */
     private long outrunToMicros;
-
-    /** A digest of the gateways' processes at the last {@link #lookAtGateways}. */
-    private long gateways;
 
     Doubts(ControlContext context, Ledger ledger, Reports reports) {
         this.context = context;
@@ -57,40 +54,18 @@ final class Doubts {
         // A forgotten catalog may have had other replicas.
         boolean knowsReplicas = record.getRecalls() == catalog().getRecalledVersionsCount();
         return !context.hasHeardEveryone()
-                || !(gatewaysHadNoHigher(record)
-                        || (knowsReplicas
-                                && WatermarkRule.servingShards(table).stream()
-                                        .anyMatch(shard -> servedUpTo(shard, watermark))));
-    }
-
-    /** Whether the processes that ran when it was beyond doubt all run still, and have been given no higher one since. */
-    private boolean gatewaysHadNoHigher(WatermarkRecord record) {
-        List<HeartbeatRequest> heartbeats = context.gatewayHeartbeats();
-        return !heartbeats.isEmpty()
-                && digest(heartbeats) == record.getGateways()
-                && heartbeats.stream()
-                        .allMatch(heartbeat -> heartbeat.getClock().getNowMicros()
-                                        >= Math.max(noticedAtMicros, outrunToMicros)
-                                && heartbeat.getWatermarksOrDefault(record.getTableId(), 0) <= record.getWatermark());
-    }
-
-    /** Call it before records are made. One for all tables will do, since an older digest only names older processes. */
-    void lookAtGateways() {
-        gateways = digest(context.gatewayHeartbeats());
-    }
-
-    private static long digest(List<HeartbeatRequest> heartbeats) {
-        return heartbeats.stream().mapToLong(HeartbeatRequest::getProcessId).sum();
+                || !knowsReplicas
+                || WatermarkRule.servingShards(table).stream().noneMatch(shard -> servedUpTo(shard, watermark));
     }
 
     private CatalogState catalog() {
         return context.catalog().state();
     }
 
-    /** The same watermark again, if it is beyond doubt and its record is of another history or of other gateways. */
+    /** The same watermark again, if it is beyond doubt and its record is of another history. */
     Optional<WatermarkRecord> renewal(TableDescriptor table) {
         WatermarkRecord record = ledger.record(table.getId());
-        boolean isCurrent = record.getHistory() == history() && record.getGateways() == gateways;
+        boolean isCurrent = record.getHistory() == history();
         return isCurrent || record.getTableId() == 0 || covers(table)
                 ? Optional.empty()
                 : Optional.of(beyondDoubt(record).build());
@@ -107,15 +82,11 @@ final class Doubts {
                 : next.toBuilder()
                         .setHistory(earlier.getHistory())
                         .setRecalls(earlier.getRecalls())
-                        .setGateways(earlier.getGateways())
                         .build();
     }
 
     private WatermarkRecord.Builder beyondDoubt(WatermarkRecord record) {
-        return record.toBuilder()
-                .setHistory(history())
-                .setRecalls(catalog().getRecalledVersionsCount())
-                .setGateways(gateways);
+        return record.toBuilder().setHistory(history()).setRecalls(catalog().getRecalledVersionsCount());
     }
 
     /**

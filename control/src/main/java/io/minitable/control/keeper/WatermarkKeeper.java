@@ -165,7 +165,7 @@ public final class WatermarkKeeper implements ControlPlugin {
         return reply.build();
     }
 
-    /** A stuck table has no rise that would record the end of a doubt, or a gateway's restart. */
+    /** A stuck table has no rise that would record the end of a doubt. */
     private void renewRecords() {
         if (leading) {
             context.catalog().tables().stream()
@@ -179,7 +179,6 @@ public final class WatermarkKeeper implements ControlPlugin {
         if (proposing || !leading) {
             return;
         }
-        doubts.lookAtGateways();
         WatermarkRecords.Builder command = WatermarkRecords.newBuilder();
         for (long tableId : tablesToJudge) {
             context.catalog().table(tableId).flatMap(this::next).ifPresent(command::addTables);

@@ -169,10 +169,6 @@ public final class Leader {
         return nodes.hasHeardEveryone();
     }
 
-    public List<HeartbeatRequest> gatewayHeartbeats() {
-        return nodes.gatewayHeartbeats();
-    }
-
     public List<TabletRoute> routes(long tableId) {
         return listings.routes(tableId);
     }

@@ -278,14 +278,6 @@ final class NodeTracker {
                 .toList();
     }
 
-    List<HeartbeatRequest> gatewayHeartbeats() {
-        return term.state().nodes().withRole(NodeRole.GATEWAY).stream()
-                .filter(record -> !record.getReplaced())
-                .map(record -> heartbeats.getOrDefault(
-                        NodeRegistry.refOf(record).getId(), HeartbeatRequest.getDefaultInstance()))
-                .toList();
-    }
-
     boolean isUp(long nodeId) {
         return liveness(nodeId) == Liveness.UP;
     }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.minitable.control.placement.Server;
 import io.minitable.protocol.ClockReading;
-import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletRoute;
@@ -52,9 +51,6 @@ public interface ControlContext {
 
     /** Whether every node has sent this leader a heartbeat, or has had the time to. */
     boolean hasHeardEveryone();
-
-    /** Each gateway's last heartbeat to this leader, or an empty one. */
-    List<HeartbeatRequest> gatewayHeartbeats();
 
     /** A table's tablets in key order, with their leaders where known; none if there is no such table. */
     List<TabletRoute> tablets(long tableId);

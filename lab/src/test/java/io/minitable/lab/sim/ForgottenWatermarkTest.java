@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,36 +73,28 @@ class ForgottenWatermarkTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"one is down", "both restart", "both stop"})
-    void theyDoSoWhateverHappensToTheSampleServers(String fate) {
+    void theyRefuseIfNoShardHasBothReplicasAsWitnesses(String fate) {
         long last = writeAndGetStuck();
         scene.runSeconds(2);
 
-        for (int restart = 0; restart < 2; restart++) {
-            controllers.forEach(SimulatedNode::crash);
-            switch (fate) {
-                case "one is down" -> samples.getFirst().crash();
-                case "both restart" -> samples.forEach(SimulatedNode::restart);
-                default -> stopAndStart(samples);
-            }
-            controllers.forEach(SimulatedNode::revive);
-            scene.runSeconds(10);
-
-            assertThat(scene.watermark()).isEqualTo(last);
+        controllers.forEach(SimulatedNode::crash);
+        switch (fate) {
+            case "one is down" -> samples.getFirst().crash();
+            case "both restart" -> samples.forEach(SimulatedNode::restart);
+            default -> stopAndStart(samples);
         }
-        scene.finish();
+        controllers.forEach(SimulatedNode::revive);
+
+        assertRefusedUntilItIsAbove(last);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aTableWhoseTabletServersDoNotReturnWithTheOthersIsAnswered(boolean samplesStop) {
+    @Test
+    void aTableWhoseTabletServersDoNotReturnWithTheOthersIsAnswered() {
         long last = scene.watermark();
 
         controllers.forEach(SimulatedNode::crash);
         scene.runSeconds(1);
         scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::crash);
-        if (samplesStop) {
-            stopAndStart(samples);
-        }
         controllers.forEach(SimulatedNode::revive);
         scene.runSeconds(10);
 
@@ -222,33 +215,24 @@ class ForgottenWatermarkTest {
     }
 
     @Test
-    void theGatewaysVouchForOneThatRoseJustBeforeACrash() {
-        long last = writeAndGetStuckBriefly();
-
-        controllers.forEach(SimulatedNode::crash);
-        samples.getFirst().crash();
-        controllers.forEach(SimulatedNode::revive);
+    void gatewaysThatKeptRunningDoNotVouchForOneThatCameAfterTheCopies() {
+        var _ = writeAndGetStuck();
+        scene.runSeconds(2);
+        List<SimulatedNode> victims =
+                Stream.concat(controllers.stream(), samples.stream()).toList();
+        List<SimulatedNode.Backup> backups =
+                victims.stream().map(SimulatedNode::backUp).toList();
+        SimulatedNode added = scene.cluster.add("g3", NodeRole.GATEWAY);
+        scene.cluster.heal();
         scene.runSeconds(10);
+        long last = readAt("g3").watermark(tableId);
 
-        assertThat(scene.watermark()).isGreaterThanOrEqualTo(last);
-        scene.finish();
-    }
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::pause);
+        added.crash();
+        victims.forEach(SimulatedNode::crash);
+        victims.forEach(node -> node.restore(backups.get(victims.indexOf(node))));
 
-    @Test
-    void gatewaysThatRestartedDuringTheStandstillAreWitnessesAgain() {
-        long last = writeAndGetStuck();
-        for (String gateway : List.of("g1", "g2")) {
-            scene.cluster.node(gateway).restart();
-            scene.runSeconds(3);
-            assertThat(scene.watermark()).isEqualTo(last);
-        }
-
-        controllers.forEach(SimulatedNode::crash);
-        samples.getFirst().crash();
-        controllers.forEach(SimulatedNode::revive);
-        scene.runSeconds(10);
-
-        assertThat(scene.watermark()).isEqualTo(last);
+        assertRefusedUntilItIsAbove(last);
     }
 
     @ParameterizedTest
@@ -270,19 +254,6 @@ class ForgottenWatermarkTest {
         controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
 
         assertRefusedUntilItIsAbove(last);
-    }
-
-    @Test
-    void gatewaysThatKeptRunningVouchForWhatRestartedSamplesHaveReached() {
-        List<SimulatedNode.Backup> backups =
-                controllers.stream().map(SimulatedNode::backUp).toList();
-        long last = writeAndGetStuck();
-
-        controllers.forEach(SimulatedNode::crash);
-        samples.forEach(SimulatedNode::restart);
-        controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
-
-        assertLearnedOrRefused(last, false);
     }
 
     @Test
@@ -322,7 +293,6 @@ class ForgottenWatermarkTest {
 
     private void restartWitnesses() {
         samples.forEach(SimulatedNode::restart);
-        scene.cluster.node("g1").restart();
     }
 
     private static void stopAndStart(List<SimulatedNode> nodes) {

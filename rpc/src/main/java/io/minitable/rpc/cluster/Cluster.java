@@ -1,6 +1,5 @@
 package io.minitable.rpc.cluster;
 
-import io.minitable.protocol.WatermarkReply;
 import io.minitable.rpc.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,9 +29,6 @@ public interface Cluster {
     boolean hearsControllers();
 
     ClusterClock clock();
-
-    /** Remembers the watermarks for controllers that may forget them. Call it before one is used. */
-    default void noteWatermarks(WatermarkReply reply) {}
 
     /** Where to find the controllers, for a {@link ControllerChannel}. */
     List<String> controllerAddresses();

@@ -117,10 +117,9 @@ public final class WatermarkReader {
                         "these controllers are behind this node: they were restored, or given up by a force");
             }
             cluster.clock().observe(reply.getClock(), sentNanos);
-            cluster.noteWatermarks(reply);
             long era = cluster.clock().bounds().era();
             if (era != knownEra && era != ClusterClock.eraOf(reply.getClock())) {
-                // This node may have told the later ones that it had no watermark so high.
+                // The answer may be of a history that the controllers have forgotten since.
                 throw SqlState.UNAVAILABLE.error("the controllers have started again since they answered");
             }
             return catalogFrom(reply.getCatalogVersion()).thenApply(catalog -> {
