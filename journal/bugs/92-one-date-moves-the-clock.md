@@ -31,6 +31,6 @@ Such a timestamp can only come from a tablet that followed a forgotten clock, an
 | --- | --- |
 | Hold the answer until the lower bound has passed the timestamp. | Honest timestamps fall in that width all the time. A server without controllers would delay each write by a millisecond for every second of its outage. |
 | Begin the tablet's era anew. | Its table would have no watermark while that server is written to. |
-| Let clients carry each timestamp's era. | It is exact, and costs no wait. It changes the client, the gateway and the write protocol, and is the one to try. |
+| Let clients carry each timestamp's era. | It costs no wait, but is not enough alone. Timestamps also come with pins and with peers' floors. And the tablet's next entries count on from the doubtful one, within the same error, so it would have to stay without an era until it knew that time to be reached. |
 
 **Test.** `CarriedLeadTest.aLeadWithinTheErrorOfABlurredClockUnderstatesNoAge`, which is expected to fail.

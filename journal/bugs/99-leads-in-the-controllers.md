@@ -44,5 +44,17 @@ versions that leaves the catalog. So a node with a lost catalog is asked for it,
 | A rolling restart, and `discard_table`. | `OperationsTest` and `OneHistoryTest` stage them. |
 | A backup fails if its gateway dies, or all of a tablet's servers restart. | It fails with an error and loses nothing, as the manual says. Not changed. |
 | `TRUNCATE` with a tablet that has no leader stops the table. | It gives `40003`, as the manual says. Serving the new table before the seal would lose writes to the old one. Not changed. |
-| Small tablets had not merged 25 s after an upgrade. | Not followed. It loses nothing, and makes no answer wrong. |
-| One of 981 writes that a force lost was in no kept file. | Not followed. A kept file has only a key's last version, so a later write of unknown outcome would explain it. |
+| Small tablets had not merged 25 s after an upgrade. | Explained. Tablets from the first release's `split_tablet` merged within 8 s of an upgrade (one run). Those from `tablet_splits` had not after 150 s, since the replay of `CREATE TABLE` pins them. Shards wait out `sample.retention`, which is 2 minutes; at 3 s they merged in 6 s. |
+| One of 981 writes that a force lost was in no kept file. | Not reproduced: all 763 were in a file when the seed was run again. That seed destroys two of three disks under load, so only the samples hold the lost writes, and they trail by a tick. A write from the last tick then has no copy anywhere. It is still listed in `lost_writes`. |
+| The watermark fell 57 s behind while 1,244 tablets with 8 KiB keys merged. | Not reproduced at that size: it was at most 5 s old while 929 merged to 449, on a loaded machine (one run). By reading, a segment carries both ends of its range, and the list of idle tablets is sent anew up to once a second while merges go on. That is 20 MB for 1,244 such tablets. Not changed. |
+
+## A leader behind a thin link keeps leading
+
+**Open.** Found by an independent tester (a model), and repeated on real processes. The calls to the controllers' leader and its answers shared 200 kbit/s for 22 s. Sample reads failed with `57P03`, and no DDL finished, for 18 s or more. Writes
+went on, and all was well 2 s after the link was.
+
+**Cause,** by reading. Frontier reports, heartbeats and reads of watermarks fill such a link, and time out in its queue. A leader is replaced only when its followers stop hearing it, and nothing measures whether other nodes are answered in time.
+
+**Considered.** A leader could hand over when most nodes' heartbeats are late. An overloaded or half-stopped cluster looks the same, and its leadership would go round and round. It was not built. Stopping that controller ends the fault.
+
+**Test.** `SlowLeaderTest`, which is expected to fail. It holds the other roles' calls in the place of a queue.
