@@ -22,7 +22,7 @@ refused. Such a line is a row again. And a quoted value that ended in a line bre
 One space after a comma, in any of the lines, hid stray quotes. A first mend still wanted every line to fit, so one short or odd row hid them all. Now only the two lines with the quotes must fit. Then it takes
 plain numbers in their columns of numbers, or later lines that fit when they are parted at the commas without a space.
 A second independent tester (a model) then had 999 of 1,001 rows joined. A quoted comma in another value of the first row, or a field too many in a line with a quote, made that line unfit, however many rows lay between.
-Commas in such values no longer count, and it is enough that most lines between are rows: two of them, or one with its numbers.
+Commas in such values no longer count, and it is enough that most lines between are rows: two of them, or one with its numbers. At first that refused addresses and indented JSON in files of two columns, so a line does not count if its only comma is at its end.
 
 **What is left.** Stray quotes join rows if the table has no numbers to judge by, and the later lines are rows only by commas with a space after them, or most are no rows. That is how a quoted letter looks, and the file is valid CSV.
 A last row such as `Total Recall` and a title such as `Report,,` stop the import and name their option, as the manual says: they cannot be told from `Total bytes` and from a row with only a key. A gzipped file with zeros after its end is refused.

@@ -23,8 +23,9 @@ What remains is overload too, since DuckDB is given all the rows of a listing wi
 
 **Clients that stop reading.** A few hundred that left large rows unread held all the memory for such rows, so others waited, and got `53000` after a minute. A gateway now closes the connection of one that has taken nothing of a large row for 10 s, but only while others wait
 for that memory. That costs a client that pauses so long in such a shortage its session. Spilling its row was considered, but the statement holds the row's values too.
+An independent tester (a model) found that this also cut off steady readers of 100 kB a second, since the kernel hides their progress for over a megabyte. The gateway now asks the kernel when it last sent data, which it can only on Linux.
 
 **Left.** A cursor on a sample, or on a filtered scan, still fetches its whole result before its first row. Of 900 that began at once on a busy machine, 53 got `72000`.
 An idle cursor keeps the row that it stands on. Once such rows take a quarter of the heap, others' large rows wait, and get `53000` after a minute. Ending those sessions would end analysts who only page slowly.
 
-**Test.** `CrowdsTest.threeHundredAnalystsPageAtOnce`, whose case on the source passed before too, and `clientsThatStopReadingLargeRowsGiveWayToOneThatReads`. `SpoolsTest` has the late decoding, and the idle cursors as a known bug.
+**Test.** `CrowdsTest.threeHundredAnalystsPageAtOnce`, whose case on the source passed before too, and `clientsThatStopReadingLargeRowsGiveWayToThoseThatRead`. `SpoolsTest` has the late decoding, and the idle cursors as a known bug.

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -231,11 +232,15 @@ class CrowdsTest {
     }
 
     @Test
-    void clientsThatStopReadingLargeRowsGiveWayToOneThatReads() throws SQLException, IOException {
+    void clientsThatStopReadingLargeRowsGiveWayToThoseThatRead() throws Exception {
         String wideRows = "SELECT body, body, body, body, body, body, body, body FROM pages WHERE id <= 3";
         LocalNode gateway = cluster.node("gateway-1");
         List<Wire> stalled = new ArrayList<>();
-        try {
+        try (Wire steady = new Wire(cluster)) {
+            steady.send(Wire.query("SELECT body FROM pages")).readThrough('D');
+            steady.readAt(50_000);
+            var steadyAnswers = new FutureTask<>(() -> steady.readThrough('Z'));
+            Thread.startVirtualThread(steadyAnswers);
             while (stalled.size() < 50) {
                 stalled.add(new Wire(cluster).send(Wire.query(wideRows)));
             }
@@ -246,6 +251,8 @@ class CrowdsTest {
             try (Wire reader = new Wire(cluster)) {
                 assertThat(reader.send(Wire.query(wideRows)).readThrough('Z')).isEqualTo("T D D D C Z");
             }
+            steady.readAt(Double.MAX_VALUE);
+            assertThat(steadyAnswers.get()).isEqualTo("D ".repeat(29) + "C Z");
         } finally {
             for (Wire client : stalled) {
                 client.close();

@@ -3,10 +3,12 @@ package io.minitable.acceptance.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.minitable.acceptance.TestCluster;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -14,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /** A session that speaks the protocol by hand, and can stop at any message. Each is its type and its body. */
 final class Wire implements AutoCloseable {
@@ -26,13 +29,25 @@ final class Wire implements AutoCloseable {
     private final DataInputStream in;
     private final DataOutputStream out;
     private final Map<String, String> reports = new HashMap<>();
+    private volatile @Nullable RateLimiter pace;
     private int processId;
     private String lastValue = "";
 
     Wire(TestCluster cluster) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), cluster.sqlPort());
         socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
-        in = new DataInputStream(socket.getInputStream());
+        in = new DataInputStream(new FilterInputStream(socket.getInputStream()) {
+            @Override
+            public int read(byte[] bytes, int offset, int length) throws IOException {
+                RateLimiter limit = pace;
+                if (limit == null) {
+                    return super.read(bytes, offset, length);
+                }
+                int count = super.read(bytes, offset, Math.min(length, 4_096));
+                double _ = limit.acquire(Math.max(1, count));
+                return count;
+            }
+        });
         out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
         write("\0\3\0\0user\0minitable\0\0");
         out.flush();
@@ -45,6 +60,11 @@ final class Wire implements AutoCloseable {
 
     static String query(String sql) {
         return "Q" + sql + "\0";
+    }
+
+    /** Any thread may change it. */
+    void readAt(double bytesASecond) {
+        pace = RateLimiter.create(bytesASecond);
     }
 
     int processId() {

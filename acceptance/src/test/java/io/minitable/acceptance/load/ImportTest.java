@@ -233,6 +233,7 @@ class ImportTest {
             f.csv   | url,page_title/"a","NA"/"c","x"    | --null NA           | page_title | x
             f.csv   | url,page_title,"a, b"/a, x ,1      | --skip-unknown-columns | page_title | ` x `
             f.csv   | url,page_title/a,"Hi/thanks, Ada"  | ``                  | page_title | Hi/thanks, Ada
+            f.csv   | url,page_title/a,"Ada,/High St,/Bath,/UK" | ``             | page_title | Ada,/High St,/Bath,/UK
             f.csv   | score,url/1,"Hi/thanks,Ada"        | ``                  | url        | Hi/thanks,Ada
             f.csv   | All pages,/Made:,today/,/url,score/a,1 | ``                | url        | a
             f.csv   | url,page_title/a,"Home/"           | ``                  | url        | a

@@ -3,6 +3,7 @@ package io.minitable.cli.load;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Locale;
@@ -129,7 +130,12 @@ final class Lookalikes {
                 : atAll.splitToList(line).size() >= columns;
         Predicate<String> mayBeRow = isRow.or(line -> shape.fits(atAll.splitToList(line)));
         List<String> between = lines.subList(1, lines.size() - 1);
-        List<String> rowsBetween = between.stream().filter(isRow).toList();
+        // Lists, addresses and code end their lines with a comma.
+        List<String> rowsBetween = between.stream()
+                .filter(isRow.and(line -> CharMatcher.anyOf(delimiter + " ")
+                        .trimTrailingFrom(line)
+                        .contains(delimiter)))
+                .toList();
         if (2 * rowsBetween.size() > between.size()
                 && (rowsBetween.size() > 1 || shape.hasItsNumbers(atAll.splitToList(rowsBetween.getFirst())))) {
             return true;

@@ -3,12 +3,14 @@ package io.minitable.gateway.wire;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
+import io.minitable.rpc.net.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -41,7 +43,7 @@ public final class Connection {
     private static final int SLICE_BYTES = 64 << 10;
 
     /** For how long a client may leave a large row unread while others wait for the memory of such rows. */
-    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final Duration STALL = Duration.ofSeconds(10);
 
     /** Answers frames on the socket's thread, in place of a session that is waiting for them. */
     public interface Shortcut {
@@ -266,7 +268,9 @@ public final class Connection {
             if (channel.bytesBeforeWritable() != unsentBytes) {
                 unsentBytes = channel.bytesBeforeWritable();
                 movedNanos = System.nanoTime();
-            } else if (System.nanoTime() - movedNanos > STALL_NANOS && isInOthersWay()) {
+            } else if (System.nanoTime() - movedNanos > STALL.toNanos()
+                    && isInOthersWay()
+                    && !Transport.hasSentWithin(channel, STALL)) {
                 LOG.warn(
                         "Closing the connection of {}, which leaves large rows unread while others wait for memory",
                         clientAddress());

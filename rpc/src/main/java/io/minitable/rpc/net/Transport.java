@@ -1,5 +1,7 @@
 package io.minitable.rpc.net;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -10,6 +12,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.time.Duration;
 
 /**
  * Netty's native sockets where its library is at hand. The JDK's round every timer up to a whole millisecond. A program
@@ -22,4 +25,17 @@ public record Transport(
     public static final Transport BEST = Epoll.class.getModule().isNativeAccessEnabled() && Epoll.isAvailable()
             ? new Transport(EpollIoHandler.newFactory(), EpollServerSocketChannel.class, EpollSocketChannel.class)
             : new Transport(NioIoHandler.newFactory(), NioServerSocketChannel.class, NioSocketChannel.class);
+
+    /**
+     * Whether the kernel has got data to the peer lately, which only a native socket can tell. It calls a socket writable
+     * again only after a third of its buffer has gone, and that may be over a megabyte.
+     */
+    public static boolean hasSentWithin(Channel channel, Duration time) {
+        try {
+            return channel instanceof EpollSocketChannel socket
+                    && socket.tcpInfo().lastDataSent() < time.toMillis();
+        } catch (ChannelException closed) {
+            return false;
+        }
+    }
 }
