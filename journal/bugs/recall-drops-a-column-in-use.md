@@ -19,6 +19,9 @@ decided for good. A kept table now holds both of its forms, with and without the
 
 Review found that a second node's reminder, of another version, took a recovered table out again, for a dropped column or a dropped table. A recovered table now notes what was overruled.
 
+An independent tester (a model) found two faults in that. A waiting table returned after `DROP TABLE IF EXISTS` of its name had succeeded, or after a view that had taken the name was dropped, since only the name's present state counted.
+Either now changes the reason for which it is kept, so it waits for `recover_table`. And the minute of patience ran for one table after another, while nobody could log in. All now begin at the first reminder.
+
 **Considered.** Waiting for ever. The nodes that remind count as down meanwhile, so one lost tablet would stop the cluster.
 
 **Cost.** A leader waits up to a minute for those reports, and the nodes that remind it count as down meanwhile. A table that returns later has its samples rebuilt, and does not return by itself if its name has been taken.

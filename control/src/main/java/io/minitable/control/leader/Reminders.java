@@ -68,6 +68,10 @@ final class Reminders {
         }
         ControlCommand.RecallCatalog.Builder command =
                 ControlCommand.RecallCatalog.newBuilder().setCatalog(remembered).setFollowsKeptTables(true);
+        // The tables wait side by side, though the first that is silent ends this attempt.
+        remembered.getTablesList().stream()
+                .filter(table -> withDroppedColumn(table).isPresent())
+                .forEach(table -> firstAskedNanosByTable.putIfAbsent(table.getId(), term.nowNanos()));
         remembered.getTablesList().stream()
                 .filter(this::hasDroppedEverywhere)
                 .forEach(table -> command.addAlteredTableIds(table.getId()));
@@ -80,13 +84,18 @@ final class Reminders {
                 .thenRun(tablets::askForFullReports);
     }
 
-    /** Whether the table has dropped a column that the controllers still list, and all its tablets have logged that. */
-    private boolean hasDroppedEverywhere(TableDescriptor remembered) {
-        Optional<TableDescriptor> present = term.state()
+    /** The present table, if it has a column that the remembered one has dropped. */
+    private Optional<TableDescriptor> withDroppedColumn(TableDescriptor remembered) {
+        return term.state()
                 .catalog()
                 .table(remembered.getId())
                 .map(Catalog.Table::descriptor)
                 .filter(table -> Reminder.dropsColumn(remembered, table));
+    }
+
+    /** Whether the table has dropped a column that the controllers still list, and all its tablets have logged that. */
+    private boolean hasDroppedEverywhere(TableDescriptor remembered) {
+        Optional<TableDescriptor> present = withDroppedColumn(remembered);
         if (present.isEmpty()) {
             return false;
         }
@@ -96,8 +105,7 @@ final class Reminders {
         long known = Reminder.dropsVersion(remembered, present.get());
         boolean noneLacksIt = reports.stream().allMatch(report -> report.getAlteredVersion() >= known);
         boolean everywhere = noneLacksIt && reported.gaps(KeyRange.ALL).isEmpty();
-        long waitedNanos =
-                term.nowNanos() - firstAskedNanosByTable.computeIfAbsent(remembered.getId(), _ -> term.nowNanos());
+        long waitedNanos = term.nowNanos() - firstAskedNanosByTable.getOrDefault(remembered.getId(), term.nowNanos());
         if (!everywhere && waitedNanos < (noneLacksIt ? START_PATIENCE : REPORT_PATIENCE).toNanos()) {
             throw term.tryAgain();
         }

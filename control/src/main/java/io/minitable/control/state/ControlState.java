@@ -5,6 +5,7 @@ import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ClockState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
@@ -178,6 +179,10 @@ public final class ControlState {
         } catch (MinitableException refusal) {
             result.setFailure(Messages.of(refusal));
         }
+        forgotten.holdBack(
+                name -> name.equals(droppedName(command.getChangeCatalog().getChange()))
+                        || catalog().table(name).isPresent()
+                        || catalog().views().named(name).isPresent());
         if (catalog().version() != catalogVersion) {
             plugins.values().forEach(plugin -> plugin.catalogChanged(catalog()));
         }
@@ -185,6 +190,11 @@ public final class ControlState {
             remember(requestId, result.build());
         }
         return result.build();
+    }
+
+    /** The table that the change drops if it exists, or the empty string. */
+    private static String droppedName(CatalogChange change) {
+        return change.hasDropTableAndViews() ? change.getDropTableAndViews() : change.getDropTable();
     }
 
     private void carryOut(ControlCommand command, Release rules, ControlResult.Builder result)

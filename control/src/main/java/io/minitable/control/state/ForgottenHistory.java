@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +31,8 @@ import java.util.stream.IntStream;
  */
 final class ForgottenHistory {
     private static final String MIXED = "a column was added in the place of one that the controllers had forgotten";
+    private static final String NAME_LOST =
+            "the controllers forgot that a column was dropped, and its name has been dropped or used again since";
 
     private final CatalogStore store;
     private final TabletDirectory directory;
@@ -268,6 +271,17 @@ final class ForgottenHistory {
         store.put(SampleBands.rebuilt(
                 SampleBands.withNewShards(kept.toBuilder().setName(name).build(), store::nextId), store::nextId));
         return id;
+    }
+
+    /** A table does not return by itself under a name that has been dropped or given to another since. */
+    void holdBack(Predicate<String> isNameLost) {
+        if (store.annals().covers(store.peekNextId())) {
+            store.catalog().state().getKeptTablesList().stream()
+                    .filter(kept -> kept.getReason().equals(ControlState.FORGOTTEN_DROP)
+                            && isNameLost.test(kept.getTable().getName()))
+                    .forEach(kept ->
+                            store.keep(kept.toBuilder().setReason(NAME_LOST).build()));
+        }
     }
 
     /** Lets the replicas of a table that is out of service be deleted. */

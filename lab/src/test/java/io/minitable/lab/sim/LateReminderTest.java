@@ -4,9 +4,11 @@ import static io.minitable.lab.sim.SampleScene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.control.ControlClient;
 import io.minitable.core.Column;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -94,6 +96,51 @@ class LateReminderTest {
         scene.cluster.await("a whole cluster", () -> Simulation.isWhole(scene.cluster));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"dropped", "dropped with its views", "used by a view"})
+    void itDoesNotReturnUnderANameThatHasBeenLost(String fate) {
+        forgetADropWhileTheTabletsAreDown();
+        ControlClient control = scene.cluster.control();
+        if (fate.equals("used by a view")) {
+            scene.world.await(control.createView(
+                    ViewDescriptor.newBuilder()
+                            .setName(TABLE)
+                            .setSql("select 1")
+                            .build(),
+                    false));
+            scene.world.await(control.dropViews(List.of(TABLE), false));
+        } else {
+            assertThatThrownBy(() -> scene.world.await(
+                            fate.equals("dropped") ? control.dropTable(TABLE) : control.dropTableAndViews(TABLE)))
+                    .hasMessageContaining("does not exist");
+        }
+
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::revive);
+        scene.runSeconds(15);
+
+        assertThat(kept()).hasSize(1);
+        scene.world.await(control.recoverTable(table.id(), TABLE));
+        assertThat(scene.table().schema().columns().getLast().dropped()).isTrue();
+    }
+
+    @Test
+    void severalTablesShareOneMinuteOfPatience() {
+        scene.workload.createTable("other", 1, 1);
+        Catalog.Table other = scene.world
+                .await(scene.cluster.operator().agent().refreshCatalog())
+                .requireTable("other");
+        backUp(scene.cluster.nodes(NodeRole.CONTROLLER));
+        dropValue(other);
+        dropValue();
+        scene.runSeconds(2);
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::stop);
+
+        restore(false);
+        scene.runSeconds(60);
+
+        assertThat(kept()).hasSize(2);
+    }
+
     @Test
     void anOperatorWhoRecoversItFromOneReplicaGetsItWithoutTheColumnToo() {
         SimulatedNode first = scene.replicas(KEY).getFirst();
@@ -151,6 +198,10 @@ class LateReminderTest {
     }
 
     private void dropValue() {
+        dropValue(table);
+    }
+
+    private void dropValue(Catalog.Table table) {
         scene.world.await(scene.cluster
                 .control()
                 .alterTable(
