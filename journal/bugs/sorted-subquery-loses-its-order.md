@@ -22,11 +22,14 @@ scrambled, and stored so. `FROM top, LATERAL (…) LIMIT 3` gave other rows than
 other join or subquery above a sort. Review found more places where the order was dropped, and it is now carried there too: recursions, unions of sets or of single rows, windows without partitions, and the
 rows that are joined to a lone row. The planner left out a sort by the primary key, since the read has that order. It now does so only if the query has no join, union, subquery or window.
 
-**Cost.** Not measured. Such rows are numbered and sorted before the first is sent, so a limit no longer ends a long series that has a correlated subquery or `IN`. The sort can spill to disk. A read in key order
+**Cost.** Not measured. Such rows are numbered and sorted before the first is sent. The sort can spill to disk. A read in key order
 is sorted again beside a join, union, subquery or window.
 
-**Left.** The order that PostgreSQL's planner chooses is not kept: that of groups, of partitions, and of a join that is not lateral. Such a join of series gets no numbers, so that a limit still ends it.
-Nor do the rows of a recursion that is correlated or has no condition. Numbering the latter was tried, and `LIMIT` no longer ended it. One that has a condition and is endless all the same now runs until it is stopped, if a
-subquery or `row_number()` lies under its limit.
+**A regression of that fix**, found by review: a limit no longer ended a recursion or a long series under a subquery or `row_number()`, since the sort waited for the last row. `ShortenSources` now puts a limit on the
+source itself. Where rows are dropped on the way up, it tries four times as many each time, until enough come through or the source ends. If a trial meets an error in a value, it bisects. That costs two small
+queries for each trial, and a few times the work if the limit is never filled. It was not timed. A recursion with no condition gets its order in this way too.
 
-**Tests.** `OuterRowsTest` and `CarriedOrderTest` combine sources, steps and consumers by a seed, beside PostgreSQL. The first one's test of windows over an uncorrelated sort, and the second one's of an endless join, passed before the fixes too.
+**Left.** The order that PostgreSQL's planner chooses is not kept: that of groups, of partitions, and of a join that is not lateral. Such a join of series gets no numbers, so that a limit still ends it.
+Nor do the rows of a correlated recursion. A trial proves nothing if the condition calls `random()` or uses an outer row, so beside a subquery such a query reads its source to the end. So does a cursor that has no limit.
+
+**Tests.** `EndlessSourcesTest`. `OuterRowsTest` and `CarriedOrderTest` combine sources, steps and consumers by a seed, beside PostgreSQL. `OuterRowsTest`'s test of windows over an uncorrelated sort, and `CarriedOrderTest`'s of an endless join, passed before the fixes too.

@@ -62,6 +62,7 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
             case Values values when ofAnyRows && values.rows().size() > 1 -> Optional.of(listed(values));
             case Sort sort when ofAnyRows -> Optional.of(numbered(sort.input(), sort.keys()));
             case Limit(Sort sort, long _, long _) when ofAnyRows -> Optional.of(numbered(rows, sort.keys()));
+            case Limit limit when ofAnyRows && isStreamed(limit.input()) -> Optional.of(asTheyCome(limit));
             case Limit limit ->
                 placed(limit.input())
                         .map(found ->
@@ -108,6 +109,20 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
 
     private static boolean differsByRow(Scalar part) {
         return part instanceof Subquery && !Trees.variables(part).isEmpty();
+    }
+
+    /** Whether the rows of a recursion or a set come up in their order, so that they can be numbered above a limit that ends them. */
+    private static boolean isStreamed(Relation rows) {
+        return switch (rows) {
+            case Recursion _ -> !isCorrelated(rows);
+            case Unnest _, Filter _, Project _ ->
+                !isCorrelated(rows)
+                        && !Trees.hasScalar(rows, Subquery.class::isInstance)
+                        && (rows instanceof Unnest unnest
+                                ? unnest.input().equals(Values.ONE_ROW)
+                                : isStreamed(rows.inputs().getFirst()));
+            default -> false;
+        };
     }
 
     /** One that tests nothing is ended by a limit above it, which a sort would never reach. */

@@ -1,5 +1,7 @@
 package io.minitable.sql.execute;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.MinitableException;
 import io.minitable.engine.LoneRow;
 import io.minitable.engine.worker.WorkerSession;
@@ -198,10 +200,17 @@ final class Execution implements AutoCloseable {
     private Rows inEngine(Relation query) {
         useEngine();
         closeResult();
+        String sql = DuckDbSql.query(ShortenSources.apply(query, this::count));
         EngineResult started = new EngineResult(session, query, spools.new Spool(cancellation));
         result = started;
-        interruptibly(() -> started.start(DuckDbSql.query(query)));
+        interruptibly(() -> started.start(sql));
         return () -> this.<@Nullable Object @Nullable []>interruptibly(started::next);
+    }
+
+    private long count(Relation rows) {
+        String sql = "SELECT count(*) FROM (" + DuckDbSql.query(rows) + ")";
+        return interruptibly(
+                () -> (Long) requireNonNull(session.queryValues(sql).next()[0]));
     }
 
     private void closeResult() {

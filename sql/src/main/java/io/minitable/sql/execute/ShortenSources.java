@@ -1,0 +1,177 @@
+package io.minitable.sql.execute;
+
+import com.google.common.math.LongMath;
+import io.minitable.core.MinitableException;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.Frame;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Limit;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Recursion;
+import io.minitable.sql.tree.Relation.Unnest;
+import io.minitable.sql.tree.Relation.Values;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Relation.With;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+
+/**
+ * Lets a limit end a <em>source</em>, which is a recursion or a long series. Beside a subquery or a window its rows are numbered
+ * and sorted, so the engine would wait for the last. Where rows are dropped on the way up, trials find how many are enough.
+ *
+ * <pre>
+ * Limit[2](Filter[n NOT IN …](series))  →  Limit[2](Filter[n NOT IN …](Limit[12](series)))
+ * </pre>
+ *
+ * @param counter runs a query and counts its rows
+ * @param context puts the common tables around a part of the query
+ */
+record ShortenSources(ToLongFunction<Relation> counter, UnaryOperator<Relation> context) {
+    /** A shorter series is sorted sooner than tried. */
+    private static final double LONG_SERIES_ROWS = 100_000;
+
+    private static final int GROWTH = 4;
+
+    static Relation apply(Relation query, ToLongFunction<Relation> counter) {
+        return Trees.contains(query, ShortenSources::isSource)
+                ? new ShortenSources(counter, part -> part).rewrite(query)
+                : query;
+    }
+
+    private Relation rewrite(Relation rows) {
+        if (rows instanceof With table) {
+            Relation definition = rewrite(table.definition());
+            var within = new ShortenSources(
+                    counter,
+                    part -> context.apply(
+                            Trees.reads(part, table.name()) ? new With(table.name(), definition, part) : part));
+            return new With(table.name(), definition, within.rewrite(table.body()));
+        }
+        Relation rewritten = rows instanceof Recursion ? rows : Trees.mapChildren(rows, this::rewrite);
+        return rewritten instanceof Limit limit && limit.count() > 0 && limit.count() < Long.MAX_VALUE
+                ? shortened(limit)
+                : rewritten;
+    }
+
+    private Relation shortened(Limit limit) {
+        List<Relation> steps = new ArrayList<>();
+        Relation source = limit.input();
+        for (; !isSource(source) && passesRowsOn(source); source = source.inputs().getFirst()) {
+            steps.add(source);
+        }
+        if (!isSource(source) || steps.stream().noneMatch(ShortenSources::sorts)) {
+            return limit;
+        }
+        long wanted = LongMath.saturatedAdd(limit.count(), limit.offset());
+        Relation found = source;
+        long enough = steps.stream()
+                .filter(step -> !(step instanceof Project || step instanceof Windowing))
+                .findFirst()
+                .map(dropping -> enough(dropping, found, wanted))
+                .orElse(wanted);
+        return enough == Long.MAX_VALUE ? limit : withFirst(enough, limit);
+    }
+
+    /** How many of the source's rows give the wanted ones, or {@link Long#MAX_VALUE} for all. The last trial stops short of an error. */
+    private long enough(Relation rows, Relation source, long wanted) {
+        Relation whole = context.apply(rows);
+        if (!Trees.outerVariables(whole).isEmpty() || Trees.containsScalar(whole, Scalars::isVolatile)) {
+            return Long.MAX_VALUE;
+        }
+        long tooFew = 0;
+        long tooMany = Long.MAX_VALUE;
+        for (long tried = wanted; tooFew < tried && tried < tooMany; ) {
+            try {
+                if (count(withFirst(tried, rows)) >= wanted) {
+                    return tried;
+                } else if (count(new Limit(source, tried, 0)) < tried) {
+                    break;
+                }
+                tooFew = tried;
+            } catch (MinitableException failure) {
+                if (!DeferFailures.isOfValue(failure)) {
+                    throw failure;
+                }
+                tooMany = tried;
+            }
+            tried = Math.min(LongMath.saturatedMultiply(tried, GROWTH), LongMath.mean(tooFew, tooMany));
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private long count(Relation rows) {
+        return counter.applyAsLong(context.apply(rows));
+    }
+
+    private static Relation withFirst(long count, Relation rows) {
+        if (isSource(rows)) {
+            return new Limit(rows, count, 0);
+        }
+        return rows instanceof Join join
+                ? new Join(join.kind(), withFirst(count, join.left()), join.right(), join.condition())
+                : rows.map(input -> withFirst(count, input), scalar -> scalar);
+    }
+
+    private static boolean isSource(Relation rows) {
+        return switch (rows) {
+            case Recursion _ -> Trees.outerVariables(rows).isEmpty();
+            case Unnest unnest ->
+                unnest.input().equals(Values.ONE_ROW)
+                        && unnest.arrays().size() == 1
+                        && unnest.scalars().getFirst() instanceof Scalar.Call call
+                        && call.name().equals("generate_series")
+                        && call.arguments().get(0) instanceof Constant(Number start, var _)
+                        && call.arguments().get(1) instanceof Constant(Number stop, var _)
+                        && call.arguments().getLast() instanceof Constant(Number step, var _)
+                        && (stop.doubleValue() - start.doubleValue()) / step.doubleValue() > LONG_SERIES_ROWS;
+            default -> false;
+        };
+    }
+
+    /** Whether its first rows depend on no later ones of its first input. */
+    private static boolean passesRowsOn(Relation operator) {
+        return switch (operator) {
+            case Project _, Filter _, Unnest _ -> true;
+            case Limit offset -> offset.count() == Long.MAX_VALUE;
+            case Join join -> !join.kind().keepsRight() && !Trees.contains(join.right(), ShortenSources::isSource);
+            case Windowing _ ->
+                operator.scalars().stream().allMatch(call -> call instanceof Window window && looksOnlyBack(window));
+            default -> false;
+        };
+    }
+
+    private static boolean looksOnlyBack(Window window) {
+        List<Scalar> arguments = window.function().arguments();
+        Frame<Scalar> frame = window.frame();
+        return window.partition().isEmpty()
+                && window.order().isEmpty()
+                && switch (window.function().name()) {
+                    case "row_number" -> true;
+                    case "lag" ->
+                        arguments.size() == 1
+                                || (arguments.get(1) instanceof Constant(Number rows, var _) && rows.longValue() >= 0);
+                    case "count", "sum", "avg", "min", "max" ->
+                        frame != null
+                                && frame.unit() == Frame.Unit.ROWS
+                                && frame.end().position() == Frame.Position.CURRENT_ROW;
+                    default -> false;
+                };
+    }
+
+    private static boolean sorts(Relation step) {
+        return step instanceof Windowing
+                || Trees.hasScalar(step, Subquery.class::isInstance)
+                || (step instanceof Join join
+                        && (!Trees.outerVariables(join.right()).isEmpty()
+                                || Trees.contains(join, Relation.Sort.class::isInstance)));
+    }
+}

@@ -1,0 +1,65 @@
+package io.minitable.sql.execute;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In the queries, {@code r} has the numbers from 1 on, and the hits of events are 0 to 6. */
+class EndlessSourcesTest extends OnCrawlTables {
+    private static final String[] SOURCES = {
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0) ",
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) ",
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r) ",
+        "WITH r (n) AS (SELECT * FROM generate_series(1, 1000000000000)) "
+    };
+
+    @ParameterizedTest
+    @Timeout(value = 3, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT n + row_number() OVER () FROM r LIMIT 3                                       | 2 4 6
+            SELECT lag(n) OVER () FROM r LIMIT 2 OFFSET 1                                        | 1 2
+            SELECT sum(n) OVER (ROWS UNBOUNDED PRECEDING) FROM r LIMIT 3                         | 1 3 6
+            SELECT (SELECT min(hits + n) FROM events WHERE site = n) FROM r LIMIT 3              | 1 2 3
+            SELECT n FROM r WHERE n NOT IN (SELECT hits FROM events) LIMIT 1                     | 7
+            SELECT n FROM r WHERE n NOT IN (SELECT hits FROM events) LIMIT 2 OFFSET 2            | 9 10
+            SELECT n FROM r WHERE n < 9 AND n NOT IN (SELECT hits FROM events) LIMIT 2           | 7 8
+            SELECT n + (random() > 2)::int FROM r WHERE n NOT IN (SELECT hits FROM events) LIMIT 1 | 7
+            SELECT n FROM r WHERE NOT EXISTS (SELECT FROM events WHERE hits = n % 100) LIMIT 2   | 7 8
+            SELECT n FROM r WHERE n IN (SELECT hits * 100 FROM events) LIMIT 3                   | 100 200 300
+            SELECT n FROM (SELECT n, row_number() OVER () k FROM r) q WHERE k % 5 = 0 LIMIT 2    | 5 10
+            SELECT m FROM r, LATERAL (SELECT min(site) m FROM events WHERE site > n) l LIMIT 2   | 2 3
+            SELECT string_agg(n::text, ' ') FROM (SELECT n FROM r WHERE n % 2 = 0 LIMIT 3) q     | 2 4 6
+            SELECT row_number() OVER () FROM (SELECT n FROM r LIMIT 2) q                         | 1 2
+            SELECT (SELECT n FROM r WHERE n NOT IN (SELECT hits FROM events) LIMIT 1)            | 7
+            , h AS MATERIALIZED (SELECT DISTINCT hits FROM events) SELECT n FROM r WHERE n NOT IN (TABLE h) AND n - 2 NOT IN (TABLE h) LIMIT 1 | 9
+            """)
+    void aLimitEndsTheSourceAndTakesItsFirstRows(String query, String expected) {
+        for (String source : SOURCES) {
+            assertThat(firstColumn(source + query)).as(source).isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 8)"
+                        + " SELECT n FROM r WHERE n NOT IN (SELECT hits FROM events) LIMIT 3",
+                "SELECT n FROM generate_series(1, 300000) n WHERE n - 6 IN (SELECT hits FROM events WHERE hits IN (1, 2)) LIMIT 3",
+                "WITH RECURSIVE r (n, power) AS (SELECT 1, 1 UNION ALL SELECT n + 1, power * 4 FROM r WHERE power > 0)"
+                        + " SELECT n FROM r WHERE n NOT IN (SELECT hits FROM events) LIMIT 2"
+            })
+    void aSourceMayEndOrFailAfterTheRowsThatAreTaken(String query) {
+        assertThat(firstColumn(query)).isEqualTo("7 8");
+    }
+
+    private static String firstColumn(String query) {
+        return tables.run(query, null, 2).stream()
+                .map(row -> String.valueOf(row.getFirst()))
+                .collect(joining(" "));
+    }
+}
