@@ -14,6 +14,10 @@ A neighbour that had given pages gets `53000`. On a server the gateway then asks
 **A regression of the fix.** A crowd that filled the worker together now lost it together, came back together, and never finished: of 300 cursors that each gave DuckDB a million array elements, one had a row after 70 s.
 Retries now take places: 16 at once, then 4, then 2. All 300 were then answered, in 224 s on an overloaded machine (one run).
 
+**Another**, found by an independent tester (a model): an idle cursor over `generate_series` failed with `53000` after a neighbour's shortage, since a series, which may have no end, was never spooled. One that had taken the spare also kept it.
+Such a query now runs again up to the page where it was (`ResultPages`), and a digest shows that the pages were the same. That costs a hash of each page, and the work again after each shortage. A series that calls `random()` is spooled instead.
+A result that outgrows its share of the spool still keeps its worker, which may be the spare. Ending it would fail a fair query for the sake of one that has already run out of memory. `IdleResultsTest` shows all this, the last as expected to fail.
+
 **Tried.** Retiring the worker, so that it took no new queries and ended with its last. Its queries still answered from it, and only one could be retired at a time, to keep memory bounded.
 
 **Cost.** Each shortage makes the node's other running DuckDB queries start again. On a gateway, one that is still computing rows after it has sent some fails with `53000`. A result that waits for a slow client

@@ -51,7 +51,7 @@ public final class WorkerSession implements QuerySession {
     private final CompletableFuture<MinitableException> cancelled = new CompletableFuture<>();
     private ToWorker.Call.Builder unsent = ToWorker.Call.newBuilder();
     private int unsentBytes;
-    private boolean hasSpare;
+    private volatile boolean hasSpare;
     private @Nullable Loss loss;
     private volatile @Nullable Place place;
     private volatile CompletableFuture<FromWorker> awaited = new CompletableFuture<>();
@@ -106,6 +106,11 @@ public final class WorkerSession implements QuerySession {
             }
             places = hasSpare ? 0 : wanted;
         }
+    }
+
+    /** Whether it keeps the spare worker from the other sessions. */
+    public boolean hasSpare() {
+        return hasSpare;
     }
 
     /** Whether it has got the other room, or else the spare, in time. */
@@ -291,7 +296,7 @@ public final class WorkerSession implements QuerySession {
         loss = null;
     }
 
-    /** Once it returns, no piece of a scan is being read. */
+    /** Once it returns, no piece of a scan is being read. A later query finds an empty session, in the shared worker. */
     @Override
     public void close() {
         leave();

@@ -11,6 +11,7 @@ import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.fetch.Feed;
 import io.minitable.sql.fetch.Spools;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import java.time.Duration;
@@ -25,14 +26,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a query in a worker. A sort, a grouping or a join keeps the worker's memory until its last row is read. So
  * if the client is slow, the rest are moved to a spool, and the session is closed. An error among them waits for the reader.
+ * A mere series may have no end, so it is not spooled if it can be {@linkplain ResultPages run again}.
  */
 final class EngineResult implements Rows, AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMillis(250);
 
     private final WorkerSession session;
-    private final boolean holdsMemory;
+    private final ResultPages pages;
 
-    /** Fair, so that the reader takes turns with the thread that spools. It guards the session and the next four. */
+    /** Fair, so that the reader takes turns with the thread that spools. It guards the session, its pages and the next four. */
     private final Lock lock = new ReentrantLock(true);
 
     private final Spools.Spool spool;
@@ -42,19 +44,19 @@ final class EngineResult implements Rows, AutoCloseable {
     private Iterator<@Nullable Object[]> rows = Collections.emptyIterator();
 
     /** Every page passes through the spool, which counts it, or keeps it on disk until there is room. */
-    EngineResult(WorkerSession session, Relation query, Spools.Spool spool) {
+    EngineResult(WorkerSession session, Relation query, String sql, Spools.Spool spool) {
         this.session = session;
-        this.holdsMemory = holdsMemory(query);
+        this.pages =
+                new ResultPages(session, sql, !holdsMemory(query) && !Trees.containsScalar(query, Scalars::isVolatile));
         this.spool = spool;
     }
 
     /** Starts the query, and waits for its first rows. */
-    EngineResult start(String sql) {
-        keep(session.queryValuePage(sql));
+    EngineResult start() {
+        keep(pages.first());
         return this;
     }
 
-    /** A mere series may have no end, and is not worth a spool. */
     private static boolean holdsMemory(Relation query) {
         return switch (query) {
             case Relation.Values _ -> false;
@@ -84,7 +86,7 @@ final class EngineResult implements Rows, AutoCloseable {
             Preconditions.checkState(!isClosed, "the result is closed");
             if (spool.isEmpty() && hasMore) {
                 spool.releaseTaken();
-                keep(session.nextValuePage());
+                keep(pages.next());
             }
             if (spool.next() instanceof Feed.Chunk.Encoded(RowBatch spooled)) {
                 return spooled;
@@ -104,14 +106,36 @@ final class EngineResult implements Rows, AutoCloseable {
 
     /** Nobody else may use the session after this, until the result is closed. */
     void spoolIfSlow() {
-        if (holdsMemory && !isClosed) {
-            CompletableFuture.delayedExecutor(PATIENCE.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
-                    .execute(() -> {
-                        boolean goesOn = true;
-                        while (goesOn) {
-                            goesOn = spoolPage();
-                        }
-                    });
+        if (isClosed) {
+            return;
+        }
+        if (pages.allowRepeats()) {
+            if (session.hasSpare()) {
+                afterPatience(this::giveSpareBack);
+            }
+        } else {
+            afterPatience(() -> {
+                boolean goesOn = true;
+                while (goesOn) {
+                    goesOn = spoolPage();
+                }
+            });
+        }
+    }
+
+    private static void afterPatience(Runnable work) {
+        CompletableFuture.delayedExecutor(PATIENCE.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+                .execute(work);
+    }
+
+    private void giveSpareBack() {
+        lock.lock();
+        try {
+            if (!isClosed) {
+                pages.leave();
+            }
+        } finally {
+            lock.unlock();
         }
     }
 
@@ -124,7 +148,7 @@ final class EngineResult implements Rows, AutoCloseable {
             }
 
             if (hasMore && spool.mayGrowAhead()) {
-                keep(session.nextValuePage());
+                keep(pages.next());
                 return true;
             }
         } catch (MinitableException later) {

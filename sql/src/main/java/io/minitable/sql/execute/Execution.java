@@ -201,9 +201,9 @@ final class Execution implements AutoCloseable {
         useEngine();
         closeResult();
         String sql = DuckDbSql.query(ShortenSources.apply(query, this::count));
-        EngineResult started = new EngineResult(session, query, spools.new Spool(cancellation));
+        EngineResult started = new EngineResult(session, query, sql, spools.new Spool(cancellation));
         result = started;
-        interruptibly(() -> started.start(sql));
+        interruptibly(started::start);
         return () -> this.<@Nullable Object @Nullable []>interruptibly(started::next);
     }
 

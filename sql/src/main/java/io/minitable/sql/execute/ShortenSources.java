@@ -65,7 +65,9 @@ record ShortenSources(ToLongFunction<Relation> counter, UnaryOperator<Relation> 
     private Relation shortened(Limit limit) {
         List<Relation> steps = new ArrayList<>();
         Relation source = limit.input();
-        for (; !isSource(source) && passesRowsOn(source); source = source.inputs().getFirst()) {
+        for (;
+                !isSource(source) && passesRowsOn(source);
+                source = source.inputs().getFirst()) {
             steps.add(source);
         }
         if (!isSource(source) || steps.stream().noneMatch(ShortenSources::sorts)) {
