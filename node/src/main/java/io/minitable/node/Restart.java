@@ -12,6 +12,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +25,7 @@ public final class Restart {
     private static final int FIRST_OWN_DESCRIPTOR = 3;
     private static final int LAST_DESCRIPTOR = -1;
     private static final int CLOSE_RANGE_CLOEXEC = 4;
+    private static final int CHILDREN_SECONDS = 5;
 
     private Restart() {}
 
@@ -38,6 +41,7 @@ public final class Restart {
             }
             MemorySegment program =
                     arena.allocateFrom(SELF.resolve("exe").toRealPath().toString());
+            endChildren();
             // Java's files and sockets would otherwise stay open, with their locks and ports.
             int status = (int) function("close_range", JAVA_INT, JAVA_INT, JAVA_INT)
                     .invokeExact(FIRST_OWN_DESCRIPTOR, LAST_DESCRIPTOR, CLOSE_RANGE_CLOEXEC);
@@ -48,6 +52,20 @@ public final class Restart {
         } catch (Throwable failure) {
             LOG.error("The node cannot start itself again: {}", failure.toString());
         }
+    }
+
+    /** The new run would not know them, so they would stay as zombies. One that hangs in a disk is not waited for. */
+    private static void endChildren() {
+        CompletableFuture<?>[] exits = ProcessHandle.current()
+                .children()
+                .map(child -> {
+                    child.destroyForcibly();
+                    return child.onExit();
+                })
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(exits)
+                .completeOnTimeout(null, CHILDREN_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 
     private static MethodHandle function(String name, MemoryLayout... parameters) {

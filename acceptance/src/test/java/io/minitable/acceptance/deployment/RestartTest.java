@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class RestartTest {
     @Test
-    void aProcessStartsAgainWithItsIdAndArgumentsAndWithoutItsFiles(@TempDir Path folder) throws Exception {
+    void aProcessStartsAgainWithItsIdAndArgumentsAndWithoutItsFilesOrChildren(@TempDir Path folder) throws Exception {
         Process process = new ProcessBuilder(
                         ProcessHandle.current().info().command().orElseThrow(),
                         "--enable-native-access=ALL-UNNAMED",
@@ -35,7 +35,7 @@ class RestartTest {
                 .start();
 
         assertThat(process.inputReader(StandardCharsets.UTF_8).lines())
-                .isEqualTo(Collections.nCopies(2, process.pid() + " has 2 arguments, and its file is open 1 time"));
+                .isEqualTo(Collections.nCopies(2, process.pid() + " has 2 arguments, 0 children, and its file is open 1 time"));
         assertThat(process.waitFor()).isZero();
     }
 
@@ -47,9 +47,10 @@ class RestartTest {
             boolean isFirst = Files.notExists(mark);
             try (FileChannel _ = FileChannel.open(mark, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 System.out.printf(
-                        "%d has %d arguments, and its file is open %d time%n",
-                        ProcessHandle.current().pid(), arguments.length, timesOpen(mark));
+                        "%d has %d arguments, %d children, and its file is open %d time%n",
+                        ProcessHandle.current().pid(), arguments.length, ProcessHandle.current().children().count(), timesOpen(mark));
                 if (isFirst) {
+                    var _ = new ProcessBuilder("cat").start();
                     Restart.inPlace();
                 }
             }
