@@ -17,7 +17,7 @@ and the tablet returned to the lost history. If the lost history had had more le
 Letting every contradicted replica go broke `ForceLossesTest`: the one server that had seen a move gave way to old copies that were out of service, so the force lost its writes. Such a replica now waits for the controllers' verdict.
 
 **A fault of the fix,** in seed 87 at d453613f. A tablet had moved twice, and the one server that had stayed went back to before that. None of its voters was of the live history, so it never gave way, and a new learner copied it.
-Most voters of later members that include the node now count too. That seed passes on that commit with this change; no staged test has the case yet.
+Most voters of later members that include the node now count too. `TwoHistoriesTest` stages the case.
 
 **Considered.** Terms from the date, so that the later history wins. They trust clocks, and change what the controllers read into a term.
 

@@ -2,6 +2,7 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.protocol.NodeRole;
 import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,33 @@ class TwoHistoriesTest {
             failsWith = "the replicas that gave way")
     void soItDoesThoughAllRestartAndTheOtherHasTrimmedOver64Terms() {
         theHistoryOfMostVotersStaysThoughTheOtherHadMoreLeadersAndWrites(true, true, 100);
+    }
+
+    @Test
+    void aReplicaGivesWayToLaterVotersThatItNeverKnew() {
+        goBack(Map.of(), 1, LOST_WRITES);
+        scene.workload.startOver();
+        List<SimulatedNode> newcomers = List.of(scene.outsider(KEY), scene.cluster.add("t5", NodeRole.TABLET));
+        List<SimulatedNode> leavers =
+                voters.stream().filter(node -> !node.equals(stranger)).toList();
+        for (int move = 0; move < leavers.size(); move++) {
+            scene.runSeconds(2);
+            scene.world.await(scene.cluster
+                    .control()
+                    .moveTablet(
+                            scene.tablet(KEY).getRoute().getTabletId(),
+                            leavers.get(move).name(),
+                            newcomers.get(move).name()));
+        }
+        write(KEY, 3);
+        scene.runSeconds(2);
+
+        stranger.restore(lostDisk);
+        scene.cluster.await("it to give way", () -> !stranger.disks().aside().isEmpty());
+
+        scene.cluster.await("a whole cluster", () -> Simulation.staysWhole(scene.cluster));
+        letTheStrangerLead();
+        scene.finish();
     }
 
     private void letTheStrangerLead() {
