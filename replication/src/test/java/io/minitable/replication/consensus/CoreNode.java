@@ -26,7 +26,7 @@ final class CoreNode {
 
     CoreNode(long id, GroupMembers founders, RandomGenerator random) {
         this.id = id;
-        this.log = new ListLog(founders);
+        this.log = new ListLog(founders, (int) id << 8);
         this.random = random;
         crash();
     }

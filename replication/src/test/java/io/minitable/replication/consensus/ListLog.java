@@ -10,6 +10,7 @@ import java.util.List;
 /** A log in a list, with a second list for its disk. The first entry is the base. */
 final class ListLog implements RaftLog {
     final List<GroupEntry> entries = new ArrayList<>();
+    final int mark;
     List<GroupEntry> syncedEntries;
     private int term = 1;
     private long votedFor;
@@ -17,7 +18,8 @@ final class ListLog implements RaftLog {
     private long syncedVote;
     private long commitIndex = 1;
 
-    ListLog(GroupMembers founders) {
+    ListLog(GroupMembers founders, int mark) {
+        this.mark = mark;
         entries.add(GroupEntry.newBuilder()
                 .setIndex(1)
                 .setTerm(1)
@@ -77,7 +79,7 @@ final class ListLog implements RaftLog {
 
     @Override
     public long markTerm() {
-        return term;
+        return Terms.marked(term, mark);
     }
 
     @Override

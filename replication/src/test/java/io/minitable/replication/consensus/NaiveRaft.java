@@ -16,6 +16,7 @@ import java.util.function.ToLongFunction;
  */
 final class NaiveRaft {
     private final long id;
+    private final int mark;
     List<GroupEntry> entries;
     int term;
     long votedFor;
@@ -32,6 +33,7 @@ final class NaiveRaft {
 
     NaiveRaft(long id, ListLog log) {
         this.id = id;
+        this.mark = log.mark;
         this.entries = new ArrayList<>(log.entries);
         this.term = log.term();
         this.votedFor = log.votedFor();
@@ -55,7 +57,7 @@ final class NaiveRaft {
 
     void append(GroupEntry content) {
         entries.add(
-                content.toBuilder().setIndex(entries.size() + 1).setTerm(term).build());
+                content.toBuilder().setIndex(entries.size() + 1).setTerm(Terms.marked(term, mark)).build());
         matches.keySet().removeIf(member -> !Members.isMember(members(), member));
     }
 
@@ -111,7 +113,7 @@ final class NaiveRaft {
 
     void commit() {
         long index = majority(voter -> voter == id ? syncedIndex : matches.getOrDefault(voter, 0L));
-        if (leads && index > commitIndex && entries.get((int) index - 1).getTerm() == term) {
+        if (leads && index > commitIndex && Terms.number(entries.get((int) index - 1).getTerm()) == term) {
             commitIndex = index;
         }
     }

@@ -26,7 +26,7 @@ class RaftTest {
         List<GroupEntry> committed = TwinRun.run(SEEDS);
 
         assertThat(committed).anyMatch(entry -> entry.getMembers().getVotersCount() == 4);
-        assertThat(committed).anyMatch(entry -> entry.getTerm() > 8);
+        assertThat(committed).anyMatch(entry -> Terms.number(entry.getTerm()) > 8);
     }
 
     @ParameterizedTest
