@@ -25,9 +25,19 @@ A damaged replica stores its short end, and the next start cut the whole log bac
 
 The new tests found one more fault. Entries on both sides of a lasting bad sector could be read back in one piece, which halted the node after each start. Reads now go around the sector.
 
-**Cost.** A real bad sector adds 5 s to each start until its file is trimmed. The log's state has a new optional field.
+**What the fix missed.** A third tester (a model) lost 40 acknowledged rows. A replica filled its hole from a deposed leader while the third was down, and started again when the page read.
+Recovery put the later, stale entries in place of the committed ones but kept the commit index, so two replicas applied them and outvoted the sound one.
+A new seeded run, with other pages unreadable at each start, found that and two more faults. All 5,000 seeds that were tried now pass.
 
-**Left.** A file is still deleted if its pages stay unreadable until the log has turned over. Damage that an earlier build stored lacks the new field, and stays.
+| fault | fix |
+| --- | --- |
+| A commit index outlived the entries that it was about. | Whatever drops entries in recovery lowers it. The committed ones are spliced back, which checks their terms. |
+| The file with the unread page was deleted within seconds if it was an old one, since no entry pointed to it. | No file is deleted while a replica lacks entries and a page is unread, until the log is half full or the disk is full. |
+| A second hole hid the state that recorded the first, so the replica passed as sound. Its next entries were later joined to others by index alone. | An entry says whether its log was damaged. Entries with marked terms join only where the term before them matches. |
+
+**Cost.** A real bad sector adds 5 s to each start until its file is trimmed. The log's states and entries each have a new optional field. A replica that stays damaged may hold 1 GB of log.
+
+**Left.** A file is still deleted if its pages stay unreadable until the log is half full. Damage that an earlier build stored lacks the new field, and stays.
 An arbiter whose file stays unreadable for 5 s counts as a disk that forgets until its next start.
 
-**Test.** `PassingReadErrorsTest`, `HeapStoreTest`, `ArbiterTest` and `DiskTest`.
+**Test.** `PassingReadErrorsTest`, `ReplicationSimulationTest`, `HeapStoreTest`, `ArbiterTest` and `DiskTest`.

@@ -107,6 +107,86 @@ class PassingReadErrorsTest {
         assertThatThrownBy(() -> world.runFor(TestGroups.PATIENCE)).hasRootCauseInstanceOf(RestartNeeded.class);
     }
 
+    @Test
+    void aDeposedLeadersEntriesThatFilledAHoleAreNotCommittedWhenItReadsAgain() {
+        TestNode deposed = groups.found(GROUP, 3);
+        TestNode damaged = groups.followers(GROUP).getFirst();
+        TestNode sound = groups.followers(GROUP).getLast();
+        groups.nodes.forEach(node -> node.store.flushes = false);
+        groups.write(GROUP, 150);
+        int offset = size(damaged);
+        world.network().isolate(deposed.self.getAddress());
+        for (int write = 0; write < 5; write++) {
+            var _ = groups.propose(deposed, GROUP);
+        }
+        world.runFor(Duration.ofMillis(50));
+        deposed.crash();
+        world.network().heal();
+        long index = groups.write(GROUP, 300);
+        groups.nodes.forEach(TestNode::crash);
+        damaged.disk.makeUnreadable(file(damaged), offset);
+        damaged.start();
+        deposed.start();
+        world.runFor(Duration.ofSeconds(3));
+
+        damaged.disk.makeReadable(file(damaged));
+        damaged.restart();
+        world.runFor(Duration.ofSeconds(3));
+        sound.start();
+
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+        groups.awaitSettled(GROUP);
+    }
+
+    @Test
+    void aSecondHoleThatHidesTheRecordOfTheFirstLeavesTheReplicaDamaged() {
+        TestNode deposed = groups.found(GROUP, 3);
+        TestNode damaged = groups.followers(GROUP).getFirst();
+        groups.nodes.forEach(node -> node.store.flushes = false);
+        long sharedIndex = groups.write(GROUP, 400);
+        deposed.crash();
+        long index = groups.write(GROUP, 300);
+        groups.nodes.forEach(TestNode::crash);
+        int oldEnd = size(damaged);
+        damaged.disk.makeUnreadable(file(damaged), PAGE_BYTES);
+        damaged.disk.makeUnreadable(file(damaged), oldEnd - 2 * PAGE_BYTES);
+        deposed.start();
+        // It fetches what the deposed leader has, and goes on with its own entries up to the later page.
+        damaged.start();
+        groups.await(
+                "the first page to be filled",
+                () -> damaged.group(GROUP).status().lastIndex() > sharedIndex + 1);
+        world.runFor(Duration.ofMillis(20));
+        groups.nodes.forEach(TestNode::crash);
+        damaged.disk.makeReadable(file(damaged));
+        damaged.disk.makeUnreadable(file(damaged), oldEnd - SKEW_BYTES);
+        damaged.disk.makeUnreadable(file(damaged), oldEnd + SKEW_BYTES);
+        damaged.start();
+
+        assertThat(damaged.group(GROUP).status().lastIndex()).isStrictlyBetween(sharedIndex, index);
+        assertThat(damaged.group(GROUP).status().damaged()).isTrue();
+    }
+
+    @Test
+    void aFileIsKeptWhileItsUnreadPageMayHoldWhatAReplicaLacks() {
+        TestGroups small = new TestGroups(
+                2, 3, Map.of("replication.segment_bytes", "16kb", "replication.retained_log_bytes", "16kb"));
+        small.found(GROUP, 3);
+        small.nodes.forEach(node -> node.store.flushes = false);
+        long index = small.write(GROUP, 300);
+        for (TestNode node : small.nodes) {
+            node.disk.makeUnreadable(node.disk.list().getFirst(), 0);
+            node.restart();
+        }
+        small.world.runFor(Duration.ofSeconds(10));
+
+        for (TestNode node : small.nodes) {
+            node.disk.list().forEach(node.disk::makeReadable);
+            node.restart();
+        }
+        assertThat(small.write(GROUP, 1)).isGreaterThan(index);
+    }
+
     private void assertStoppedThroughRestarts() {
         for (int start = 0; start < 2; start++) {
             groups.nodes.forEach(TestNode::restart);

@@ -38,6 +38,11 @@ class ReplicationSimulationTest {
     }
 
     @Test
+    void noPagesThatFailAtSomeStartsLoseAWrite() {
+        assertThat(failures(seed -> new PassingHoles(seed).run())).isEmpty();
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         RandomFaults first = new RandomFaults(7, true);
         RandomFaults second = new RandomFaults(7, true);

@@ -35,7 +35,8 @@ class RestartTest {
                 .start();
 
         assertThat(process.inputReader(StandardCharsets.UTF_8).lines())
-                .isEqualTo(Collections.nCopies(2, process.pid() + " has 2 arguments, 0 children, and its file is open 1 time"));
+                .isEqualTo(Collections.nCopies(
+                        2, process.pid() + " has 2 arguments, 0 children, and its file is open 1 time"));
         assertThat(process.waitFor()).isZero();
     }
 
@@ -48,7 +49,10 @@ class RestartTest {
             try (FileChannel _ = FileChannel.open(mark, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 System.out.printf(
                         "%d has %d arguments, %d children, and its file is open %d time%n",
-                        ProcessHandle.current().pid(), arguments.length, ProcessHandle.current().children().count(), timesOpen(mark));
+                        ProcessHandle.current().pid(),
+                        arguments.length,
+                        ProcessHandle.current().children().count(),
+                        timesOpen(mark));
                 if (isFirst) {
                     var _ = new ProcessBuilder("cat").start();
                     Restart.inPlace();

@@ -66,7 +66,17 @@ final class Trimmer<R> {
                 needed = Math.min(needed, log.firstSegment());
             }
         }
-        shared.deleteBefore(needed);
+        if (pressed || !awaitsUnreadPages()) {
+            shared.deleteBefore(needed);
+        }
+    }
+
+    /** No entry points to a page that was not read, yet it may hold the only copy of what a replica lacks. */
+    private boolean awaitsUnreadPages() {
+        SharedLog shared = surroundings.sharedLog();
+        return shared.hasUnreadPages()
+                && 2 * shared.segmentCount() <= shared.limits().maxSegments()
+                && logs.stream().anyMatch(log -> log.damage().liesInHoles());
     }
 
     /** The entries beyond a hole may be the only good copies, so they move along unless they fill half of the log. */

@@ -16,7 +16,7 @@ final class Fragment {
     long membersIndex;
 
     /** Whether the first entry is known to have followed the base, whose term a record of format 1 does not give. */
-    final boolean followsBase;
+    boolean followsBase;
 
     Fragment(LogEnd previous, boolean followsBase) {
         this.previous = previous;
@@ -63,6 +63,12 @@ final class Fragment {
                 .findFirst();
     }
 
+    /** What was known to be committed was the dropped entries, and not whatever takes their places. */
+    void dropAfter(long index) {
+        after(index).clear();
+        commitIndex = Math.min(commitIndex, index);
+    }
+
     void dropThrough(long index) {
         long last = Math.min(index, lastIndex());
         if (last > previous.index()) {
@@ -70,6 +76,7 @@ final class Fragment {
             membersIndex = membersIndexAt(last);
             entries.subList(0, countThrough(last)).clear();
             previous = newPrevious;
+            followsBase = false;
         }
     }
 

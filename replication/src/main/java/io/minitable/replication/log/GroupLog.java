@@ -237,7 +237,7 @@ public final class GroupLog implements RaftLog {
             // A leader appends a change of members only after the one before has committed.
             commit(effectiveMembers().getIndex());
         }
-        add(write(content, record(content).setEntry(content)));
+        add(write(content, record(content).setEntry(content).setDamaged(damage.exists())));
     }
 
     public void truncateFrom(long index) {

@@ -26,6 +26,9 @@ final class Replay {
     private LogEnd end = LogEnd.NONE;
     private int holes;
 
+    /** Whether a hole has come since the last state. */
+    private boolean mayLackAState;
+
     /** How far the log has reached since its last state without damage, if no hole lies between. */
     private LogEnd furthestEnd = LogEnd.UNKNOWN;
 
@@ -38,6 +41,7 @@ final class Replay {
     void pass(int holesSoFar) {
         if (holesSoFar > holes) {
             holes = holesSoFar;
+            mayLackAState = true;
             end = LogEnd.UNKNOWN;
             furthestEnd = LogEnd.UNKNOWN;
             open = null;
@@ -67,7 +71,7 @@ final class Replay {
                 fragments.add(extended);
             }
             open = extended;
-            end = extended.end();
+            end = record.getDamaged() && mayLackAState ? LogEnd.UNKNOWN : extended.end();
             furthestEnd = Comparators.max(furthestEnd, end);
             term = Math.max(term, Math.max(Terms.number(entry.getTerm()), record.getTerm()));
         } else {
@@ -83,6 +87,7 @@ final class Replay {
         boolean missedTheBase = newState.getLostInHoles() && newState.getBase().getIndex() < base().index();
         state = missedTheBase ? newState.toBuilder().setBase(state.getBase()).build() : newState;
         statePosition = position;
+        mayLackAState = false;
         term = Math.max(term, state.getTerm());
         if (state.getReplacesEntries()) {
             if (open != null && !state.hasLostEnd()) {
@@ -100,6 +105,8 @@ final class Replay {
             open = null;
             furthestEnd = state.getLostInHoles() ? Comparators.max(furthestEnd, end) : LogEnd.UNKNOWN;
         } else {
+            // A start that met a hole may have gone on from other entries than these.
+            open = open == null || !state.hasEnd() || open.has(end) ? open : null;
             furthestEnd = end;
         }
     }
@@ -114,13 +121,17 @@ final class Replay {
     private Fragment extend(
             @Nullable Fragment fragment, GroupLogRecord record, GroupEntry entry, long position, int sizeBytes) {
         long previousIndex = entry.getIndex() - 1;
-        Fragment extended = fragment != null && fragment.reaches(previousIndex)
-                ? fragment
-                : new Fragment(previous(record, entry), holes == 0);
+        LogEnd previous = previous(record, entry);
+        // Format 1 gave no previous term, and had no marks.
+        boolean mayLackPreviousTerm = Terms.number(entry.getTerm()) == entry.getTerm();
+        Fragment extended =
+                fragment != null && (mayLackPreviousTerm ? fragment.reaches(previousIndex) : fragment.has(previous))
+                        ? fragment
+                        : new Fragment(previous, mayLackPreviousTerm && holes == 0);
         if (previousIndex == extended.previous.index()) {
             extended.membersIndex = record.getMembersIndex();
         }
-        extended.after(previousIndex).clear();
+        extended.dropAfter(previousIndex);
         extended.entries.add(new Entry(entry, position, sizeBytes));
         return extended;
     }
@@ -141,7 +152,7 @@ final class Replay {
             }
         }
         if (whole.has(end)) {
-            whole.after(end.index()).clear();
+            whole.dropAfter(end.index());
         }
         if (state.getLostInHoles()) {
             apart.addAll(fragments.stream()
@@ -178,7 +189,7 @@ final class Replay {
             if (!whole.has(next.previous) && !(next.followsBase && next.previous.index() == base().index())) {
                 return false;
             }
-            whole.after(next.previous.index()).clear();
+            whole.dropAfter(next.previous.index());
             whole.entries.addAll(next.entries);
         }
         whole.commitIndex = Math.max(whole.commitIndex, Math.min(next.commitIndex, next.lastIndex()));

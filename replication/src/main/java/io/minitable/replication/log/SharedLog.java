@@ -243,7 +243,7 @@ public final class SharedLog {
     }
 
     /** Whether recovery could not read all of the files that are still in use. */
-    boolean hasUnreadPages() {
+    public boolean hasUnreadPages() {
         return segments.hasUnreadPages();
     }
 

@@ -56,8 +56,10 @@ final class NaiveRaft {
     }
 
     void append(GroupEntry content) {
-        entries.add(
-                content.toBuilder().setIndex(entries.size() + 1).setTerm(Terms.marked(term, mark)).build());
+        entries.add(content.toBuilder()
+                .setIndex(entries.size() + 1)
+                .setTerm(Terms.marked(term, mark))
+                .build());
         matches.keySet().removeIf(member -> !Members.isMember(members(), member));
     }
 
@@ -113,7 +115,9 @@ final class NaiveRaft {
 
     void commit() {
         long index = majority(voter -> voter == id ? syncedIndex : matches.getOrDefault(voter, 0L));
-        if (leads && index > commitIndex && Terms.number(entries.get((int) index - 1).getTerm()) == term) {
+        if (leads
+                && index > commitIndex
+                && Terms.number(entries.get((int) index - 1).getTerm()) == term) {
             commitIndex = index;
         }
     }

@@ -180,7 +180,8 @@ public final class RaftModel {
                     "two leaders in one term");
             GroupEntry last = state.committed.getLast();
             checkState(
-                    changed.log.term() <= Terms.number(last.getTerm()) || changed.log.matches(last.getIndex(), last.getTerm()),
+                    changed.log.term() <= Terms.number(last.getTerm())
+                            || changed.log.matches(last.getIndex(), last.getTerm()),
                     "a leader lacks a committed entry");
         }
     }
