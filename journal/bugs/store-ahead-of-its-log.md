@@ -20,4 +20,8 @@ Replicas were ranked for a force by their logs alone, so `cluster status` then a
 **Left.** The ranking still puts the log's last term first, which can mislead while the survivors cannot reach each other to even out their logs.
 A lost end that no store has flushed still passes for a torn write once the bookmark is gone. So does one whose entries had replaced as many uncommitted ones, since a store keeps an index but no term.
 
+Another tester (a model) made replicas diverge with two disks at once. One log lost its end, a second server came back with an older folder, and the third had a deposed leader's entries that reached the store's index.
+Those passed for the applied ones, so an acknowledged row was there under one leader and missing under the others. This is open, with a `@KnownBug` test, and no fix was tried.
+Waiting until another member knows that index to be committed would also stop groups with only one bad disk, whose sound members had not stored that yet. The fix is for each store to keep its last entry's term.
+
 **Test.** `StoreAheadOfLogTest`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.simulation.World;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,35 @@ class StoreAheadOfLogTest {
         long forcedIndex = groups.write(GROUP, 1);
         first.restart();
         assertThat(groups.write(GROUP, 1)).isGreaterThan(forcedIndex);
+    }
+
+    @Test
+    @KnownBug(
+            value = "a store keeps no term, so a deposed leader's entries pass for those that it has applied",
+            failsWith = "failed to apply entry")
+    void aGroupDoesNotGoOnFromADeposedLeadersEntriesThatReachAsFar() {
+        TestNode deposed = groups.found(GROUP, 3);
+        TestNode ahead = groups.followers(GROUP).getFirst();
+        TestNode forgetful = groups.followers(GROUP).getLast();
+        groups.write(GROUP, 10);
+        groups.awaitSettled(GROUP);
+        TestNode.Backup older = forgetful.backUp();
+        world.network().isolate(deposed.self.getAddress());
+        for (int write = 0; write < 20; write++) {
+            var _ = groups.propose(deposed, GROUP);
+        }
+        world.runFor(Duration.ofMillis(50));
+        deposed.crash();
+        world.network().heal();
+        writeAndLose(List.of(ahead), false);
+        forgetful.crash();
+
+        forgetful.restore(older);
+        ahead.start();
+        deposed.start();
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(groups.leader(GROUP)).isEmpty();
     }
 
     /** Has the stores flush some writes, and then puts older logs in place, as a copy of a running node's folder may. */
