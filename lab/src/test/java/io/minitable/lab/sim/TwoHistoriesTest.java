@@ -6,6 +6,7 @@ import io.minitable.protocol.NodeRole;
 import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +109,42 @@ class TwoHistoriesTest {
         scene.cluster.await("a whole cluster", () -> Simulation.staysWhole(scene.cluster));
         letTheStrangerLead();
         scene.finish();
+    }
+
+    @Test
+    @KnownBug(
+            value = "two voters that went back elect a later one of the lost history, and then refuse its snapshot",
+            failsWith = "gave up waiting for a whole cluster")
+    void aTabletGoesOnThoughOnlyAServerThatItHadMovedToHasTheLostHistory() {
+        scene = new SampleScene(1, SHORT_LOGS, "100%");
+        voters = scene.replicas(KEY);
+        stranger = scene.outsider(KEY);
+        scene.runSeconds(2);
+        List<SimulatedNode> restored = Stream.concat(voters.stream(), scene.cluster.nodes(NodeRole.CONTROLLER).stream())
+                .toList();
+        List<SimulatedNode.Backup> old =
+                restored.stream().map(SimulatedNode::backUp).toList();
+        scene.moveOffLeader(KEY);
+        for (int election = 0; election < 3; election++) {
+            scene.replicas(KEY).forEach(SimulatedNode::restart);
+            write(KEY, LOST_WRITES);
+        }
+        List<SimulatedNode> stayers =
+                scene.replicas(KEY).stream().filter(voters::contains).toList();
+        scene.network.isolate(stranger.name());
+        restored.forEach(SimulatedNode::crash);
+        restored.forEach(node -> node.restore(old.get(restored.indexOf(node))));
+        scene.runSeconds(5);
+
+        scene.network.heal();
+        // Only the stranger can win an election.
+        voters.forEach(node -> stayers.stream()
+                .filter(stayer -> !stayer.equals(node))
+                .forEach(stayer -> scene.network.cut(node.name(), stayer.name())));
+        scene.runSeconds(10);
+        scene.cluster.heal();
+
+        scene.cluster.await("a whole cluster", () -> Simulation.staysWhole(scene.cluster));
     }
 
     private void letTheStrangerLead() {
