@@ -28,7 +28,15 @@ So did six digits for the logarithms of one row: `max(abs(ln(a) - ln(a + 0.5)))`
 That costs one more sum of doubles for each such sum or variance, on the source and on whole samples. A top list by such a sum is no longer cut on the shards, since the group that is cut might be the one that
 cancelled. Neither was timed. Estimates are untouched.
 
-**Left.** Sorts, groups and `INTERSECT` still use doubles, with the notice. A value that was cut loses its size in an array, a scalar subquery, a shared `WITH` query or an aggregate such as `max`, so arithmetic on it afterwards shows 15 digits, of which nine
-or more are right. A sum with `random()` in its terms is not tested.
+**Regressions of that**, found by an independent tester (a model). Each operand of `greatest`, `least`, `sqrt` or `exp` had a check of its own, which the next level repeated a dozen times. Nine nested clamps made the gateway exit
+for lack of memory. Sizes now pass through `greatest` and `least`, so those need one check at the top, and terms that cannot be negative need none. Other functions are refused with `54001` from the fourth nested check.
+On a sample, the size of a correlated subquery's value joined a second copy of that subquery with the same variables, which gave an internal error or another column's value. `JoinSubqueries` now gives each copy its own.
 
-**Tests.** `CancellingSumsTest`, and in `SameAsPostgresTest`: `numericsHaveTheSameDigits` and `aggregatesOfQuotientsKeepWhatIsLeftWhenTheirDigitsCancel`.
+Review found that a sum with `random()` in its terms or its `FILTER` was not checked, and gave -320 for -250. The random numbers are now drawn into columns below the sum. None of this was timed.
+
+**Left.** Sorts, groups and `INTERSECT` still use doubles, with the notice. A value that was cut loses its size in an array, a scalar subquery, a shared `WITH` query or an aggregate such as `max`, so arithmetic on it afterwards shows 15 digits, of which nine
+or more are right. A difference outside a sum that calls `random()`, and a sum whose `random()` is in a subquery, are not checked.
+On a whole sample, a rounded sum of logarithms that loses two digits is worked out exactly, however far the boundary is: the tester's 200,000 rows took over 70 s, and 0.3 s before. That stays, since a rounding cannot see the
+size of its terms through `exp` or an array, and the looser test gave wrong digits.
+
+**Tests.** `CancellingSumsTest`, `CancellingTermsTest`, `FirstRunsTest` (expected to fail), and in `SameAsPostgresTest`: `numericsHaveTheSameDigits` and `aggregatesOfQuotientsKeepWhatIsLeftWhenTheirDigitsCancel`.

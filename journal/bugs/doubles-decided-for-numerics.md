@@ -18,6 +18,8 @@ from three. `EXECUTE` takes its arguments through their exact text.
 **Cost.** Not timed. More queries run twice: `IN` a subquery of sums of quotients always, and a rounded or sorted sum of both signs often. Newly `22003`: comparing arrays of quotients, `IN` a subquery of values without recipes, such as percentiles of quotients,
 and an exact tie of such a value in a list. An array of quotients is refused as an argument of `EXECUTE`.
 
-**Left.** Sorts, groups, `INTERSECT`, `EXCEPT` and percentiles use doubles with the notice, so values that agree in about 13 digits may be taken for equal, or equal ones for different. Estimates and random numbers have no guard.
+An independent tester (a model) found that `array_remove(x, NULL)` was refused too, though it compares no digits. It is answered again (`CancellingTermsTest`).
+
+**Left.** `IN` and `ALL` over values without recipes are refused however far they lie from each other (`OpenDifferencesTest`, expected to fail). Sorts, groups, `INTERSECT`, `EXCEPT` and percentiles use doubles with the notice, so values that agree in about 13 digits may be taken for equal, or equal ones for different. Estimates and random numbers have no guard.
 
 **Test.** `DecidedByDigitsTest`.

@@ -2,6 +2,7 @@ package io.minitable.sql.digits;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.core.SqlState;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
@@ -25,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Keeps wrong digits out of the doubles of floating numerics, wherever those go next. A value that is far below the {@linkplain
@@ -58,6 +61,9 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
 
     /** From this size, a double may lack whole digits. */
     private static final double HUGE = 1e14;
+
+    /** A check repeats its operands a dozen times, with the checks in them. */
+    private static final int MAX_NESTED_CHECKS = 3;
 
     /** No value is this far below its size. */
     private static final double NEVER = 1e300;
@@ -111,6 +117,10 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
                 .noneMatch(scalar -> Scalars.contains(scalar, part -> isApproximate(part.type())))) {
             return operator;
         }
+        Relation drawn = withDrawsAsColumns(operator);
+        if (!drawn.equals(operator)) {
+            return CompareExactly.withColumnsOf(operator, rewrite(drawn));
+        }
         var sizes = new TermSizes(new RecipeSource(variables, CompareExactly.rowsOf(operator)), variables);
         Relation checked = operator.map(input -> input, scalar -> checked(withSizesOfTerms(scalar, sizes), sizes));
         return switch (checked) {
@@ -134,6 +144,27 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
                 CompareExactly.withColumnsOf(
                         operator, checked.map(_ -> sizes.source().rows(), scalar -> scalar));
         };
+    }
+
+    /** A total and the size of its terms must see the same random numbers. */
+    private Relation withDrawsAsColumns(Relation operator) {
+        List<Binding> draws = new ArrayList<>();
+        UnaryOperator<Scalar> asColumn = part -> {
+            if (!PlanFunction.DRAW.is(part) || !Trees.variables(part).isEmpty()) {
+                return part;
+            }
+            draws.add(variables.bind("drawn", part));
+            return draws.getLast().variable();
+        };
+        Relation plain = operator.map(input -> input, fold -> addsTerms(fold) ? Trees.replace(fold, asColumn) : fold);
+        return draws.isEmpty()
+                ? operator
+                : plain.map(
+                        rows -> new Project(
+                                rows,
+                                Stream.concat(Binding.passThrough(rows.columns()).stream(), draws.stream())
+                                        .toList()),
+                        scalar -> scalar);
     }
 
     private static Scalar withSizesOfTerms(Scalar scalar, TermSizes sizes) {
@@ -163,7 +194,11 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
     }
 
     private static boolean isTotal(Scalar fold) {
-        if (!(fold instanceof Aggregate || fold instanceof Scalar.Window) || Scalars.isVolatile(fold)) {
+        return addsTerms(fold) && !Scalars.isVolatile(fold);
+    }
+
+    private static boolean addsTerms(Scalar fold) {
+        if (!(fold instanceof Aggregate || fold instanceof Scalar.Window)) {
             return false;
         }
         Aggregate function = Aggregates.functionOf(fold);
@@ -223,7 +258,22 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
                 : terms;
     }
 
+    private static int nestedChecks(Scalar value) {
+        return Cancellation.at(value)
+                .map(check -> 1 + nestedChecks(check.value()))
+                .orElseGet(() -> value.children().stream()
+                        .mapToInt(CheckCancelling::nestedChecks)
+                        .max()
+                        .orElse(0));
+    }
+
     private Scalar tested(Scalar value, Scalar size, RecipeSource source) {
+        if (nestedChecks(value) >= MAX_NESTED_CHECKS) {
+            throw new SqlState("54001")
+                    .error(
+                            "statement is too complex: it nests too many functions of differences of quotients",
+                            "Cast the innermost operands to float8.");
+        }
         Optional<Scalar> cheap = source.with(effort.ofResults(), variables).recipe(value);
         Optional<Scalar> recipe =
                 cheap.or(() -> source.with(Effort.FUNCTIONS, variables).recipe(value));

@@ -87,6 +87,8 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
             return call;
         }
         return switch (call.name()) {
+            case "array_remove", "array_replace", "array_position", "array_positions" ->
+                Scalars.isNull(call.arguments().get(1)) ? call : Placings.amongElements(call);
             case "equals any" -> new Placings(source).inArray(call);
             case "width_bucket" -> call.arguments().size() == 2 ? amongBounds(call) : new Placings(source).bucket(call);
             default -> Placings.amongElements(call);

@@ -31,7 +31,7 @@ import java.util.Set;
  */
 record TermSizes(RecipeSource source, Variables variables) {
     private static final Set<String> FOLLOWED =
-            Set.of("+", "-", "*", "/", "%", "abs", "trim_scale", "ln", "log", "case", "coalesce");
+            Set.of("+", "-", "*", "/", "%", "abs", "trim_scale", "ln", "log", "case", "coalesce", "greatest", "least");
 
     private record Found(Relation rows, Variable size) {}
 
@@ -70,11 +70,14 @@ record TermSizes(RecipeSource source, Variables variables) {
                                 size.orElseGet(() -> operand.type().is(PgType.BOOL) ? operand : own(operand)))
                 .toList();
         Scalar last = call.arguments().getLast();
-        if (call.name().matches("[-+%]") && sizes.size() == 2) {
+        boolean hasOwnSizes = found.stream().allMatch(Optional::isEmpty);
+        if (hasOwnSizes && isNeverNegative(call)) {
+            return Optional.empty();
+        } else if (call.name().matches("[-+%]") && sizes.size() == 2) {
             return Optional.of(PlanFunction.SUM.call(SqlType.DOUBLE, sizes));
         } else if (call.name().matches("ln|log") && !isWhole(last)) {
             return Optional.of(PlanFunction.SUM.call(SqlType.DOUBLE, own(call), over(sizes.getLast(), last)));
-        } else if (found.stream().allMatch(Optional::isEmpty)) {
+        } else if (hasOwnSizes) {
             return Optional.empty();
         }
         return Optional.of(
@@ -84,9 +87,22 @@ record TermSizes(RecipeSource source, Variables variables) {
                         PlanFunction.PRODUCT.call(
                                 SqlType.DOUBLE, over(sizes.getFirst(), last), over(sizes.getLast(), last));
                     case "case", "coalesce" -> new Call(call.name(), sizes, SqlType.DOUBLE);
+                    case "greatest", "least" -> new Call("greatest", sizes, SqlType.DOUBLE);
                     case "log" -> own(call);
                     default -> sizes.getFirst();
                 });
+    }
+
+    /** Terms of one sign cannot cancel. */
+    private static boolean isNeverNegative(Scalar value) {
+        return switch (value) {
+            case Scalar.Constant(Number number, var _) -> number.doubleValue() >= 0;
+            case Scalar.Cast cast -> isNeverNegative(cast.value());
+            case Call call ->
+                call.name().matches("exp|sqrt|abs")
+                        || (call.name().equals("+") && call.arguments().stream().allMatch(TermSizes::isNeverNegative));
+            default -> false;
+        };
     }
 
     /** The logarithm of a whole number is zero, or far from it. */

@@ -19,7 +19,6 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.SubqueryKind;
-import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
@@ -177,9 +176,7 @@ final class JoinSubqueries {
         if (!on.rest().isEmpty()) {
             return Optional.empty();
         }
-        List<Binding> keys = on.partners().stream()
-                .map(partner -> variables.bind("key", partner))
-                .toList();
+        List<Binding> keys = keysOf(on);
         Binding found = variables.bind("found", Constant.TRUE);
         return join(
                 kind,
@@ -196,7 +193,9 @@ final class JoinSubqueries {
         if (!on.rest().isEmpty() || on.keys().isEmpty() || Trees.containsScalar(matches.rows(), Scalars::isVolatile)) {
             return Optional.empty();
         }
-        Variable column = matches.rows().columns().getFirst();
+        // Two subqueries may have the same variables, if one was made from the other.
+        Binding column = variables.bind("value", matches.rows().columns().getFirst());
+        List<Binding> keys = keysOf(on);
         Binding count = variables.bind(
                 "matches", new Scalar.Window(Aggregates.countRows(null), on.partners(), List.of(), null));
         Scalar isAlone = Scalars.call("=", count.variable(), new Constant(1L, SqlType.BIGINT));
@@ -204,9 +203,17 @@ final class JoinSubqueries {
                 "=", Scalars.call("/", Scalars.integer(1), Scalars.cast(isAlone, SqlType.INTEGER)), Scalars.integer(1));
         return join(
                 JoinKind.LEFT,
-                new Filter(new Relation.Windowing(matches.rows(), List.of(count)), failsUnlessAlone),
-                on,
-                column);
+                new Project(
+                        new Filter(new Relation.Windowing(matches.rows(), List.of(count)), failsUnlessAlone),
+                        Trees.append(keys, column)),
+                new JoinKeys(on.keys(), List.copyOf(Binding.variables(keys)), List.of()),
+                column.variable());
+    }
+
+    private List<Binding> keysOf(JoinKeys on) {
+        return on.partners().stream()
+                .map(partner -> variables.bind("key", partner))
+                .toList();
     }
 
     private Optional<Scalar> join(JoinKind kind, Relation side, JoinKeys on, Scalar value) {
