@@ -18,7 +18,7 @@ left out arrays, large tables and correlated ones.
 **Cost.** Not measured. A shared table's final query always runs in DuckDB, no outer condition is moved into it, and a join with it runs at the
 gateway. Below 100%, a query with probes reads its copies as well as the shared table.
 
-**Mended later.** Below 100%, two uses stayed apart if both asked for bounds, or if one read a dimension whole and the other its sample. Bounds that several uses ask for are now columns of the table itself
+**Mended later.** Below 100%, two uses stayed apart if both asked for bounds, or if one read a dimension whole and the other its sample. Bounds that [any use](checks-of-samples-third-pass.md) asks for are now columns of the table itself
 (`SharedBounds`), and a scan that is whole in one copy is whole in all. An expression of such bounds lost the variances of its terms, and an independent tester (a model) found its interval a third wider. The sums of squares and products are now columns too, and the table is shared below its last projection, so the bounds equal those of two copies (`sharingWidensNoBounds`). They are still wider for a computed column under the table's own `ORDER BY`, or beside `random()`. [Needless errors](a-shared-common-table-fails-unneeded.md) were mended too.
 
 **Test.** `SameAsPostgresTest.theUsesOfACommonTableAgree`. `SampledCommonTableTest` has the uses with bounds and with a dimension.

@@ -23,11 +23,11 @@ so they are surveyed too, and refused if no value repeats. Each branch of a `UNI
 A survey is one more read of every shard, also of those that the query itself does not need, and brings up to 50,000 values to the gateway. It was not timed.
 
 **A fair top list was refused** beside many groups of one key, as for `greatest(id, 20000)`. [Judging only the groups that are shown](eased-checks-let-wrong-answers-pass.md) had let wrong answers pass. All the groups are still judged, but they are
-excused if a cut from the top (a `LIMIT`, a rank or a floor) keeps only groups of 10 or more sampled rows. Scaling only lifts a group of one key, so such a cut drops none that the source would keep. Any other filter excuses nothing.
+excused if a cut from the top (a `LIMIT`, a rank or a floor) keeps only groups of 10 or more sampled rows. That was [unsound for sums](checks-of-samples-third-pass.md), and now holds only for a `LIMIT` or a floor on a count of rows that no join repeats.
 
 **Left.** Beside several frequent values, those that occur once are still scaled (`theTailOfAListOfFrequentAndUniqueValues` is expected to fail). Counting lone groups in place of lone rows refuses that too. It was tried, and refused `top_paths` of `bench/corpus`
 at every rate, which took that corpus from 1.90% to 2.79% at 1%. At 600,000 rows that panel's first four rows are fair, and its last six are 100 for a true 1.
-A window's check counts rows, so copies of a row hide from it.
+A window's check counts rows, so copies of a row hide from it (`aWindowOfAUniqueColumnWhoseRowsAreRepeated`). [More is left](checks-of-samples-third-pass.md).
 
 **Test.** `GroupsOfOneKeyTest`. Its 20 exact and refused cases failed before. So did `aGroupByAUniqueColumn` and `aFewGroupsOfAUniqueColumn` in `MisleadingEstimatesTest`, and
 `RareRowsTest.theLargestGroupOfAnExpressionOfTheKeyIsAnswered`. `butNotBesideAGroupOfOneKey` holds the other side. One case of `otherGroupsAreScaled` asked that a nearly unique time be scaled, which is this fault. It now groups by values that repeat.

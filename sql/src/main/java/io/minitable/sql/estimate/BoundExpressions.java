@@ -47,7 +47,7 @@ public final class BoundExpressions {
         // A trial shows which bounds the uses of common tables ask for.
         var trial = new SharedBounds(query, _ -> true, variables);
         Relation _ = new BoundExpressions(variables, rate, trial).rewrite(trial.query());
-        var shared = new SharedBounds(query, trial.askedOfSeveralUses()::contains, variables);
+        var shared = new SharedBounds(query, trial.askedOfSharedTables()::contains, variables);
         return new BoundExpressions(variables, rate, shared).rewrite(shared.query());
     }
 

@@ -7,6 +7,7 @@ import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Decides what the rows that pass some conditions stand for, and casts doubt on conditions that use estimates. */
 record CheckFilters(Scaling scaling, ScalarReader reader) {
@@ -23,6 +25,7 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
         Lineage rows = reader.input();
         List<Scalar> rewritten = new ArrayList<>();
         List<Scalar> contests = new ArrayList<>();
+        List<Scalar> rising = new ArrayList<>();
         Shape shape = rows.shape();
         boolean picksGroups = false;
         boolean picksByOwnEstimate = false;
@@ -50,7 +53,7 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
             picksGroups |= kind.compareTo(Kind.RANK) > 0 || kind == Kind.PADDING;
             picksByOwnEstimate |= read.meaning().isPerGroup();
             readsSample |= kind.isEstimate();
-            (isContest(read) ? contests : rewritten)
+            (isContest(read) ? contests : needsAllSampledRows(read) ? rising : rewritten)
                     .add(
                             read.meaning().isPerGroup()
                                     ? Variant.suspect(ThinGroups.doubtedForEachRow(read.scalar(), scaling))
@@ -64,11 +67,19 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
                     .relation();
         }
         input = Cuts.withBarsTested(input, conditions, reader);
-        Relation passed =
-                Conditions.filter(picksByOwnEstimate ? ThinGroups.doubtedForEachRow(input, scaling) : input, rewritten);
-        if (!contests.isEmpty()) {
-            passed = ThinGroups.passing(passed, requireNonNull(rows.support()), Scalars.and(contests));
-            passed = Conditions.filter(Cuts.withPassersTested(passed, conditions, reader), contests);
+        input = picksByOwnEstimate ? ThinGroups.doubtedForEachRow(input, scaling) : input;
+        Relation passed;
+        if (contests.isEmpty()) {
+            passed = Conditions.filter(
+                    input, Stream.concat(rewritten.stream(), rising.stream()).toList());
+        } else {
+            passed = Conditions.filter(input, rewritten);
+            for (Scalar condition : conditions) {
+                passed = Cuts.withPassersTested(passed, condition, false, rising, reader);
+            }
+            passed = ThinGroups.passing(
+                    Conditions.filter(passed, rising), requireNonNull(rows.support()), Scalars.and(contests));
+            passed = Conditions.filter(passed, contests);
         }
         for (Scalar condition : conditions) {
             Optional<Long> places = placesKeptBy(condition);
@@ -91,10 +102,19 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
         return support == null || !groups.shape().isGroups()
                 ? groups.relation()
                 : conditions.stream()
-                        .filter(condition -> Cuts.keepsLeaders(condition, reader))
+                        .filter(condition -> Cuts.sizeOfLeaders(condition, reader)
+                                .filter(size -> LoneKeys.isCountOfKeys(size, support, scaling))
+                                .isPresent())
                         .findFirst()
                         .map(cut -> LoneKeys.excusedUnless(groups.relation(), cut, support))
                         .orElse(groups.relation());
+    }
+
+    /** Whether half of a group's sampled rows may fail the condition, as they do a floor on their number. That would hide their noise. */
+    private static boolean needsAllSampledRows(Read condition) {
+        return condition.meaning().kind() == Kind.STATISTIC
+                && condition.meaning().lean() == Lean.RISING
+                && Trees.isMovable(condition.scalar());
     }
 
     /** Whether thin groups may pass the condition by chance, as they do one on their average. */

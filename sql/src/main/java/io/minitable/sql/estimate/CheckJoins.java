@@ -260,7 +260,7 @@ record CheckJoins(Estimator estimator) {
             List<KeySurvey> surveys = Stream.of(left, right)
                     .flatMap(side -> estimator.scaling().surveysOf(side).stream())
                     .toList();
-            estimator.scaling().noteGrouping(support, new Grouping(List.of(), surveys));
+            estimator.scaling().noteGrouping(support, new Grouping(List.of(), surveys, false));
         }
         return new Lineage(
                 new SetOperation(

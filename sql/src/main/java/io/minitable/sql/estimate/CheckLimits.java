@@ -78,7 +78,10 @@ record CheckLimits(Scaling scaling) {
         Variable support = input.support();
         Lineage ranked = input;
         if (support != null) {
-            Sort excused = LoneKeys.excusedBeyond(sort, placesOf(limit), support, scaling.variables());
+            Meaning size = input.meaningOf((Variable) sort.keys().getFirst().value());
+            Sort excused = LoneKeys.isCountOfKeys(size, support, scaling)
+                    ? LoneKeys.excusedBeyond(sort, placesOf(limit), support, scaling.variables())
+                    : sort;
             ranked = input.with(limit.offset() > 0 ? withFilledPage(limit, excused, support) : excused);
         }
         // All but the first few are "the rest", whose thin groups belong in its sum.

@@ -5,6 +5,7 @@ import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -14,6 +15,7 @@ import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Casts doubt on a comparison of a group's estimate with a bar. A cut by size is sound for thin groups if they fall below
@@ -76,11 +78,16 @@ record Cuts(Scaling scaling, Lineage input) {
 
     /** Whether the condition keeps only large groups, which a sample finds well. */
     static boolean keepsLeaders(Scalar condition, ScalarReader reader) {
+        return sizeOfLeaders(condition, reader).isPresent();
+    }
+
+    /** The total or the rank by which it does so. */
+    static Optional<Meaning> sizeOfLeaders(Scalar condition, ScalarReader reader) {
         return testIn(condition, reader)
                 .filter(test -> test.kind() == Kind.TOTAL
                         ? test.isFloor() && !test.asksForPresence()
                         : test.kind() == Kind.RANK && Set.of("<", "<=", "=").contains(test.operator))
-                .isPresent();
+                .map(test -> test.estimate.meaning());
     }
 
     private static Optional<Test> testIn(Scalar condition, ScalarReader reader) {
@@ -112,16 +119,36 @@ record Cuts(Scaling scaling, Lineage input) {
                 .orElse(groups);
     }
 
-    /** The groups, with a test that those which pass a bar on an average or the like are not mostly lifted over it by luck. */
-    static Relation withPassersTested(Relation groups, List<Scalar> conditions, ScalarReader reader) {
-        Relation tested = groups;
-        for (Test test : conditions.stream()
-                .flatMap(condition -> barIn(condition, reader).stream())
-                .toList()) {
-            tested = new Rivals(reader.input(), reader.nested().scaling())
-                    .testedPassing(tested, test.estimate, test.bar.scalar(), test.isFloor());
+    /**
+     * The groups, with a test that those which pass a bar on an average or the like are not mostly lifted over it by luck.
+     *
+     * @param given what holds of the groups for which the condition decides
+     */
+    static Relation withPassersTested(
+            Relation groups, Scalar condition, boolean isNegated, List<Scalar> given, ScalarReader reader) {
+        List<Scalar> parts = condition.children();
+        String operator = condition instanceof Call call && Trees.isMovable(call) ? call.name() : "";
+        if (operator.equals("not")) {
+            return withPassersTested(groups, parts.getFirst(), !isNegated, given, reader);
+        } else if (operator.equals("and") || operator.equals("or")) {
+            Relation tested = groups;
+            for (Scalar part : parts) {
+                Stream<Scalar> leaveItOpen = parts.stream()
+                        .filter(other -> !other.equals(part))
+                        .map(other -> Witnesses.truth("({0}) IS NOT " + operator.equals("or"), other));
+                tested = withPassersTested(
+                        tested,
+                        part,
+                        isNegated,
+                        Stream.concat(given.stream(), leaveItOpen).toList(),
+                        reader);
+            }
+            return tested;
         }
-        return tested;
+        return barIn(condition, reader)
+                .map(test -> new Rivals(reader.input(), reader.nested().scaling())
+                        .testedPassing(groups, test.estimate, test.bar.scalar(), test.isFloor() != isNegated, given))
+                .orElse(groups);
     }
 
     private static Optional<Test> barIn(Scalar condition, ScalarReader reader) {

@@ -11,6 +11,7 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
@@ -84,14 +85,20 @@ public record Estimates(
                 .filter(isSampled.and(Predicate.not(scaling::isLookup)))
                 .collect(Collectors.toSet());
         boolean isBare = !rate.isWhole() && listsBareGroups(result);
+        boolean isSeries = Trees.contains(result.relation(), Estimates::hasTimeBuckets);
         return new Estimates(
                 new FollowTails(inquiry, variables).apply(relation),
                 result.support() != null,
                 isBare
+                        && !isSeries
                         && query.columns().stream()
                                 .map(result::meaningOf)
                                 .anyMatch(column -> column.kind() == Kind.TOTAL),
-                isBare ? scaling.surveysOf(result) : List.of(),
+                isBare
+                        ? scaling.surveysOf(result).stream()
+                                .flatMap(survey -> survey.ofKeys(key -> !(isSeries && hasTime(key))).stream())
+                                .toList()
+                        : List.of(),
                 rate.isWhole() ? Set.of() : scaling.caveats(),
                 rate.isWhole() ? List.of() : scaling.steps(),
                 inquiry,
@@ -100,9 +107,7 @@ public record Estimates(
     }
 
     private static boolean listsBareGroups(Lineage result) {
-        return result.shape().isGroups()
-                && !Trees.containsScalar(result.relation(), Variant::isBound)
-                && !Trees.contains(result.relation(), Estimates::hasTimeBuckets);
+        return result.shape().isGroups() && !Trees.containsScalar(result.relation(), Variant::isBound);
     }
 
     /** However sparse a series is, any stretch of it adds up fairly. */
@@ -110,10 +115,12 @@ public record Estimates(
         return operator instanceof Relation.Aggregation groups
                 && groups.keys().stream()
                         .flatMap(key -> key.value().children().stream())
-                        .anyMatch(operand -> Scalars.contains(
-                                operand,
-                                part -> part.type().is(PgType.TIMESTAMP)
-                                        || part.type().is(PgType.TIMESTAMPTZ)));
+                        .anyMatch(Estimates::hasTime);
+    }
+
+    private static boolean hasTime(Scalar value) {
+        return Scalars.contains(
+                value, part -> part.type().is(PgType.TIMESTAMP) || part.type().is(PgType.TIMESTAMPTZ));
     }
 
     /**

@@ -3,7 +3,6 @@ package io.minitable.sql.estimate;
 import com.google.common.collect.Streams;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
-import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -18,7 +17,9 @@ import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,23 +69,47 @@ public record KeySurvey(Scan scan, List<Scalar> keys, boolean isCopied) {
         return surveys;
     }
 
+    /** The same for groups that are made of other groups. */
+    static List<KeySurvey> ofMerged(Relation groups, List<Scalar> keys, boolean isCopied, Scaling scaling) {
+        Map<Variable, Scalar> definitions = Trees.definitions(
+                switch (groups) {
+                    case Relation.Project project -> project.bindings();
+                    case Aggregation aggregation -> aggregation.keys();
+                    default -> List.of();
+                });
+        List<Scalar> below = keys.stream()
+                .map(key -> Trees.substitute(key, definitions))
+                .filter(Survey::isPlain)
+                .toList();
+        return groups.inputs().stream()
+                .flatMap(input -> Stream.concat(
+                        groups instanceof Aggregation ? of(input, below, isCopied, scaling).stream() : Stream.empty(),
+                        ofMerged(input, below, isCopied, scaling).stream()))
+                .distinct()
+                .toList();
+    }
+
+    /** The same question of the keys that pass a test, if there are any. */
+    Optional<KeySurvey> ofKeys(Predicate<Scalar> test) {
+        return Optional.of(keys.stream().filter(test).toList())
+                .filter(some -> !some.isEmpty())
+                .map(some -> new KeySurvey(scan, some, isCopied));
+    }
+
     /** Whether an answer leaves the question open, given the sampled rows of its thinnest group. It may have no group. */
     public boolean isNeeded(OptionalLong thinnest) {
         return isCopied || thinnest.orElse(0) <= LONE_ROWS;
     }
 
-    /** One row: the number of rows, of those with a value of their own, and of those with the commonest. NULL is no value. */
+    /** One row: the number of rows with a value, of those with their own, of those with the commonest, and of all. NULL is no value. */
     public Relation query(Variables variables) {
-        Binding size = variables.bind("size", Aggregates.countRows(null));
+        Scalar hasValue = Scalars.and(keys.stream()
+                .map(key -> Scalars.call("not", Scalars.call("is null", key)))
+                .toList());
+        Binding size = variables.bind("size", Aggregates.countRows(hasValue));
+        Binding all = variables.bind("all", Aggregates.countRows(null));
         Relation groups = new Aggregation(
-                Conditions.filter(
-                        scan,
-                        keys.stream()
-                                .map(key -> Scalars.call("not", Scalars.call("is null", key)))
-                                .toList()),
-                keys.stream().map(key -> variables.bind("key", key)).toList(),
-                List.of(),
-                List.of(size));
+                scan, keys.stream().map(key -> variables.bind("key", key)).toList(), List.of(), List.of(size, all));
         Scalar isLone = Scalars.call("=", size.variable(), new Constant(1L, SqlType.BIGINT));
         return new Aggregation(
                 groups,
@@ -93,7 +118,8 @@ public record KeySurvey(Scan scan, List<Scalar> keys, boolean isCopied) {
                 List.of(
                         variables.bind("rows", Aggregates.call("sum", null, SqlType.BIGINT, size.variable())),
                         variables.bind("lone", Aggregates.countRows(isLone)),
-                        variables.bind("commonest", Scalars.aggregate("max", size.variable()))));
+                        variables.bind("commonest", Scalars.aggregate("max", size.variable())),
+                        variables.bind("surveyed", Aggregates.call("sum", null, SqlType.BIGINT, all.variable()))));
     }
 
     /**
@@ -110,7 +136,9 @@ public record KeySurvey(Scan scan, List<Scalar> keys, boolean isCopied) {
         if (thinnest.orElse(Long.MAX_VALUE) > LONE_ROWS) {
             return lone == counts[0] && lone >= ThinGroups.ROWS;
         }
-        double rows = Math.max(lone, counts[0] - counts[2]);
+        double others = Math.max(lone, counts[0] - counts[2]);
+        // A few rows beside the commonest value are only rare.
+        double rows = others < ThinGroups.ROWS ? counts[3] : others;
         return LoneKeys.areMost(rows - (rows - lone) / share, rows);
     }
 }

@@ -37,9 +37,18 @@ final class LoneKeys {
                 .attached();
     }
 
+    /** Whether a group of one key has a size of at most one row. Its sum, or the count of its copies, may be anything. */
+    static boolean isCountOfKeys(Meaning size, Variable support, Scaling scaling) {
+        return size.kind() == Meaning.Kind.TOTAL
+                && size.oneRow() != null
+                && scaling.groupingOf(support)
+                        .filter(Grouping::hasRowForEachKey)
+                        .isPresent();
+    }
+
     /**
-     * The groups, whose test is passed too if a cut by size keeps only well-filled ones. Scaling only lifts a group of one key, so
-     * it would not have been kept on the source either.
+     * The groups, whose test is passed too if a cut by such a count keeps only well-filled ones. A group of one key, sampled or
+     * not, would not have been kept on the source either.
      */
     static Relation excusedUnless(Relation groups, Scalar isKept, Variable support) {
         Optional<Scalar> isLone = testBelow(groups).map(probe -> probe.totals().get(1));
@@ -54,7 +63,7 @@ final class LoneKeys {
                 .orElse(groups);
     }
 
-    /** The same for the first places of an order by size. */
+    /** The same for the first places of an order by such a count. */
     static Sort excusedBeyond(Sort sort, double places, Variable support, Variables variables) {
         if (testBelow(sort.input()).isEmpty()) {
             return sort;

@@ -51,21 +51,26 @@ record Rivals(Lineage input, Scaling scaling) {
     /** The groups, with a test for an aggregate of the first ones: that the winners of so many places in each partition owe little to luck. */
     Relation tested(Relation groups, Read size, boolean isLargestFirst, double places, List<Scalar> partition) {
         Scalar signed = AddedAggregates.real(isLargestFirst ? "{0}" : "-{0}", size.scalar());
-        return probed(groups, size, signed, partition, places);
+        return probed(groups, size, signed, partition, places, List.of());
     }
 
     /** The groups, with a test for an aggregate of those that a bar picks: that they do not crowd within their noise of it. */
     Relation testedAtBar(Relation groups, Read size, Scalar bar) {
-        return probed(groups, size, AddedAggregates.real("{0} - {1}", size.scalar(), bar), List.of(), AT_BAR);
+        return probed(
+                groups, size, AddedAggregates.real("{0} - {1}", size.scalar(), bar), List.of(), AT_BAR, List.of());
     }
 
     /** The groups, with a test for a listing of those whose average or the like passes a bar: that most would pass without their noise. */
-    Relation testedPassing(Relation groups, Read size, Scalar bar, boolean isFloor) {
+    Relation testedPassing(Relation groups, Read size, Scalar bar, boolean isFloor, List<Scalar> given) {
         Scalar lead = AddedAggregates.real(isFloor ? "{0} - {1}" : "{1} - {0}", size.scalar(), bar);
-        return size.meaning().kind() == Kind.TOTAL ? groups : probed(groups, size, lead, List.of(), LISTED_AT_BAR);
+        return size.meaning().kind() == Kind.TOTAL
+                ? groups
+                : probed(groups, size, Domains.orNull(lead), List.of(), LISTED_AT_BAR, given);
     }
 
-    private Relation probed(Relation groups, Read size, Scalar value, List<Scalar> partition, double places) {
+    /** Only the groups that meet the given conditions count. */
+    private Relation probed(
+            Relation groups, Read size, Scalar value, List<Scalar> partition, double places, List<Scalar> given) {
         Variable support = input.support();
         Meaning meaning = size.meaning();
         if (support == null
@@ -74,11 +79,16 @@ record Rivals(Lineage input, Scaling scaling) {
                 || !Numbers.isNumber(size.scalar().type())) {
             return groups;
         } else if (groups instanceof Sort sort) {
-            return new Sort(probed(sort.input(), size, value, partition, places), sort.keys());
+            return new Sort(probed(sort.input(), size, value, partition, places, given), sort.keys());
         }
         Function<Scalar, List<Scalar>> columns =
                 noise -> List.of(value, noise, Probe.bucketOf(partition), Numbers.real(places));
-        List<Scalar> count = List.of(Scalars.integer(1));
+        List<Scalar> count = List.of(
+                given.isEmpty()
+                        ? Scalars.integer(1)
+                        : new Scalar.Raw(
+                                "CAST(({0}) IS TRUE AS INTEGER)",
+                                List.of(Domains.orNull(Scalars.and(given))), SqlType.INTEGER));
         if (meaning.kind() == Kind.TOTAL) {
             return Probe.of(
                             Test.TOTALS_STAND_OUT_IF_TESTED,

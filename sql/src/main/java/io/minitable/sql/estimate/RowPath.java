@@ -110,6 +110,12 @@ record RowPath(Map<Variable, Scalar> definitions, List<Scalar> conditions, List<
     boolean followsFrom(Scalar value, List<Binding> keys) {
         List<Scalar> fixed = new ArrayList<>();
         keys.forEach(key -> fixed.addAll(equalTo(key.value())));
+        if (leftJoins.isEmpty()) {
+            conditions.stream()
+                    .map(RowPath::equated)
+                    .filter(pair -> pair.stream().anyMatch(Scalar.Constant.class::isInstance))
+                    .forEach(pair -> pair.forEach(operand -> fixed.add(Conditions.unwidened(operand))));
+        }
         for (Lineage side : sides) {
             if (!side.readsSample() && Trees.outerVariables(side.relation()).isEmpty() && hasOneRowFor(side, fixed)) {
                 side.relation().columns().forEach(column -> fixed.addAll(equalTo(column)));
@@ -132,6 +138,7 @@ record RowPath(Map<Variable, Scalar> definitions, List<Scalar> conditions, List<
     private static boolean isMadeOf(Scalar value, List<Scalar> parts) {
         return parts.contains(value)
                 || value instanceof Scalar.Constant
+                || parts.stream().anyMatch(part -> TimeSpans.fixes(part, value))
                 || ((value instanceof Call || value instanceof Scalar.Cast)
                         && Trees.isMovable(value)
                         && value.children().stream().allMatch(child -> isMadeOf(child, parts)));

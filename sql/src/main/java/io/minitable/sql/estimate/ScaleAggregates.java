@@ -95,18 +95,12 @@ final class ScaleAggregates {
                         : null;
         Variable support = isCountable ? addSupport(results) : null;
         if (support != null) {
-            boolean scalesRows = input.shape().isRows() && hasTotals();
             scaling.noteGrouping(
                     support,
                     new Grouping(
                             Binding.variables(keys),
-                            scalesRows
-                                    ? KeySurvey.of(
-                                            input.relation(),
-                                            keys.stream().map(Binding::value).toList(),
-                                            !input.key().isUnique(),
-                                            scaling)
-                                    : List.of()));
+                            surveysOf(keys.stream().map(Binding::value).toList()),
+                            input.shape().isRows() && input.key().isUnique()));
         }
         Relation rows = withRivalsTested(doubted(ofRows.rows()), aggregation);
         Relation relation = aggregates.over(rows, keys, aggregation.groupingSets(), results);
@@ -133,6 +127,16 @@ final class ScaleAggregates {
             scaling.note(Caveat.RARE_GROUPS);
         }
         return new Lineage(relation, shapeOf(keys), keyOf(aggregation), meanings, true, support);
+    }
+
+    private List<KeySurvey> surveysOf(List<Scalar> keys) {
+        if (!hasTotals()) {
+            return List.of();
+        } else if (input.shape().isRows()) {
+            return KeySurvey.of(input.relation(), keys, !input.key().isUnique(), scaling);
+        }
+        boolean isCopied = scaling.surveysOf(input).stream().anyMatch(KeySurvey::isCopied);
+        return KeySurvey.ofMerged(input.relation(), keys, isCopied, scaling);
     }
 
     private boolean hasGroupsOfOneKey(List<Binding> keys, List<List<Variable>> groupingSets) {

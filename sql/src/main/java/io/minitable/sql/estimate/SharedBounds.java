@@ -26,7 +26,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * Makes bounds columns of a common table, where several of its uses ask for them. Each use would otherwise add its own to its copy,
+ * Makes bounds columns of a common table, where it has several uses and some ask for them. Each use would otherwise add its own to its copy,
  * and no one copy could supply the rows of all.
  */
 final class SharedBounds {
@@ -140,10 +140,10 @@ final class SharedBounds {
         return bounded.map(Bounded::term);
     }
 
-    /** The places whose bounds were taken, in the tables of which several uses took some. */
-    Set<Place> askedOfSeveralUses() {
+    /** The places whose bounds were taken, in the tables that have several uses. */
+    Set<Place> askedOfSharedTables() {
         return asked.stream()
-                .filter(one -> asked.stream()
+                .filter(one -> columns.values().stream()
                         .anyMatch(other -> other.place.table == one.place.table && !other.use.equals(one.use)))
                 .map(Bounded::place)
                 .collect(toSet());

@@ -88,6 +88,6 @@ record Ties(ScalarReader reader, Claims claims) {
         Scalar next = Numbers.stored(
                 AddedAggregates.real("{0} " + sign + " greatest({1}, abs({0}) * 1e-9)", value, Numbers.real(least)),
                 type);
-        return Trees.replace(test, part -> part.equals(value) ? next : part);
+        return Domains.orNull(Trees.replace(test, part -> part.equals(value) ? next : part));
     }
 }

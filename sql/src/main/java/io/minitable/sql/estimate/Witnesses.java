@@ -15,10 +15,12 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a test fail the query when it is computed, if it makes a claim for want of a sampled row. That holds wherever it stands in
@@ -144,12 +146,44 @@ record Witnesses(ScalarReader reader, Claims claims) {
         if (!isEquality(operator)) {
             return unproved(test.apply(operator), operator.startsWith(beyond));
         }
-        // A flag's maximum cannot pass 1, nor its minimum 0.
-        boolean isAtEnd = numberIn(bar).anyMatch(end -> end == (rises ? 1 : 0));
+        boolean isAtEnd = isAtEnd(extreme, bar, rises ? 1 : -1);
         boolean ifEqual = operator.equals("=");
         return Stream.concat(
                 Stream.of(test.apply("=")).filter(_ -> !isAtEnd && claims.includes(ifEqual)),
                 Stream.of(truth("{0} IS NOT TRUE", test.apply(beyond + "="))).filter(_ -> claims.includes(!ifEqual)));
+    }
+
+    /** Whether no row can take the extreme past the bar. Unless the query lists its values, a maximum of 1 or a minimum of 0 is a flag's. */
+    private static boolean isAtEnd(Read extreme, Read bar, int direction) {
+        Basis basis = extreme.meaning().basis();
+        if (basis != null
+                && basis.factor() == 1
+                && basis.offset() == 0
+                && basis.value() instanceof Aggregate aggregate
+                && aggregate.arguments().getFirst() instanceof Call choice
+                && choice.name().equals("case")
+                && ZeroTests.resultsOf(choice.arguments()).stream().allMatch(Constant.class::isInstance)) {
+            return bar.scalar() instanceof Constant end
+                    && ZeroTests.resultsOf(choice.arguments()).stream()
+                            .allMatch(result -> isWithin(((Constant) result).value(), end.value(), direction));
+        }
+        return numberIn(bar).anyMatch(end -> end == (direction > 0 ? 1 : 0));
+    }
+
+    private static boolean isWithin(@Nullable Object value, @Nullable Object end, int direction) {
+        return switch (value) {
+            case null -> true;
+            case Number number
+            when end instanceof Number bar -> direction * (number.doubleValue() - bar.doubleValue()) <= 0;
+            case String text
+            when end instanceof String bar ->
+                direction
+                                * Arrays.compare(
+                                        text.codePoints().toArray(),
+                                        bar.codePoints().toArray())
+                        <= 0;
+            default -> false;
+        };
     }
 
     /** That a test is claimed to have another outcome than the one that a sampled row can prove. */
@@ -210,7 +244,7 @@ record Witnesses(ScalarReader reader, Claims claims) {
                             total,
                             Numbers.real(edge.without()),
                             test,
-                            Trees.replace(test, part -> part.equals(total) ? withRow : part));
+                            Domains.orNull(Trees.replace(test, part -> part.equals(total) ? withRow : part)));
                 });
     }
 

@@ -138,7 +138,10 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
                     try {
                         areLone = KeySurvey.findsLoneRows(runner.apply(plan).getFirst(), share, thinnest);
                     } catch (MinitableException failure) {
-                        throwUnlessOfSurvey(failure);
+                        // The rows that the query leaves out may have values that are too long.
+                        if (!failure.is(SqlState.LIMIT_EXCEEDED)) {
+                            throwUnlessOfSurvey(failure);
+                        }
                     }
                     if (areLone) {
                         throw Refusal.LONE_ROWS.error();

@@ -29,6 +29,7 @@ class GroupsOfOneKeyTest extends OnCrawlTables {
     @ValueSource(
             strings = {
                 "SELECT lower(url), count(*) FROM docs GROUP BY 1",
+                "SELECT fetched, count(*) FROM docs GROUP BY 1",
                 "SELECT lower(url) FROM docs GROUP BY 1 HAVING sum(bytes) BETWEEN 1 AND 2",
                 "SELECT CASE WHEN host = 'h1' THEN host ELSE url END, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 3",
                 "SELECT u, sum(bytes) FROM (SELECT host || url u, bytes FROM docs) t GROUP BY 1 ORDER BY 2 DESC LIMIT 3",

@@ -85,6 +85,7 @@ final class LocalTables implements AutoCloseable {
     private Dimensions dimensions = Dimensions.NONE;
     private long maxSideBytes = Long.MAX_VALUE;
     private long rowsShipped;
+    private long rowsOfKeySurveys;
     private boolean isEngineOnly;
     private @Nullable Execution lastExecution;
 
@@ -115,6 +116,11 @@ final class LocalTables implements AutoCloseable {
     /** How many rows the reads of the last query brought to the gateway, without those of its surveys. */
     long rowsShipped() {
         return rowsShipped;
+    }
+
+    /** How many rows the last query's surveys of its groups' keys brought. */
+    long rowsOfKeySurveys() {
+        return rowsOfKeySurveys;
     }
 
     PreparedQuery prepare(String sql, @Nullable String rate) {
@@ -293,6 +299,7 @@ final class LocalTables implements AutoCloseable {
                                     plan,
                                     new Execution(workers.session(), spools, cancellation),
                                     read -> feed(read, 2)));
+            rowsOfKeySurveys = rowsShipped - ownRows;
             rowsShipped = ownRows;
             List<List<@Nullable Object>> rows = new ArrayList<>();
             for (var row = answer.next(); row != null; row = answer.next()) {

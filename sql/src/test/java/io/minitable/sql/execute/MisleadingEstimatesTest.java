@@ -1,13 +1,16 @@
 package io.minitable.sql.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.testing.KnownBug;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,9 +81,60 @@ class MisleadingEstimatesTest extends OnNumbers {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"avg(copy % 997) > 560", "avg(copy % 997) < 440", "avg((copy % 997 < 300)::int) > 0.4"})
+    @ValueSource(
+            strings = {
+                "avg(copy % 997) > 560",
+                "avg(copy % 997) < 440",
+                "avg((copy % 997 < 300)::int) > 0.4",
+                "avg(copy % 997) > 560 AND minitable_sample_rows() >= 15",
+                "avg(copy % 997) > 560 OR avg(copy % 997) < 10",
+                "avg(copy % 997) NOT BETWEEN 10 AND 560"
+            })
     void equalAveragesDoNotPassABarByLuck(String condition) {
         assertRefused("SELECT copy % 200 FROM numbers GROUP BY 1 HAVING " + condition, "10%");
+    }
+
+    @Test
+    @KnownBug(value = "luck at a bar is not judged where both sides are totals", failsWith = "Expecting code to raise")
+    void norDoTheirSums() {
+        equalAveragesDoNotPassABarByLuck("sum(copy % 997) > 560 * count(*)");
+    }
+
+    @Test
+    void groupsThatPassAnywayOweNothingToLuck() {
+        assertThat(tables.run(
+                        "SELECT copy % 200 FROM numbers GROUP BY 1 HAVING avg(copy % 997) > 560 OR copy % 200 < 198",
+                        "10%", 2))
+                .hasSizeGreaterThanOrEqualTo(198);
+    }
+
+    @Test
+    @KnownBug(value = "the survey of keys leaves out the query's filters", failsWith = "unique under a filter")
+    void aColumnThatAFilterMakesUnique() {
+        assertNearOrRefused(
+                "unique under a filter",
+                "SELECT count(*), copy % 4000 k FROM numbers WHERE copy < 4000 GROUP BY 2 ORDER BY 2 LIMIT 3",
+                "10%",
+                0);
+    }
+
+    @Test
+    void theSurveyOfKeysShipsEachValueOnceFromEachShard() {
+        tables.run("SELECT copy % 50, count(*) FROM numbers WHERE copy < 500 GROUP BY 1", "1%", 2);
+        assertThat(tables.rowsOfKeySurveys()).isBetween(50L, 100L);
+
+        tables.run("SELECT copy % 50, count(*) FROM numbers GROUP BY 1", "10%", 2);
+        assertThat(tables.rowsOfKeySurveys()).as("well-filled groups need none").isZero();
+    }
+
+    @Test
+    void aLimitThatOnlyTheSurveyOfKeysMeetsFailsNoQuery() {
+        PreparedQuery query = tables.prepare("SELECT copy % 50, count(*) FROM numbers GROUP BY 1", "1%");
+        assertThat(query.estimates().keySurveys()).isNotEmpty();
+        assertThatCode(() -> new Surveyor((_, _) -> Rate.WHOLE).requireRepeats(query, OptionalLong.empty(), _ -> {
+                    throw SqlState.LIMIT_EXCEEDED.error("a value is too long");
+                }))
+                .doesNotThrowAnyException();
     }
 
     @Test
@@ -124,6 +178,9 @@ class MisleadingEstimatesTest extends OnNumbers {
                 "SELECT count(*), copy / 2 FROM numbers GROUP BY 2 ORDER BY 1 DESC LIMIT 1",
                 "SELECT * FROM (SELECT 'u' || copy AS name, sum(id) n FROM numbers GROUP BY 1) t ORDER BY name LIMIT 1",
                 "SELECT copy FROM numbers GROUP BY copy HAVING sum(id) > 3900000",
+                "SELECT DISTINCT copy, count(*) FROM numbers GROUP BY 1 ORDER BY 1 LIMIT 3",
+                "SELECT copy, sum(n) FROM (SELECT copy, copy % 2 k, count(*) n FROM numbers GROUP BY 1, 2) t GROUP BY 1 ORDER BY 1 LIMIT 3",
+                "SELECT copy, count(*) FROM numbers GROUP BY 1, date_trunc('month', to_timestamp(copy)) ORDER BY 1 LIMIT 3",
                 "SELECT copy, sum(id + 1000) FROM numbers GROUP BY copy HAVING sum(id + 1000) < 50000",
                 "SELECT copy, count(*) FROM numbers, generate_series(1, 5) GROUP BY copy ORDER BY copy LIMIT 5",
                 "SELECT copy, count(*) FROM (SELECT copy FROM numbers UNION ALL SELECT -copy FROM numbers) t GROUP BY 1 LIMIT 5",
@@ -141,6 +198,8 @@ class MisleadingEstimatesTest extends OnNumbers {
                 "SELECT count(*) FROM numbers GROUP BY greatest(copy, 20000) ORDER BY 1 DESC LIMIT 1",
                 "SELECT sum(n) FROM (SELECT copy, count(*) n FROM numbers WHERE copy < 500 GROUP BY 1) t GROUP BY copy % 50",
                 "SELECT copy, max(id) FROM numbers GROUP BY copy LIMIT 5",
+                "SELECT DISTINCT copy / 100, count(*) FROM numbers GROUP BY 1",
+                "SELECT date_trunc('second', to_timestamp(copy)), copy % 3, count(*) FROM numbers GROUP BY 1, 2",
                 "SELECT copy % 50, count(*) FROM numbers, generate_series(1, 5) GROUP BY 1"
             })
     void groupsThatRepeatOrHaveNoTotalAreListed(String sql) {
@@ -176,6 +235,29 @@ class MisleadingEstimatesTest extends OnNumbers {
     void aWindowOfAUniqueColumn() {
         assertNearOrRefused(
                 "window of one row", "SELECT count(*) OVER (PARTITION BY copy), id FROM numbers LIMIT 5", "1%", 0);
+    }
+
+    @Test
+    @KnownBug(value = "a window's check of lone keys counts copies of a row", failsWith = "window of copies")
+    void aWindowOfAUniqueColumnWhoseRowsAreRepeated() {
+        assertNearOrRefused(
+                "window of copies",
+                "SELECT count(*) OVER (PARTITION BY copy), id FROM numbers, generate_series(1, 3) LIMIT 5",
+                "1%",
+                0);
+    }
+
+    @Test
+    @KnownBug(
+            value = "a row that an estimate picks in a lateral side is its own bound",
+            failsWith = "bound of a picked row")
+    void aRowThatALateralSidePicksByAnEstimate() {
+        String sql = "SELECT minitable_low(k), minitable_high(k) FROM (SELECT count(*) n FROM numbers) t,"
+                + " LATERAL (SELECT k FROM (VALUES (1000), (40000), (90000)) s(k) WHERE k >= n ORDER BY k LIMIT 1) p";
+        assertThat(tables.run(sql, "1%", 1).getFirst())
+                .as("bound of a picked row")
+                .matches(bounds ->
+                        bounds.getFirst() == null || !bounds.getFirst().equals(bounds.getLast()));
     }
 
     @Test

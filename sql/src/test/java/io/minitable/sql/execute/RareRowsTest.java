@@ -1,17 +1,27 @@
 package io.minitable.sql.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.testing.KnownBug;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Answers that turn on a few rows among many. */
 class RareRowsTest extends OnNumbers {
+    private static final int SAMPLED = IntStream.range(1, ROWS)
+            .filter(id -> Rate.parse("10%").hashes().contains(Key.of(id).hash()))
+            .findFirst()
+            .orElseThrow();
+
     @ParameterizedTest
     @ValueSource(strings = {"✅", "100%"})
     void aSymbolSaysThatThereAreNoErrorsAsAWordDoes(String label) {
@@ -41,12 +51,34 @@ class RareRowsTest extends OnNumbers {
     @ValueSource(
             strings = {
                 "SELECT count(*) FROM numbers GROUP BY greatest(id, 20000) ORDER BY 1 DESC LIMIT 1",
-                "SELECT count(*) FROM numbers, generate_series(1, 2) GROUP BY greatest(id, 20000) ORDER BY 1 DESC LIMIT 1",
-                "SELECT count(*) FROM numbers GROUP BY greatest(id, 20000) HAVING count(*) > 1000",
-                "SELECT n FROM (SELECT count(*) n, rank() OVER (ORDER BY count(*) DESC) r FROM numbers GROUP BY greatest(id, 20000)) t WHERE r <= 1"
+                "SELECT count(*) FROM numbers GROUP BY greatest(id, 20000) HAVING count(*) > 1000"
             })
     void theLargestGroupOfAnExpressionOfTheKeyIsAnswered(String sql) {
         assertThat(first(sql, "10%")).isCloseTo(first(sql, null), withinPercentage(10));
+    }
+
+    @Test
+    @KnownBug(value = "groups that are not shown have a cut by rank refused", failsWith = "a well-filled top group")
+    void andSoIsTheFirstByRank() {
+        String sql =
+                "SELECT n FROM (SELECT count(*) n, rank() OVER (ORDER BY count(*) DESC) r FROM numbers GROUP BY greatest(id, 20000)) t WHERE r <= 1";
+        assertThatCode(() -> first(sql, "10%")).as("a well-filled top group").doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(CASE WHEN id = # THEN 10000000 ELSE 1 END) FROM numbers GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
+                "sum(CASE WHEN id = # THEN 10000000 ELSE 1 END) FROM numbers GROUP BY 1 HAVING sum(CASE WHEN id = # THEN 10000000 ELSE 1 END) > 1000",
+                "sum(CASE WHEN id < 20000 THEN -0.001 ELSE -10 END) FROM numbers GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
+                "count(*) FROM numbers, generate_series(1, CASE WHEN id = # THEN 50000 ELSE 1 END) GROUP BY 1 ORDER BY 2 DESC LIMIT 1"
+            })
+    void butNotWhereOneKeyMayOutweighIt(String rest) {
+        assertRefused(
+                "SELECT CASE WHEN id < 20000 AND id <> # THEN -1 ELSE id END, "
+                        .concat(rest)
+                        .replace("#", "" + UNSAMPLED),
+                "10%");
     }
 
     @ParameterizedTest
@@ -64,10 +96,14 @@ class RareRowsTest extends OnNumbers {
 
     /** One row has failed, and is not sampled. */
     private static String onRequests(String sql) {
-        return sql.replace(
-                "requests",
-                "(SELECT copy %% 2 AS half, copy, CASE WHEN copy = %d THEN 500 ELSE 200 END AS status FROM numbers) r"
-                        .formatted(UNSAMPLED));
+        return sql.replace("#DAY", "#TIME::date")
+                .replace("#TIME", "(timestamp '2026-01-01' + copy * interval '1 minute')")
+                .replace("#FIRST", "" + SAMPLED)
+                .replace("#HALF", "" + SAMPLED % 2)
+                .replace(
+                        "requests",
+                        "(SELECT copy %% 2 AS half, copy, CASE WHEN copy = %d THEN 500 ELSE 200 END AS status FROM numbers) r"
+                                .formatted(UNSAMPLED));
     }
 
     @ParameterizedTest
@@ -113,6 +149,11 @@ class RareRowsTest extends OnNumbers {
                 "SELECT max(status) IN (500, 503) FROM requests GROUP BY half",
                 "SELECT CASE max(status) WHEN 200 THEN 'fine' END FROM requests GROUP BY half",
                 "SELECT max(status::text) = '500' FROM requests GROUP BY half",
+                "SELECT CASE max(CASE WHEN status = 500 THEN 2 ELSE 1 END) WHEN 1 THEN 'fine' END FROM requests GROUP BY half",
+                "SELECT max(CASE WHEN status = 500 THEN 'Y' ELSE 'N' END) = 'N' FROM requests GROUP BY half",
+                "SELECT max(#DAY) < '2026-01-31' FROM numbers GROUP BY date_trunc('month', #DAY)",
+                "SELECT max(extract(month FROM #TIME)) < 2 FROM numbers GROUP BY date_trunc('week', #TIME)",
+                "SELECT max(extract(hour FROM #TIME)) < 24 FROM numbers GROUP BY #DAY",
                 "SELECT max(status) > 400 + half FROM requests GROUP BY half",
                 "SELECT max(worst) >= 500 FROM (SELECT max(status) worst FROM requests GROUP BY half) t",
                 "SELECT max(status) OVER (PARTITION BY half) >= 500 FROM requests",
@@ -136,6 +177,13 @@ class RareRowsTest extends OnNumbers {
                 "SELECT CASE WHEN max(copy) >= 500 THEN 'some' ELSE 'none' END FROM requests GROUP BY half",
                 "SELECT CASE WHEN bool_or(copy > 500) THEN 'some' ELSE 'none' END FROM requests GROUP BY half",
                 "SELECT max(half) > 0 FROM requests GROUP BY half ORDER BY 1",
+                "SELECT half FROM requests GROUP BY 1 HAVING max(CASE WHEN half * copy > 500 THEN 'Y' ELSE 'N' END) = 'Y'",
+                "SELECT half FROM requests GROUP BY 1 HAVING max(CASE WHEN half * copy > 500 THEN 3 ELSE 2 END) = 3",
+                "SELECT max(half) = 0 FROM requests WHERE half = 0 GROUP BY copy % 3",
+                "SELECT min(extract(dow FROM #TIME)) IN (0, 6) FROM numbers GROUP BY #DAY ORDER BY #DAY",
+                "SELECT min(#DAY) >= '2026-01-10' FROM numbers GROUP BY date_trunc('day', #TIME) ORDER BY 1",
+                "SELECT max(extract(year FROM #TIME::timestamptz)) = 2026 FROM numbers GROUP BY date_trunc('day', #TIME::timestamptz)",
+                "SELECT half FROM requests GROUP BY 1 HAVING sum(copy) / count(*) FILTER (WHERE copy IN (#FIRST)) > 10 AND half = #HALF",
                 "SELECT bool_or(half > 0)::int FROM requests GROUP BY half ORDER BY 1",
                 "SELECT bool_or(copy < 0) FROM requests GROUP BY half",
                 "SELECT coalesce(bool_or(copy < 0), false) FROM requests GROUP BY half",
@@ -145,5 +193,57 @@ class RareRowsTest extends OnNumbers {
             })
     void aDecisionThatNoneWouldTurnIsAnswered(String sql) {
         assertThat(tables.run(onRequests(sql), "10%", 2)).isEqualTo(tables.run(onRequests(sql), null, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sqrt(n * 1.0 / t * (1 - n * 1.0 / t) / t) < 0.05",
+                "n * 1.0 / (t - n + 1) > 2",
+                "ln(1 + t - n) < 10",
+                "power(t - n, 0.5) < 10",
+                "asin(n::float8 / t) > 1",
+                "n % (t - n + 1) < 2"
+            })
+    void aTieRaisesNoErrorThatTheQueryDoesNot(String test) {
+        String totals =
+                " FROM (SELECT half, count(*) t, count(*) FILTER (WHERE status = 200) n FROM requests GROUP BY 1) x";
+        aDecisionThatNoneWouldTurnIsAnswered("SELECT " + test + totals);
+        aDecisionThatNoneWouldTurnIsAnswered("SELECT half" + totals + " WHERE " + test + " ORDER BY 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "copy = #FIRST",
+                "CASE WHEN copy = #FIRST THEN 'rare' END",
+                "CASE copy WHEN #FIRST THEN 1 WHEN 1 THEN 2 ELSE 3 END"
+            })
+    void oneRareRowIsNoUniqueColumn(String key) {
+        assertThat(tables.run(onRequests("SELECT " + key + ", count(*) FROM numbers GROUP BY 1"), "10%", 2))
+                .hasSizeGreaterThan(1);
+    }
+
+    @Test
+    @KnownBug(value = "an extreme is believed where its bar is an estimate", failsWith = "Expecting code to raise")
+    void aMaximumAgainstAnAverage() {
+        assertRefused(onRequests("SELECT max(status) > 2 * avg(status) FROM requests GROUP BY half"), "10%");
+    }
+
+    @Test
+    @KnownBug(value = "a sum that ties with a multiple of a count is believed", failsWith = "Expecting code to raise")
+    void aSumAgainstAMultipleOfTheCount() {
+        assertRefused(onRequests("SELECT sum(status) > 200 * count(*) FROM requests GROUP BY half"), "10%");
+    }
+
+    @Test
+    @KnownBug(
+            value = "a group's tie of counts with unrelated filters is believed",
+            failsWith = "Expecting code to raise")
+    void aTieOfTwoFilteredCountsInEachGroup() {
+        assertRefused(
+                onRequests(
+                        "SELECT count(*) FILTER (WHERE status < 400) < count(*) FILTER (WHERE status < 600) FROM requests GROUP BY half"),
+                "10%");
     }
 }

@@ -43,6 +43,19 @@ class SampledCommonTableTest {
         assertUsesAgree("minitable_low(a.n), minitable_high(b.n)");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"minitable_low(a.n)", "minitable_low(b.n)"})
+    void usesAgreeIfOnlyOneHasBounds(String bound) {
+        assertUsesAgree(bound);
+        assertThat(tables.run(
+                        "WITH t AS (SELECT id % 4 k, count(*) n, random() r FROM numbers GROUP BY 1) SELECT a.r = b.r, "
+                                + bound + " FROM t a JOIN t b USING (k)",
+                        "10%",
+                        2))
+                .hasSize(4)
+                .allMatch(row -> Boolean.TRUE.equals(row.getFirst()));
+    }
+
     @Test
     void usesWithBoundsHaveThoseOfOneUse() {
         String sql =
