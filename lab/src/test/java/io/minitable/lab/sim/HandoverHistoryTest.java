@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A shard that replaces others must reach as far back as they do in each sample, not only in the youngest. */
 class HandoverHistoryTest {
     private static final Key MIDDLE = Key.of(20L);
 
-    private final SampleScene scene = new SampleScene(1, Map.of("sample.retention", "40s"), "30%");
-
     @Test
     void aSampleThatIsAddedDuringAMergeOfShardsCostsTheOlderOneNoHistory() {
+        SampleScene scene = new SampleScene(1, Map.of("sample.retention", "40s"), "30%");
         scene.world.await(scene.cluster.samples().splitShard(TABLE, MIDDLE));
         scene.runSeconds(2);
         long before = scene.watermark();
@@ -28,5 +28,23 @@ class HandoverHistoryTest {
         assertThat(scene.isReadable("30%", before)).isTrue();
         scene.runSeconds(40);
         assertThat(scene.shards()).hasSize(1);
+    }
+
+    @Test
+    void norDoesItUnderWrites() {
+        SampleScene scene = new SampleScene(2, Map.of("sample.retention", "20s"), "30%");
+        scene.world.await(scene.cluster.samples().splitShard(TABLE, MIDDLE));
+        scene.churn();
+        scene.runSeconds(20);
+        long early = scene.watermark() - 5_000_000;
+        CompletableFuture<String> merge = scene.cluster.samples().mergeShard(scene.table(), MIDDLE);
+        scene.runSeconds(2);
+
+        scene.createSample("100%");
+        scene.runSeconds(8);
+
+        assertThat(scene.isReadable("30%", early)).isTrue();
+        scene.cluster.await("the merge", merge::isDone);
+        scene.finish();
     }
 }
