@@ -56,4 +56,4 @@ The restored controllers knew nothing of it, the old gateway vouched alone, and 
 
 **Cost.** A stuck table is refused after a restart of all controllers and of a replica of each shard, though the gateways ran on.
 
-**Test.** `ForgottenWatermarkTest.gatewaysThatKeptRunningDoNotVouchForOneThatCameAfterTheCopies`. The tests that demanded an answer on the gateways' word now demand a refusal, or are gone.
+**Test.** `ForgottenWatermarkTest.gatewaysThatKeptRunningDoNotVouchForOneThatCameAfterTheCopies`. The tests that demanded an answer on the gateways' word now demand a refusal, or are gone. One of them is in `StuckTableTest`, which then demands the answer once the table moves.

@@ -57,7 +57,7 @@ class StuckTableTest {
     }
 
     @Test
-    void aStuckTableIsAnsweredAfterAllControllersHaveRestarted() throws SQLException, IOException {
+    void withoutWitnessesAStuckTableIsReadOnlyAtAFixedTimeUntilItMoves() throws SQLException, IOException {
         try (TestCluster cluster = TestCluster.start(3, 2, Map.of("controller.repair_after", "1h"))) {
             cluster.execute("CREATE TABLE stuck (id int PRIMARY KEY)", "INSERT INTO stuck VALUES (1), (2)");
             cluster.createSamples("stuck", "100%");
@@ -75,6 +75,11 @@ class StuckTableTest {
                     .isEqualTo(before);
 
             var _ = cluster.local().start();
+            try (Analyst analyst = new Analyst(cluster, 0, MARK)) {
+                analyst.assertFails(READ.formatted("stuck"), "57P03", "watermark");
+            }
+
+            cluster.nodes(RoleName.TABLET).forEach(cluster::resume);
             assertThat(awaitAnswer(cluster, MARK)).isGreaterThanOrEqualTo(before);
         }
     }
