@@ -9,10 +9,12 @@ Refusing them in the client had been tried, and broke writing back.
 
 **Fix.** The client marks a write that has more cells than it has columns for. The leader checks those writes against the table's present columns, and refuses a misfit with `22023`.
 
+A tester of that fix (a model) had a row of the table's own refused, by a leader that was cut off during `ADD COLUMN` and heard of it half a second late. So a leader first asks for the catalog, and waits up to a second.
+
 **What was rejected.** Checking every write at the leader. A client can know of a column before the leader does, while the `ALTER TABLE` runs, and its plain writes would be refused.
 
 **Cost.** One more pass over the cells of a `Write` that a program has made; not timed. A field and a refusal in the protocol.
 
-**Left.** Bytes of another table that also fit this one's columns are stored. Nothing in them tells where they came from.
+**Left.** Bytes of another table that also fit this one's columns are stored. Nothing in them tells where they came from. A leader that cannot get the catalog refuses the cells of a column that it does not know.
 
-**Test.** `JavaClientTest.aRowOfAWiderTableIsRefused`.
+**Test.** `JavaClientTest.aRowOfAWiderTableIsRefused`, and `DroppedColumnTest` for the late leader.

@@ -7,6 +7,7 @@ import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
+import io.minitable.client.WriteResult;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
@@ -16,7 +17,9 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.rpc.cluster.Catalog;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +65,25 @@ class DroppedColumnTest {
         scene.runSeconds(3);
 
         assertThat(added).isCompleted();
+    }
+
+    @Test
+    void aLeaderThatHasNotHeardOfAColumnAsksBeforeItRefusesItsCells() {
+        Table table = scene.world.await(MinitableClient.on(
+                        scene.cluster.operator().process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
+                .tableAsync(before.name()));
+        scene.world.await(table.write(PUT));
+        TableSchema after = before.schema().withColumn(Column.of("added", ColumnType.BIGINT));
+        scene.network.hold(packet ->
+                packet.message() instanceof ReadCatalogResponse && servers.contains(scene.cluster.node(packet.to())));
+        var _ = alter(after);
+        scene.world.runFor(Duration.ofMillis(200));
+
+        CompletableFuture<WriteResult> written = table.write(Write.put(PUT.key(), after.valueOf(List.of(1L, 1L, 7L))));
+        scene.world.runFor(Duration.ofMillis(200));
+        scene.network.release();
+
+        assertThat(scene.world.await(written).applied()).isTrue();
     }
 
     private void holdReplication() {
