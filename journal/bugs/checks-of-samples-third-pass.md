@@ -26,3 +26,6 @@ A fair cut by rank or `WITH TIES` beside many lone keys is refused again (`andSo
 - A column is scaled if only the query's filter makes it unique (`aColumnThatAFilterMakesUnique`), if it is joined to another table's text, or if its survey meets a limit.
 - Luck at a bar is not judged for `sum(x) > c * count(*)` (`norDoTheirSums`) or for intervals. It also missed 13 of 50 equal shares that passed `avg(ok::int) < 0.88` at 1%.
 - The survey ships whole keys. The tester measured 0.5 to 1.5 s for a panel grouped by a text of 7.7 kB, which had taken 0.02 to 0.1 s.
+
+**A tiny sample.** `PromisesTest` had `GROUP BY tag % 3` refused while its table was nearly empty, since the survey's few rows all differed. It now takes ten lone rows, so a unique column is scaled in a smaller sample,
+with the notice about few rows. `KeySurveyTest` shows it.

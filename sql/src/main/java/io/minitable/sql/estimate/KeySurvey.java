@@ -137,8 +137,8 @@ public record KeySurvey(Scan scan, List<Scalar> keys, boolean isCopied) {
             return lone == counts[0] && lone >= ThinGroups.ROWS;
         }
         double others = Math.max(lone, counts[0] - counts[2]);
-        // A few rows beside the commonest value are only rare.
+        // A few rows beside the commonest value are only rare, and in a tiny sample all values may differ.
         double rows = others < ThinGroups.ROWS ? counts[3] : others;
-        return LoneKeys.areMost(rows - (rows - lone) / share, rows);
+        return lone >= ThinGroups.ROWS && LoneKeys.areMost(rows - (rows - lone) / share, rows);
     }
 }
