@@ -4,6 +4,7 @@ import static io.minitable.replication.TestGroups.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.minitable.protocol.GroupMembers;
 import io.minitable.replication.consensus.Message;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
@@ -106,6 +107,24 @@ class OneDeadOneRestartedTest {
     }
 
     @Test
+    void aDeadNodesLateMessagesMakeNoReplicaWaitForIt() {
+        network.isolate(third.self.getAddress());
+        world.runFor(A_WHILE);
+        long index = groups.write(GROUP, 5);
+        groups.arbiters.forEach(TestNode::crash);
+        network.hold(Packets.sentBy(first));
+        world.runFor(Duration.ofMillis(500));
+        first.crash();
+        network.heal();
+        world.runFor(Duration.ofSeconds(7));
+        network.release();
+        world.runFor(A_WHILE);
+        groups.arbiters.forEach(TestNode::start);
+
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+    }
+
+    @Test
     void aFencedNodeIsTakenBackAfterAThirdHasDied() {
         network.isolate(third.self.getAddress());
         world.runFor(A_WHILE);
@@ -128,6 +147,20 @@ class OneDeadOneRestartedTest {
         restore.run();
         third.start();
         assertBlocked();
+    }
+
+    @Test
+    void aTombstoneOfALostHistoryKeepsNoReplicaFromJoining() {
+        third.host.evict(
+                GROUP,
+                GroupMembers.newBuilder()
+                        .setIndex(groups.write(GROUP, 1) + 3)
+                        .addAllVoters(TestGroups.refs(List.of(first, second, spare)))
+                        .build());
+        long index = groups.write(GROUP, 10);
+        second.restart();
+
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
     }
 
     @Test

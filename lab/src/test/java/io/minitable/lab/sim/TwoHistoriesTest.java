@@ -112,9 +112,6 @@ class TwoHistoriesTest {
     }
 
     @Test
-    @KnownBug(
-            value = "two voters that went back elect a later one of the lost history, and then refuse its snapshot",
-            failsWith = "gave up waiting for a whole cluster")
     void aTabletGoesOnThoughOnlyAServerThatItHadMovedToHasTheLostHistory() {
         scene = new SampleScene(1, SHORT_LOGS, "100%");
         voters = scene.replicas(KEY);

@@ -43,7 +43,7 @@ public final class Rounds {
     }
 
     /** The present round with a peer. */
-    long with(long peerId) {
+    public long with(long peerId) {
         return peer(peerId).round;
     }
 

@@ -207,7 +207,8 @@ final class CatchUp<R> {
         if (!replica.isOpen() || !(needy || ticker.since(ledTick) > LEADERLESS_TICKS)) {
             return;
         }
-        inquireIfDue(needy ? INQUIRY_TICKS : LEADERLESS_TICKS);
+        // Voters that this log does not name get no beats, and would fence this node between slow inquiries.
+        inquireIfDue(needy || !partedTicks.isEmpty() ? INQUIRY_TICKS : LEADERLESS_TICKS);
         if (!replica.hasJoined() && ticker.since(ledTick) % COMPLAINT_TICKS == COMPLAINT_TICKS / 4) {
             complain();
         }
@@ -322,10 +323,15 @@ final class CatchUp<R> {
                 && Members.isMember(report.getMembers(), surroundings.selfId())) {
             rivalMembers = report.getMembers();
         }
-        if (isOutvoted()
-                && !replica.isApplying()
+        if (!isOutvoted()) {
+            return;
+        }
+        if (!replica.isApplying()
                 && (report.getShapeIndex() >= replica.shapeIndex() || host.store.isWrittenOff(log.groupId()))) {
             host.part(replica);
+        } else if (replica.hasJoined()) {
+            // Its longer log would win their votes, though they can take nothing from it.
+            replica.beginAgain();
         }
     }
 
@@ -416,7 +422,15 @@ final class CatchUp<R> {
         return !log.isBlank()
                 && waitingFor().isEmpty()
                 && !(log.damage().exists() && replica.isAlone())
-                && log.effectiveMembers().getIndex() >= newestMembers.getIndex();
+                && !lacksMembers();
+    }
+
+    /** Members at an index where this log and another have committed something else are a tombstone's, of another history. */
+    private boolean lacksMembers() {
+        long index = newestMembers.getIndex();
+        return index > log.effectiveMembers().getIndex()
+                && (index > log.commitIndex()
+                        || fresh().noneMatch(peer -> peer.end().index() >= index));
     }
 
     private Stream<Peer> fresh() {

@@ -45,6 +45,7 @@ final class Peers {
     /** When each peer was last heard from, or else first expected to be. */
     private final Map<Long, Long> heardTicks = new HashMap<>();
 
+    private final Map<Long, RoundTicks> roundTicks = new HashMap<>();
     private final Set<Long> fenced;
     private Map<Long, NodeRef> members = Map.of();
     private boolean membersAreStale = true;
@@ -84,11 +85,20 @@ final class Peers {
         return ticker.since(heardTick(nodeId)) >= SILENCE_TICKS;
     }
 
+    /** A batch may be late, and its sender long gone. Only a round trip shows when the peer was there. */
+    private boolean isAnswering(long nodeId) {
+        return !isSilent(nodeId) && ticker.since(roundTicks(nodeId).began()) < 2 * SILENCE_TICKS;
+    }
+
     /** Says what a batch shows of its sender, or nothing if no part of it may be acted on. */
     Optional<Rounds.Finding> admit(GroupBatch batch) {
         long senderId = batch.getSender().getId();
         heardTicks.put(senderId, ticker.now());
+        long round = outbox.rounds().with(senderId);
         Rounds.Finding finding = outbox.rounds().receive(batch);
+        if (outbox.rounds().with(senderId) > round) {
+            roundTicks.put(senderId, new RoundTicks(roundTicks(senderId).ended(), ticker.now()));
+        }
         if (finding == Rounds.Finding.REWOUND) {
             onRewound.accept(batch.getSender().getName());
         }
@@ -143,7 +153,7 @@ final class Peers {
         }
         if (liftingTick != 0) {
             if (ticker.since(liftingTick) > SPENDING_TICKS
-                    && members.keySet().stream().noneMatch(this::isSilent)) {
+                    && members.keySet().stream().allMatch(this::isAnswering)) {
                 liftWithoutArbiters();
             }
         } else if (fenced.isEmpty() && arbiters.wantsOthers()) {
@@ -209,4 +219,11 @@ final class Peers {
     private long heardTick(long nodeId) {
         return heardTicks.computeIfAbsent(nodeId, _ -> ticker.now());
     }
+
+    private RoundTicks roundTicks(long nodeId) {
+        return roundTicks.getOrDefault(nodeId, new RoundTicks(0, 0));
+    }
+
+    /** The last round trip that a peer has completed. */
+    private record RoundTicks(long began, long ended) {}
 }
