@@ -6,11 +6,11 @@
 
 **Cause.** A large tablet merges a part at a time, and only the caller's repeated requests began the next part.
 
-**Fix.** Once it has begun, the controllers' leader goes on by itself. An operator's later split among those keys ends that, so the merge cannot undo it.
+**Fix.** Once it has begun, it is an [order](merge-beside-a-split-is-made-twice.md) in the controllers' state, and any leader of theirs goes on with it. At first only the leader that began it knew of it.
+It passes over boundaries that are pinned, so it cannot undo an operator's later split.
 
-**Cost.** None.
+**Cost.** One log entry.
 
-**What is left.** Only that leader knows of it. If it changes after the caller has left, the rest stays a sound tablet, until the call is repeated or it merges by itself.
 A command that was still waiting to begin is [withdrawn](02-given-up-command-lands-later.md) on purpose.
 
-**Test.** `GivenUpPlacementTest.aMergeOfSeveralPartsIsFinished`.
+**Test.** `GivenUpPlacementTest.aMergeOfSeveralPartsIsFinished` and `alsoByTheNextLeaderOfTheControllers`.

@@ -287,16 +287,42 @@ public final class Leader {
             return CompletableFuture.completedFuture(
                     OperationResponse.newBuilder().setUnpermitted(true).build());
         }
+        if (isOvertaken(request)) {
+            return CompletableFuture.completedFuture(Operation.done());
+        }
+        if (decided.isEmpty() && beginsAtOnce(request) && !term.state().orders().isOpen(requestId)) {
+            return term.log()
+                    .propose(ControlCommand.newBuilder().setOpenOrder(request))
+                    .thenCompose(_ -> answer(request, endNanos));
+        }
+        return term.state().plugins().stream()
+                .flatMap(plugin -> plugin.operate(request).stream())
+                .findFirst()
+                .orElseGet(() -> begin(request)
+                        .thenCompose(operation ->
+                                follow(() -> isOvertaken(request) ? Operation.done() : operation.advance(), endNanos)));
+    }
+
+    /** All orders but a merge of tablets, which cannot be withdrawn once it is open, and so first waits for its obstacles. */
+    private static boolean beginsAtOnce(OperationRequest request) {
+        return request.hasSplitTablet()
+                || request.hasMoveTablet()
+                || request.hasSplitShard()
+                || request.hasMergeShards();
+    }
+
+    /** Whether it is an order that was carried out, and has been undone since. Fails if the request was withdrawn. */
+    private boolean isOvertaken(OperationRequest request) {
+        Optional<ControlResult> decided = term.state().resultOf(request.getRequestId());
         decided.filter(ControlResult::hasFailure)
                 .map(result -> Messages.error(result.getFailure()))
                 .filter(failure -> failure.is(SqlState.QUERY_CANCELED))
                 .ifPresent(withdrawn -> {
                     throw withdrawn;
                 });
-        return term.state().plugins().stream()
-                .flatMap(plugin -> plugin.operate(request).stream())
-                .findFirst()
-                .orElseGet(() -> begin(request).thenCompose(operation -> follow(operation, endNanos)));
+        return decided.isPresent()
+                && (beginsAtOnce(request) || request.hasMergeTablets())
+                && !term.state().orders().isMet(request);
     }
 
     /** Whatever the log holds for the request by then, it is decided. */
@@ -314,7 +340,7 @@ public final class Leader {
         return switch (request.getOperationCase()) {
             case CHANGE_CATALOG -> catalogOperations.begin(requestId, request.getChangeCatalog());
             case SPLIT_TABLET -> Operation.of(() -> placementOperations.split(request.getSplitTablet()));
-            case MERGE_TABLETS -> Operation.of(() -> merges.merge(request.getMergeTablets()));
+            case MERGE_TABLETS -> Operation.of(() -> merges.merge(request));
             case MOVE_TABLET -> Operation.of(() -> placementOperations.move(request.getMoveTablet()));
             case DRAIN_NODE -> drains.drain(requestId, request.getDrainNode(), request.getBegun());
             case UNDRAIN_NODE -> drains.undrain(requestId, request.getUndrainNode());

@@ -2,6 +2,7 @@ package io.minitable.control.leader;
 
 import io.minitable.control.placement.Move;
 import io.minitable.control.placement.Server;
+import io.minitable.control.state.Goals;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.Key;
@@ -39,23 +40,20 @@ final class PlacementOperations {
         long tableId = term.state().catalog().requireTable(request.getTable()).id();
         TableTablets table = term.directory().table(tableId).orElseThrow();
         Key key = Key.from(request.getKey());
-        merges.leaveUnfinished(tableId, key);
         TabletDescriptor tablet = table.tabletAt(key).getTablet();
-        if (merges.isUnderWay(tablet)
-                || !tablets.status(tablet.getTabletId()).wholeUntil.hasPassed(term.nowNanos())) {
+        if (merges.isUnderWay(tablet)) {
             return Operation.waiting("tablet " + tablet.getTabletId() + " is merging");
         }
         Optional<NodeRef> leader = tablets.leader(tablet);
         if (leader.isEmpty()) {
             return waitingForLeader(tablet);
         }
-        boolean startsThere = tablet.getKeys().getStart().equals(request.getKey());
-        if (startsThere && table.isPinned(key)) {
+        if (Goals.isSplit(table, request)) {
             return Operation.done();
         }
         TabletStatus status = tablets.status(tablet.getTabletId());
         if (status.nextSplit.tryRenew(term.nowNanos(), TabletCommands.REPEAT_INTERVAL)) {
-            if (startsThere) {
+            if (TableTablets.startOf(tablet).equals(key)) {
                 changes.pinStart(tablet);
             } else {
                 changes.split(tablet, leader.get(), request.getKey(), TabletChanges.Cause.OPERATOR);

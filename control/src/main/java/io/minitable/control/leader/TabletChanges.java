@@ -186,12 +186,15 @@ final class TabletChanges {
 
     /** Keeps the tablet from merging into its left neighbour by itself. */
     void pinStart(TabletDescriptor tablet) {
-        var _ = term.log()
+        Deadline pinning = tablets.status(tablet.getTabletId()).pinningUntil;
+        pinning.set(term.nowNanos(), SETTLING_TIME);
+        term.log()
                 .propose(ControlCommand.newBuilder()
                         .setPlanSplit(ControlCommand.PlanSplit.newBuilder()
                                 .setTabletId(tablet.getTabletId())
                                 .setKey(tablet.getKeys().getStart())
-                                .setPinned(true)));
+                                .setPinned(true)))
+                .thenRun(pinning::clear);
     }
 
     void split(TabletDescriptor tablet, NodeRef leader, ByteString key, Cause cause) {

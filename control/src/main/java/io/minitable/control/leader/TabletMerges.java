@@ -5,28 +5,28 @@ import static java.util.stream.Collectors.toSet;
 
 import io.minitable.control.placement.MergePolicy;
 import io.minitable.control.placement.Server;
+import io.minitable.control.state.Goals;
 import io.minitable.control.state.Restores;
 import io.minitable.control.state.TableTablets;
-import io.minitable.core.Key;
-import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AbsorbTabletRequest;
+import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.FreezeTabletRequest;
 import io.minitable.protocol.FreezeTabletResponse;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.MergeKeys;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Futures;
-import io.minitable.rpc.Messages;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,9 +53,6 @@ final class TabletMerges {
     /** A merge that has not frozen its tablet by then is given up. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-    /** Long enough for an operator's merge to see that it is done, before another's split brings the boundary back. */
-    private static final Duration REST = Duration.ofMillis(500);
-
     private final Term term;
     private final NodeTracker nodes;
     private final TabletTracker tablets;
@@ -64,8 +61,8 @@ final class TabletMerges {
     /** By the right tablet's id. */
     private final Map<Long, Deadline> underWay = new LinkedHashMap<>();
 
-    /** Operators' merges that have begun. Their further parts follow even if the caller has left. */
-    private final Set<MergeKeys> unfinished = new LinkedHashSet<>();
+    /** The requests whose orders are being opened or dropped. */
+    private final Set<Long> proposing = new HashSet<>();
 
     TabletMerges(Term term, NodeTracker nodes, TabletTracker tablets, TabletCommands commands, TabletChanges changes) {
         this.term = term;
@@ -111,10 +108,10 @@ final class TabletMerges {
                         left.writesPerSecond(nowNanos) + right.writesPerSecond(nowNanos));
     }
 
-    /** An operator's merge. A large tablet goes a part at a time. */
-    OperationResponse merge(MergeKeys request) {
-        KeyRange keys = Messages.range(request.getKeys());
-        if (keys.start().isEmpty()) {
+    /** An operator's merge. A large tablet goes a part at a time, and once its order is open, also if the caller has left. */
+    OperationResponse merge(OperationRequest order) {
+        MergeKeys request = order.getMergeTablets();
+        if (request.getKeys().getStart().isEmpty()) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(
                     "the key is in the table's first tablet, so there is none before it to merge into",
                     "Pass a key of the next tablet. minitable.tablets shows where each starts.");
@@ -123,18 +120,15 @@ final class TabletMerges {
                 .table(request.getTableId())
                 .filter(found -> !found.isRetired())
                 .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error("the table has been dropped or truncated"));
-        List<TabletDescriptor> rest = table.tabletsFrom(keys.start()).stream()
-                .map(TabletEntry::getTablet)
-                .dropWhile(tablet -> TableTablets.startOf(tablet).compareTo(keys.start()) < 0)
-                .takeWhile(tablet -> keys.contains(TableTablets.startOf(tablet)))
-                .toList();
+        boolean hasBegun = term.state().orders().isOpen(order.getRequestId())
+                || term.state().resultOf(order.getRequestId()).isPresent();
+        List<TabletDescriptor> rest = Goals.tabletsToMerge(table, request, hasBegun);
         if (rest.isEmpty()) {
-            unfinished.remove(request);
             return Operation.done();
         }
         TabletDescriptor right = rest.getFirst();
-        Optional<TabletDescriptor> left = table.leftOf(right);
-        if (left.isPresent() && !right.getFrozen() && !isUnderWay(right)) {
+        Optional<TabletDescriptor> left = table.leftOf(right).filter(_ -> !isUnderWay(right));
+        if (left.isPresent()) {
             requireRoom(left.get(), rest);
             Optional<String> obstacle = obstacle(left.get(), right);
             if (obstacle.isPresent()) {
@@ -143,24 +137,31 @@ final class TabletMerges {
             if (isCrowded(left.get(), right)) {
                 return Operation.waiting("other merges are under way on the servers of tablet " + right.getTabletId());
             }
-            unfinished.add(request);
-            begin(right, "operator");
+            if (hasBegun) {
+                begin(right, "operator");
+            }
+        }
+        if (!hasBegun && (left.isPresent() || isUnderWay(right))) {
+            propose(order, ControlCommand.newBuilder().setOpenOrder(order));
         }
         return Operation.waiting("tablet " + right.getTabletId() + " is merging");
     }
 
-    /** An operator's split has the last word over an earlier merge. */
-    void leaveUnfinished(long tableId, Key boundary) {
-        unfinished.removeIf(request -> request.getTableId() == tableId
-                && Messages.range(request.getKeys()).contains(boundary));
-    }
-
-    private void continueMerge(MergeKeys request) {
+    private void continueMerge(OperationRequest order) {
         try {
-            var _ = merge(request);
+            var _ = merge(order);
         } catch (MinitableException refusal) {
             LOG.info("A merge ends unfinished: {}", refusal.getMessage());
-            unfinished.remove(request);
+            propose(order, ControlCommand.newBuilder().setDropOrderRequestId(order.getRequestId()));
+        }
+    }
+
+    private void propose(OperationRequest order, ControlCommand.Builder command) {
+        if (proposing.add(order.getRequestId())) {
+            term.log()
+                    .propose(command)
+                    .whenComplete((_, _) -> proposing.remove(order.getRequestId()))
+                    .thenRun(this::pursueAll);
         }
     }
 
@@ -183,6 +184,9 @@ final class TabletMerges {
     private Optional<String> obstacle(TabletDescriptor left, TabletDescriptor right) {
         if (isUnderWay(left) || left.getEndVersion() > right.getVersion()) {
             return Optional.of("tablet " + left.getTabletId() + " cannot absorb its neighbour yet");
+        }
+        if (!tablets.status(right.getTabletId()).pinningUntil.hasPassed(term.nowNanos())) {
+            return Optional.of("a split is pinning the start of tablet " + right.getTabletId());
         }
         return Stream.of(left, right)
                 .filter(tablet -> tablets.leader(tablet).isEmpty()
@@ -250,9 +254,10 @@ final class TabletMerges {
 
     /** Takes each merge a step further. The keys of a frozen tablet are waiting, so call it whenever the directory changes. */
     void pursueAll() {
-        if (!unfinished.isEmpty()) {
-            List.copyOf(unfinished).forEach(this::continueMerge);
-        }
+        term.state().orders().all().stream()
+                .filter(order -> order.hasMergeTablets() && !proposing.contains(order.getRequestId()))
+                .toList()
+                .forEach(this::continueMerge);
         if (!underWay.isEmpty()) {
             List.copyOf(underWay.keySet()).forEach(this::pursue);
         }
@@ -337,9 +342,6 @@ final class TabletMerges {
                 .setSource(source)
                 .build();
         commands.send(tablets.leader(left).orElseThrow(), TabletAdminMethods.ABSORB, request)
-                .thenAccept(merged -> merged.ifPresent(tablet -> {
-                    tablets.status(tablet.getTabletId()).wholeUntil.set(term.nowNanos(), REST);
-                    tablets.learn(tablet);
-                }));
+                .thenAccept(merged -> merged.ifPresent(tablets::learn));
     }
 }

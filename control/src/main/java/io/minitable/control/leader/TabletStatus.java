@@ -25,8 +25,8 @@ final class TabletStatus {
 
     final Deadline nextAbsorb = new Deadline();
 
-    /** Until then an operator's split waits, since it has just absorbed a neighbour. */
-    final Deadline wholeUntil = new Deadline();
+    /** Until then no merge of it begins, since a pin of its start may be on its way through the log. */
+    final Deadline pinningUntil = new Deadline();
 
     /** Until then it absorbs no neighbour by itself, since its load may come back. */
     final Deadline apartUntil = new Deadline();

@@ -7,6 +7,7 @@ import io.minitable.control.leader.ControlSettings;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
+import io.minitable.control.state.Goals;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
@@ -205,11 +206,7 @@ public final class ShardManager implements ControlPlugin {
         List<ShardDescriptor> shards = table.getShardsList();
         ShardDescriptor shard = ShardPlanner.servingAt(shards, key);
         boolean startsThere = shard.getKeys().getStart().equals(request.getKey());
-        boolean isMerging = shards.stream()
-                .anyMatch(other -> other.getBuilding()
-                        && Messages.range(other.getKeys()).contains(key)
-                        && !other.getKeys().getStart().equals(request.getKey()));
-        if (startsThere && shard.getPinned() && !isMerging) {
+        if (Goals.isSplit(table, request)) {
             return done();
         }
         if (!new Counterparts(shards).isAtRest(shard)) {
@@ -226,8 +223,7 @@ public final class ShardManager implements ControlPlugin {
     }
 
     private CompletableFuture<OperationResponse> merge(MergeKeys request) {
-        KeyRange keys = Messages.range(request.getKeys());
-        if (keys.start().isEmpty()) {
+        if (request.getKeys().getStart().isEmpty()) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(
                     "the key is in the table's first shard, so there is none before it to merge into",
                     "Pass a key of the next shard. minitable.shards shows where each starts.");
@@ -237,11 +233,7 @@ public final class ShardManager implements ControlPlugin {
                 .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error("the table has been dropped or truncated"))
                 .descriptor();
         List<ShardDescriptor> shards = table.getShardsList();
-        List<ShardDescriptor> run = shards.stream()
-                .filter(shard -> !shard.getBuilding())
-                .filter(shard -> Messages.range(shard.getKeys()).overlaps(keys)
-                        || shard.getKeys().getEnd().equals(request.getKeys().getStart()))
-                .toList();
+        List<ShardDescriptor> run = Goals.shardsToMerge(table, request);
         if (run.size() == 1) {
             return done();
         }

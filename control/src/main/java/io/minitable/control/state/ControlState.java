@@ -59,6 +59,7 @@ public final class ControlState {
     private final CatalogChanges changes = new CatalogChanges(catalog, directory);
     private final Forces forces = new Forces(catalog, directory);
     private final ForgottenHistory forgotten = new ForgottenHistory(catalog, directory, forces);
+    private final Orders orders = new Orders(catalog, directory);
     private final SequencedMap<Long, ControlResult> requests = new LinkedHashMap<>();
     private final Map<String, ControlPlugin> plugins = new LinkedHashMap<>();
     private final SecondReading secondReading = new SecondReading(this);
@@ -113,6 +114,10 @@ public final class ControlState {
 
     public TabletDirectory directory() {
         return directory;
+    }
+
+    public Orders orders() {
+        return orders;
     }
 
     public NodeRegistry nodes() {
@@ -189,6 +194,11 @@ public final class ControlState {
         if (requestId != 0) {
             remember(requestId, result.build());
         }
+        if (!command.hasPlugin() || catalog().version() != catalogVersion) {
+            orders.closeThoseMet().stream()
+                    .filter(id -> !requests.containsKey(id))
+                    .forEach(id -> remember(id, ControlResult.getDefaultInstance()));
+        }
         return result.build();
     }
 
@@ -229,7 +239,16 @@ public final class ControlState {
             case RECALL_CATALOG -> forgotten.recall(Reminder.of(command.getRecallCatalog()));
             case RESTORE_TABLE -> result.setId(forgotten.restore(command.getRestoreTable()));
             case DISCARD_TABLE -> forgotten.discard(command.getDiscardTable().getTableId());
-            case WITHDRAW_REQUEST_ID -> throw SqlState.QUERY_CANCELED.error("the command was withdrawn");
+            case OPEN_ORDER -> {
+                if (!requests.containsKey(command.getOpenOrder().getRequestId())) {
+                    orders.open(command.getOpenOrder());
+                }
+            }
+            case DROP_ORDER_REQUEST_ID -> orders.drop(command.getDropOrderRequestId());
+            case WITHDRAW_REQUEST_ID -> {
+                orders.withdraw(command.getWithdrawRequestId());
+                throw SqlState.QUERY_CANCELED.error("the command was withdrawn");
+            }
             case COMMAND_NOT_SET -> throw new IllegalStateException("a command of a later version of Minitable");
         }
     }
@@ -315,6 +334,7 @@ public final class ControlState {
                 .setSpreadVersion(spreadVersion)
                 .setCatalog(catalog().state())
                 .addAllNodes(nodes.all())
+                .addAllOrders(orders.all())
                 .addAllTables(directory.save());
         catalog.annals().save().ifPresent(snapshot::setAnnals);
         requests.forEach(
@@ -338,6 +358,7 @@ public final class ControlState {
         catalog.annals().restore(snapshot.getAnnals());
         nodes.restore(snapshot.getNodesList());
         directory.restore(snapshot.getTablesList());
+        orders.restore(snapshot.getOrdersList());
         requests.clear();
         snapshot.getRequestsList().forEach(request -> requests.put(request.getRequestId(), request.getResult()));
         for (PluginBytes saved : snapshot.getPluginsList()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.control.ControlClient;
 import io.minitable.core.Key;
+import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,16 @@ class GivenUpPlacementTest {
     void aMergeOfSeveralPartsIsFinished() {
         cancelMergeInItsFirstPart();
 
+        scene.runSeconds(60);
+
+        assertThat(scene.cluster.tablets()).hasSize(1);
+    }
+
+    @Test
+    void alsoByTheNextLeaderOfTheControllers() {
+        cancelMergeInItsFirstPart();
+
+        scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::restart);
         scene.runSeconds(60);
 
         assertThat(scene.cluster.tablets()).hasSize(1);

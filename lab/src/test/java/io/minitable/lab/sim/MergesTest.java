@@ -17,7 +17,6 @@ import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.simulation.VirtualNetwork.Packet;
 import io.minitable.tablet.api.LocalTablet;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -337,7 +336,6 @@ class MergesTest {
     }
 
     @Test
-    @KnownBug(value = "a merge that races a split at its key is made twice", failsWith = "but was: 2L")
     void aMergeAndASplitThatAreAskedForAtOnceBothEnd() {
         scene.network.hold(packet -> packet.method().equals(TabletAdminMethods.ABSORB));
         CompletableFuture<String> merge = scene.cluster.control().mergeTablet(tableId, Key.of(MIDDLE));
