@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * A replica's progress.
  *
- * @param lastTerm with {@code lastIndex}, the end of its log
+ * @param lastTerm that of the entry at {@link #furthestIndex}
  * @param hasState whether it has a state machine; without one it cannot be forced
  * @param damaged whether its log is known to lack entries that it had, and no other replica has given them yet
  * @param waitingFor the nodes that must report before it may vote again

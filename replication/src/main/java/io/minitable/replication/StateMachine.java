@@ -15,6 +15,12 @@ public interface StateMachine<R> {
     /** The last index given to {@link #apply} or {@link #skip}, stored atomically with the state. */
     long appliedIndex();
 
+    /** The term of that entry, which is stored with the index and goes with a snapshot. 0 if it is not known. */
+    long appliedTerm();
+
+    /** Gives the term of the entry that is about to be applied or skipped. */
+    void enterTerm(long term);
+
     /**
      * The members that the group began with, stored with the state of a new group or a split's child.
      * Empty for state that came by snapshot. It lets a replica start when its log was never synced.

@@ -16,17 +16,19 @@ final class Ledger implements StateMachine<Long> {
     private final long groupId;
     private final GroupMembers founders;
     private ReplicatedGroup<Long> group;
+    private long nextTerm;
     State state;
     boolean retired;
 
-    record State(long index, long digest, long low, long high) {
+    record State(long index, long term, long digest, long low, long high) {
         boolean overlaps(State other) {
             return low < other.high && other.low < high;
         }
 
         ByteString encode() {
-            return ByteString.copyFrom(ByteBuffer.allocate(32)
+            return ByteString.copyFrom(ByteBuffer.allocate(40)
                     .putLong(index)
+                    .putLong(term)
                     .putLong(digest)
                     .putLong(low)
                     .putLong(high)
@@ -35,7 +37,7 @@ final class Ledger implements StateMachine<Long> {
 
         static State decode(ByteString bytes) {
             ByteBuffer buffer = bytes.asReadOnlyByteBuffer();
-            return new State(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
+            return new State(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
         }
     }
 
@@ -53,6 +55,16 @@ final class Ledger implements StateMachine<Long> {
     }
 
     @Override
+    public long appliedTerm() {
+        return state.term();
+    }
+
+    @Override
+    public void enterTerm(long term) {
+        nextTerm = term;
+    }
+
+    @Override
     public Optional<GroupMembers> founders() {
         return Optional.ofNullable(founders);
     }
@@ -67,20 +79,21 @@ final class Ledger implements StateMachine<Long> {
         String text = command.toStringUtf8();
         State before = state;
         long middle = text.startsWith("split ") ? (before.low() + before.high()) / 2 : before.high();
-        advance(new State(index, before.digest() * 31 + text.hashCode(), before.low(), middle));
+        advance(new State(index, nextTerm, before.digest() * 31 + text.hashCode(), before.low(), middle));
         if (middle != before.high()) {
             long childId = Long.parseLong(text.substring("split ".length()));
             group.split(
                     index,
                     childId,
-                    store.add(childId, new State(0, before.digest(), middle, before.high()), group.membersAt(index)));
+                    store.add(
+                            childId, new State(0, 0, before.digest(), middle, before.high()), group.membersAt(index)));
         }
         return index;
     }
 
     @Override
     public void skip(long index) {
-        advance(new State(index, state.digest(), state.low(), state.high()));
+        advance(new State(index, nextTerm, state.digest(), state.low(), state.high()));
     }
 
     @Override

@@ -2,10 +2,10 @@ package io.minitable.replication;
 
 import static io.minitable.replication.TestGroups.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.simulation.World;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -81,9 +81,6 @@ class StoreAheadOfLogTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a store keeps no term, so a deposed leader's entries pass for those that it has applied",
-            failsWith = "failed to apply entry")
     void aGroupDoesNotGoOnFromADeposedLeadersEntriesThatReachAsFar() {
         TestNode deposed = groups.found(GROUP, 3);
         TestNode ahead = groups.followers(GROUP).getFirst();
@@ -91,14 +88,8 @@ class StoreAheadOfLogTest {
         groups.write(GROUP, 10);
         groups.awaitSettled(GROUP);
         TestNode.Backup older = forgetful.backUp();
-        world.network().isolate(deposed.self.getAddress());
-        for (int write = 0; write < 20; write++) {
-            var _ = groups.propose(deposed, GROUP);
-        }
-        world.runFor(Duration.ofMillis(50));
-        deposed.crash();
-        world.network().heal();
-        writeAndLose(List.of(ahead), false);
+        depose(deposed);
+        long index = writeAndLose(List.of(ahead), false);
         forgetful.crash();
 
         forgetful.restore(older);
@@ -107,6 +98,89 @@ class StoreAheadOfLogTest {
         world.runFor(Duration.ofSeconds(10));
 
         assertThat(groups.leader(GROUP)).isEmpty();
+        assertThat(ahead.group(GROUP).status().lastTerm())
+                .as("the term by which a force ranks it")
+                .isGreaterThan(deposed.group(GROUP).status().lastTerm());
+        world.await(ahead.group(GROUP).force());
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLogThatLostWhatHadReplacedItsOwnEntriesDoesNotApplyThose(boolean othersForget) {
+        TestNode deposed = groups.found(GROUP, 3);
+        List<TestNode> others = groups.followers(GROUP);
+        groups.write(GROUP, 10);
+        groups.awaitSettled(GROUP);
+        List<TestNode.Backup> older = others.stream().map(TestNode::backUp).toList();
+        depose(deposed);
+        MemoryDisk deposedLog = deposed.disk.copy();
+        groups.write(GROUP, 1);
+        deposed.start();
+        long index = writeAndLose(List.of(deposed), false);
+        deposed.disk = deposedLog;
+
+        if (othersForget) {
+            others.forEach(node -> node.restore(older.get(others.indexOf(node))));
+        }
+        deposed.start();
+        world.runFor(Duration.ofSeconds(10));
+
+        if (othersForget) {
+            assertThat(groups.leader(GROUP)).isEmpty();
+            world.await(deposed.group(GROUP).force());
+        }
+        assertThat(groups.write(GROUP, 1)).isGreaterThan(index);
+        groups.awaitSettled(GROUP);
+    }
+
+    @Test
+    void aStoreOfALostHistoryGivesWayThoughItsLogIsFromBeforeTheyParted() {
+        groups.found(GROUP, 3);
+        groups.write(GROUP, 10);
+        groups.awaitSettled(GROUP);
+        TestNode.Backup mixed = goBackAndMix();
+
+        first.restore(mixed);
+        groups.await("it to give way", () -> first.count("parted") == 1);
+
+        groups.write(GROUP, 1);
+        groups.awaitSettled(GROUP);
+    }
+
+    @Test
+    void aStoreIsRefusedBesideALogThatHasCommittedAnotherHistory() {
+        groups.found(GROUP, 3);
+        groups.write(GROUP, 10);
+        groups.awaitSettled(GROUP);
+        TestNode.Backup lost = goBackAndMix();
+
+        assertThatThrownBy(() -> first.restore(new TestNode.Backup(first.self, first.disk, lost.flushed())))
+                .hasMessageContaining("are of different histories");
+    }
+
+    /** Has all nodes go back and on. Gives the first one's log from before that, with its store from the history that was lost. */
+    private TestNode.Backup goBackAndMix() {
+        List<TestNode.Backup> older =
+                groups.nodes.stream().map(TestNode::backUp).toList();
+        writeAndLose(groups.nodes, false);
+        TestNode.Backup mixed = new TestNode.Backup(first.self, older.getFirst().disk(), first.store.flushed);
+        groups.history.forget(GROUP);
+        groups.nodes.forEach(node -> node.restore(older.get(groups.nodes.indexOf(node))));
+        groups.write(GROUP, 20);
+        groups.awaitSettled(GROUP);
+        return mixed;
+    }
+
+    /** Crashes the leader with many entries that nobody else has. */
+    private void depose(TestNode leader) {
+        world.network().isolate(leader.self.getAddress());
+        for (int write = 0; write < 20; write++) {
+            var _ = groups.propose(leader, GROUP);
+        }
+        world.runFor(Duration.ofMillis(50));
+        leader.crash();
+        world.network().heal();
     }
 
     /** Has the stores flush some writes, and then puts older logs in place, as a copy of a running node's folder may. */

@@ -64,7 +64,7 @@ final class TestGroups {
     }
 
     void create(TestNode node, long groupId, List<TestNode> founders) {
-        Ledger.State empty = new Ledger.State(0, 0, groupId << 32, (groupId + 1) << 32);
+        Ledger.State empty = new Ledger.State(0, 0, 0, groupId << 32, (groupId + 1) << 32);
         var _ = node.host.create(
                 groupId,
                 node.store.add(

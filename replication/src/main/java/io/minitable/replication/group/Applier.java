@@ -122,6 +122,7 @@ final class Applier<R> {
     void followLeap() {
         if (machine != null && appliedIndex == log.leaptFromIndex()) {
             appliedIndex = log.baseIndex();
+            machine.enterTerm(log.termAt(appliedIndex));
             machine.skip(appliedIndex);
         }
     }
@@ -187,6 +188,7 @@ final class Applier<R> {
         checkState(index == appliedIndex + 1, "entry %s does not follow %s", index, appliedIndex);
         appliedIndex = index;
         try {
+            target.enterTerm(entry.getTerm());
             if (entry.getCommand().isEmpty()) {
                 target.skip(index);
             } else {

@@ -113,7 +113,7 @@ final class CatchUp<R> {
                         .setLastTerm(log.end().term())
                         .setLastIndex(log.lastIndex())
                         .setCommitIndex(log.commitIndex())
-                        .setCommitTerm(log.committedEnd().term())
+                        .setCommitTerm(log.termAt(log.commitIndex()))
                         .setParted(log.contradicts(LogEnd.of(inquiry.getCommitted())))
                         .setDamaged(log.damage().exists())
                         .setMembers(log.committedMembers())
@@ -494,6 +494,9 @@ final class CatchUp<R> {
                 if (entry.getIndex() <= log.commitIndex()) {
                     // This log has learned of a commit that the source missed, so some other voter's is more complete
                     // still.
+                    return;
+                }
+                if (log.damage().excludes(new LogEnd(entry.getTerm(), entry.getIndex()))) {
                     return;
                 }
                 log.append(entry);

@@ -53,6 +53,7 @@ final class LogRemainder<R> {
                     prepared.thenRun(() -> environment.loop().execute(this::step));
                     return;
                 }
+                machine.enterTerm(entry.getTerm());
                 machine.apply(entry.getIndex(), entry.getCommand());
             }
             unapplied.remove();

@@ -21,6 +21,7 @@ import io.minitable.replication.consensus.Session;
 import io.minitable.replication.consensus.Terms;
 import io.minitable.replication.exchange.Surroundings;
 import io.minitable.replication.log.GroupLog;
+import io.minitable.replication.log.LogEnd;
 import io.minitable.replication.rejoin.Rejoin;
 import io.minitable.rpc.Futures;
 import java.util.List;
@@ -116,7 +117,7 @@ final class Replica<R> implements ReplicatedGroup<R> {
                 && catchUp.leaderCommitIndex() - appliedIndex() <= surroundings.maxPending();
         return new ReplicaStatus(
                 log.term(),
-                Terms.number(log.end().term()),
+                Terms.number(log.furthestEnd().term()),
                 log.lastIndex(),
                 appliedIndex(),
                 applier.hasState(),
@@ -289,7 +290,7 @@ final class Replica<R> implements ReplicatedGroup<R> {
     void restore(StateMachine<R> machine) {
         long appliedIndex = machine.appliedIndex();
         if (appliedIndex > Applier.FIRST_INDEX) {
-            log.damage().expectEntriesThrough(appliedIndex);
+            log.damage().expectEntriesThrough(new LogEnd(machine.appliedTerm(), appliedIndex));
         }
         if (log.damage().exists()) {
             // What the machine applied may have replaced the log's last entries, so it proves nothing about them.

@@ -9,6 +9,7 @@ import io.minitable.protocol.GroupSnapshotResponse;
 import io.minitable.protocol.NodeRef;
 import io.minitable.replication.SnapshotSink;
 import io.minitable.replication.StateMachine;
+import io.minitable.replication.log.LogEnd;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.Patience;
@@ -53,6 +54,10 @@ final class SnapshotFetch<R> {
 
     private void open(GroupSnapshotResponse response) {
         GroupPosition position = response.getPosition();
+        if (replica.log().damage().excludes(new LogEnd(position.getTerm(), position.getIndex()))) {
+            end();
+            return;
+        }
         if (replica.isOpen() && position.getIndex() <= replica.appliedIndex()) {
             // The machine is ahead of a log that was damaged, which only needs a place to begin again.
             then(replica.prepareFor(position).thenApply(_ -> true), _ -> end(), this::end);

@@ -2,6 +2,7 @@ package io.minitable.replication.heap;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupMembers;
@@ -104,7 +105,8 @@ public final class HeapStore<R> implements StateStore<R> {
         machines.forEach((groupId, machine) -> {
             if (machine.savedIndex != machine.appliedIndex) {
                 machine.savedIndex = machine.appliedIndex;
-                HeapCheckpoint.Builder checkpoint = checkpoint(machine.appliedIndex, machine.state.save());
+                HeapCheckpoint.Builder checkpoint =
+                        checkpoint(machine.appliedIndex, machine.appliedTerm, machine.state.save());
                 machine.founders().ifPresent(checkpoint::setFounders);
                 changed.put(groupId, checkpoint.build());
             }
@@ -116,7 +118,7 @@ public final class HeapStore<R> implements StateStore<R> {
     public Optional<SnapshotSink<R>> receive(long groupId, ByteString header) {
         machines.remove(groupId);
         receiving.add(groupId);
-        return Optional.of(new Sink(groupId));
+        return Optional.of(new Sink(groupId, header.isEmpty() ? 0 : Longs.fromByteArray(header.toByteArray())));
     }
 
     @Override
@@ -152,10 +154,11 @@ public final class HeapStore<R> implements StateStore<R> {
         return machine;
     }
 
-    private static HeapCheckpoint.Builder checkpoint(long index, ByteString state) {
+    private static HeapCheckpoint.Builder checkpoint(long index, long term, ByteString state) {
         return HeapCheckpoint.newBuilder()
                 .setVersion(VERSION)
                 .setAppliedIndex(index)
+                .setAppliedTerm(term)
                 .setState(state);
     }
 
@@ -169,18 +172,30 @@ public final class HeapStore<R> implements StateStore<R> {
         private final HeapState<R> state;
         private final @Nullable GroupMembers founders;
         private long appliedIndex;
+        private long appliedTerm;
         private long savedIndex;
 
         Machine(HeapState<R> state, HeapCheckpoint origin) {
             this.state = state;
             this.founders = origin.hasFounders() ? origin.getFounders() : null;
             this.appliedIndex = origin.getAppliedIndex();
+            this.appliedTerm = origin.getAppliedTerm();
             this.savedIndex = appliedIndex;
         }
 
         @Override
         public long appliedIndex() {
             return appliedIndex;
+        }
+
+        @Override
+        public long appliedTerm() {
+            return appliedTerm;
+        }
+
+        @Override
+        public void enterTerm(long term) {
+            appliedTerm = term;
         }
 
         @Override
@@ -201,7 +216,7 @@ public final class HeapStore<R> implements StateStore<R> {
 
         @Override
         public SnapshotSource snapshot() {
-            return new Source(state.save());
+            return new Source(appliedTerm, state.save());
         }
 
         @Override
@@ -211,15 +226,17 @@ public final class HeapStore<R> implements StateStore<R> {
     }
 
     private static final class Source implements SnapshotSource {
+        private final long term;
         private ByteString rest;
 
-        Source(ByteString saved) {
+        Source(long term, ByteString saved) {
+            this.term = term;
             this.rest = saved;
         }
 
         @Override
         public CompletableFuture<ByteString> header() {
-            return CompletableFuture.completedFuture(ByteString.EMPTY);
+            return CompletableFuture.completedFuture(ByteString.copyFrom(Longs.toByteArray(term)));
         }
 
         @Override
@@ -235,10 +252,12 @@ public final class HeapStore<R> implements StateStore<R> {
 
     private final class Sink implements SnapshotSink<R> {
         private final long groupId;
+        private final long term;
         private ByteString saved = ByteString.EMPTY;
 
-        Sink(long groupId) {
+        Sink(long groupId, long term) {
             this.groupId = groupId;
+            this.term = term;
         }
 
         @Override
@@ -249,7 +268,7 @@ public final class HeapStore<R> implements StateStore<R> {
 
         @Override
         public CompletableFuture<StateMachine<R>> finish(long index) {
-            HeapCheckpoint checkpoint = checkpoint(index, saved).build();
+            HeapCheckpoint checkpoint = checkpoint(index, term, saved).build();
             return worker.run(() -> HeapStore.this.write(groupId, checkpoint)).thenApply(_ -> {
                 receiving.remove(groupId);
                 return restore(groupId, checkpoint);

@@ -1,5 +1,6 @@
 package io.minitable.replication.log;
 
+import io.minitable.core.SqlState;
 import io.minitable.protocol.FetchEntriesResponse;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupLogRecord;
@@ -25,6 +26,9 @@ public final class Damage {
     private long lostCommitIndex;
     private boolean inHoles;
 
+    /** The last entry that the machine had stored, if its term is known and the log may lack it. */
+    private LogEnd applied = LogEnd.NONE;
+
     /** The latest committed point that recovery read, which may lie beyond the log's end. */
     private GroupPosition committed = GroupPosition.getDefaultInstance();
 
@@ -49,14 +53,52 @@ public final class Damage {
     }
 
     /**
-     * Compares the log with the index that its machine has stored. An entry is synced before it is applied, so a log that never
-     * reached that far has lost its end, and nothing tells where that was.
+     * Compares the log with the last entry that its machine has stored. An entry is synced before it is applied, so a log that never
+     * had it has lost its end, and nothing tells where that was. A deposed leader's entries that it had replaced are dropped again.
      */
-    public void expectEntriesThrough(long appliedIndex) {
-        if (appliedIndex > Math.max(log.lastIndex(), exists() ? lostEnd.index() : 0)) {
-            lostCommitIndex = Math.max(lostCommitIndex, appliedIndex);
-            loseEnd();
+    public void expectEntriesThrough(LogEnd stored) {
+        boolean damaged = exists();
+        LogEnd knownEnd = damaged ? lostEnd : log.end();
+        boolean deposed = dropExcludedBy(stored);
+        boolean endedAsDeposed = deposed && !damaged;
+        for (Fragment fragment : fragments) {
+            boolean wasLast = fragment.end().equals(lostEnd);
+            endedAsDeposed |= fragment.dropExcludedBy(stored) && wasLast;
         }
+        fragments.removeIf(fragment -> fragment.entries.isEmpty());
+        if (endedAsDeposed
+                || stored.isAfter(knownEnd)
+                || stored.index() > Math.max(log.lastIndex(), knownEnd.index())) {
+            lostCommitIndex = Math.max(lostCommitIndex, stored.index());
+            loseEnd();
+        } else if (deposed) {
+            log.restate();
+        }
+        applied = exists() && stored.term() != 0 ? stored : LogEnd.NONE;
+    }
+
+    private boolean dropExcludedBy(LogEnd stored) {
+        long index = Math.min(stored.index(), log.lastIndex());
+        boolean dropped = false;
+        for (; index >= log.baseIndex() && stored.excludes(new LogEnd(log.termAt(index), index)); index--) {
+            if (index <= log.commitIndex()) {
+                throw SqlState.DATA_CORRUPTED.error(
+                        "the store and the log of group " + log.groupId() + " are of different histories",
+                        "Restore the whole data folder from one copy, or start with an empty one.");
+            }
+            log.truncateFrom(index);
+            dropped = true;
+        }
+        return dropped;
+    }
+
+    /** Whether the log may not take an entry, because the machine has applied others in its place. */
+    public boolean excludes(LogEnd entry) {
+        return applied.excludes(entry);
+    }
+
+    LogEnd applied() {
+        return applied;
     }
 
     /** Notes that the group may have been here before the start. If it has no records, they may all lie in pages that were not read. */
@@ -82,6 +124,10 @@ public final class Damage {
 
     /** Ends the damage, because nothing that is still missing can have been committed. The next state stores that. */
     public void clear() {
+        if (log.matches(applied.index(), applied.term())) {
+            log.commit(applied.index());
+        }
+        applied = LogEnd.NONE;
         lostEnd = LogEnd.NONE;
         lostCommitIndex = 0;
         fragments.clear();

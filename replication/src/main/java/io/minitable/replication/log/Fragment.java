@@ -69,6 +69,15 @@ final class Fragment {
         commitIndex = Math.min(commitIndex, index);
     }
 
+    /** Drops the entries that cannot be in one log with an applied one, and those after them. Says whether there were any. */
+    boolean dropExcludedBy(LogEnd applied) {
+        Optional<Entry> first = entries.stream()
+                .filter(entry -> applied.excludes(at(entry.index())))
+                .findFirst();
+        first.ifPresent(entry -> dropAfter(entry.index() - 1));
+        return first.isPresent();
+    }
+
     void dropThrough(long index) {
         long last = Math.min(index, lastIndex());
         if (last > previous.index()) {

@@ -3,6 +3,7 @@ package io.minitable.replication.log;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupLives;
 import io.minitable.protocol.GroupLogRecord;
@@ -100,6 +101,11 @@ public final class GroupLog implements RaftLog {
         return new LogEnd(termAt(lastIndex()), lastIndex());
     }
 
+    /** The log's end, or the last entry of a machine that is ahead of it. */
+    public LogEnd furthestEnd() {
+        return Comparators.max(end(), damage.applied());
+    }
+
     @Override
     public long termAt(long index) {
         return index == base.getIndex() ? base.getTerm() : entry(index).term();
@@ -118,9 +124,9 @@ public final class GroupLog implements RaftLog {
         return !isBlank() && index <= lastIndex() && termAt(index) == expectedTerm;
     }
 
-    /** The last entry that is known to be committed. */
+    /** The last entry that is known to be committed. A damaged log may lack it. */
     public LogEnd committedEnd() {
-        return new LogEnd(termAt(commitIndex), commitIndex);
+        return Comparators.max(new LogEnd(termAt(commitIndex), commitIndex), damage.applied());
     }
 
     /** Whether an entry that another replica has committed cannot be of one history with those that this one has. */
@@ -128,9 +134,10 @@ public final class GroupLog implements RaftLog {
         if (isBlank() || committed.index() == 0) {
             return false;
         }
-        return committed.index() <= commitIndex
-                ? !matches(committed.index(), committed.term())
-                : committed.term() < termAt(commitIndex);
+        return damage.excludes(committed)
+                || (committed.index() <= commitIndex
+                        ? !matches(committed.index(), committed.term())
+                        : committed.term() < termAt(commitIndex));
     }
 
     public Entry entry(long index) {

@@ -22,6 +22,13 @@ public record LogEnd(long term, long index) implements Comparable<LogEnd> {
         return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
     }
 
+    /** Whether no log can have both entries, since terms never fall along one. An entry of an unknown term, 0, excludes none. */
+    boolean excludes(LogEnd other) {
+        return term != 0
+                && other.term != 0
+                && ((other.index <= index && other.term > term) || (other.index >= index && other.term < term));
+    }
+
     public boolean isAfter(LogEnd other) {
         return compareTo(other) > 0;
     }

@@ -43,6 +43,7 @@ public final class Tablet {
     private TabletRecord record;
     private KeyRange range;
     private long appliedIndex;
+    private long appliedTerm;
 
     /** The time of the last entry, on which all replicas agree. */
     private long last;
@@ -77,6 +78,7 @@ public final class Tablet {
         this.record = record;
         this.range = Messages.range(record.getKeys());
         this.appliedIndex = progress.getAppliedIndex();
+        this.appliedTerm = progress.getAppliedTerm();
         this.last = progress.getLast();
         this.unchangedSince = progress.getUnchangedSince();
         this.era = progress.getEra();
@@ -370,6 +372,7 @@ public final class Tablet {
     private TabletProgress progress(long index) {
         return TabletProgress.newBuilder()
                 .setAppliedIndex(index)
+.setAppliedTerm(index == 0 ? 0 : appliedTerm)
                 .setLast(last)
                 .setUnchangedSince(unchangedSince)
                 .setRetryHorizon(retries.horizon())
@@ -395,6 +398,15 @@ public final class Tablet {
 
     public long appliedIndex() {
         return appliedIndex;
+    }
+
+    public long appliedTerm() {
+        return appliedTerm;
+    }
+
+    /** Takes the term of the next entry, to store it with that entry's index. */
+    public void enterTerm(long term) {
+        appliedTerm = term;
     }
 
     /** Every write at or below this time has been applied. */
