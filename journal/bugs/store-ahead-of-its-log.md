@@ -13,15 +13,19 @@ That holds for the controllers, for a mended store, for a log that is older than
 
 Replicas were ranked for a force by their logs alone, so `cluster status` then advised a controller with an older state. A store's index now counts too. Only a run on real processes shows that.
 
-**Considered.** Going on from the store without an operator. The store does not know its last entry's term, nor whether acknowledged entries came after it.
+**Considered.** Going on from the store without an operator. The store does not know whether acknowledged entries came after it.
 
 **Cost.** A group of one with such a store now waits for a force. Before, it dropped new writes until the log had caught up.
 
-**Left.** The ranking still puts the log's last term first, which can mislead while the survivors cannot reach each other to even out their logs.
-A lost end that no store has flushed still passes for a torn write once the bookmark is gone. So does one whose entries had replaced as many uncommitted ones, since a store keeps an index but no term.
+**A second way in.** Another tester (a model) made replicas diverge with two disks at once. One log lost its end, a second server came back with an older folder, and the third had a deposed leader's entries that reached the store's index.
+Those passed for the applied ones, so an acknowledged row was there under one leader and missing under the others. The store kept an index but no term.
 
-Another tester (a model) made replicas diverge with two disks at once. One log lost its end, a second server came back with an older folder, and the third had a deposed leader's entries that reached the store's index.
-Those passed for the applied ones, so an acknowledged row was there under one leader and missing under the others. This is open, with a `@KnownBug` test, and no fix was tried.
-Waiting until another member knows that index to be committed would also stop groups with only one bad disk, whose sound members had not stored that yet. The fix is for each store to keep its last entry's term.
+Now a tablet's progress and the controllers' checkpoint have the term too, and snapshots carry it. Terms never fall along a log, so that one entry tells which others can be in a log with it.
+A start drops those that cannot, from the log and from beyond its holes, and neither a fetch nor a snapshot brings them back. Inquiries name that entry as committed, so a store of a lost history gives way though its log is from before the parting.
+If the log has committed what the store excludes, the folder is a mix of two histories, and the node refuses to start.
 
-**Test.** `StoreAheadOfLogTest`.
+Waiting until another member knows the index to be committed was considered. That would also stop groups with only one bad disk. The term costs 11 bytes in each write of a tablet's progress.
+
+**Left.** A lost end that no store has flushed still passes for a torn write once the bookmark is gone. A store of an earlier build has no term until it applies an entry, which its group's first election brings.
+
+**Test.** `StoreAheadOfLogTest`, and `SeparatedSurvivorsTest` for a tablet's store.

@@ -8,8 +8,13 @@
 
 **Fix.** The old voter stays until the other three have synced the promotion.
 
-**Cost.** A move ends a sync later at most, unless a voter lags. Not measured.
+Review found that too little, and a staged run confirmed it. A disk shows an entry as committed only with its next record, so a kill within that one sync, together with a lost disk, still needed a force.
+Now a new voter stores its state when it learns of the commit, and answers nothing until that is synced. The old voter stays until the new one has said that it applied the promotion.
 
-**Left.** The new voter's disk shows the promotion as committed only with its next record. By reading, a kill within that one sync, together with a lost disk, still needs a force.
+**What failed.** Waiting also when the old voter is dead. That kept four voters, who need all the other three, after a replaced controller had become healthy, and `ControllersTest` lost the next one then.
 
-**Test.** `JustMovedTest`.
+**Considered.** Counting a replica as a voter once its disk has the promotion, committed or not. But the same process can still rejoin as a new learner then, without the one member that would later vouch for it.
+
+**Cost.** A move ends a heartbeat and two syncs later, unless a voter lags. Not measured.
+
+**Test.** `JustMovedTest`, at both instants.

@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * A replica's progress.
  *
- * @param lastTerm that of the entry at {@link #furthestIndex}
+ * @param lastTerm with {@code furthestIndex}, the entry that a force would go on from. The latest is the best to force.
+ * @param lastIndex the end of its log
  * @param hasState whether it has a state machine; without one it cannot be forced
  * @param damaged whether its log is known to lack entries that it had, and no other replica has given them yet
  * @param waitingFor the nodes that must report before it may vote again
@@ -15,14 +16,10 @@ import java.util.List;
 public record ReplicaStatus(
         long term,
         long lastTerm,
+        long furthestIndex,
         long lastIndex,
         long appliedIndex,
         boolean hasState,
         boolean damaged,
         List<NodeRef> waitingFor,
-        boolean caughtUp) {
-    /** Where a force would go on from, since a machine may be ahead of its log. With the latest term, the highest is the best to force. */
-    public long furthestIndex() {
-        return Math.max(lastIndex, appliedIndex);
-    }
-}
+        boolean caughtUp) {}

@@ -4,7 +4,8 @@ import io.minitable.protocol.NodeRole;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move has just promoted its learner, when every tablet server is killed and one of those that stayed is lost. */
 class JustMovedTest {
@@ -12,8 +13,10 @@ class JustMovedTest {
 
     private final SampleScene scene = new SampleScene(1, Map.of(), "100%");
 
-    @Test
-    void theTabletGoesOnThoughItsNewVoterWasSlowToStoreItsPromotion() {
+    /** The second change of members is the promotion, and the third removes the old voter. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void theTabletGoesOnThoughItsNewVoterWasSlowToStoreAChange(int change) {
         SimulatedNode leader = scene.leader(0);
         SimulatedNode target = scene.outsider(0);
         List<SimulatedNode> followers =
@@ -26,7 +29,7 @@ class JustMovedTest {
                         scene.tablet(0).getRoute().getTabletId(),
                         followers.getFirst().name(),
                         target.name());
-        scene.runUntil(() -> scene.count(CHANGES) == changes + 2);
+        scene.runUntil(() -> scene.count(CHANGES) == changes + change);
         target.hangDisk(false);
         scene.world.runFor(Duration.ofMillis(500));
 

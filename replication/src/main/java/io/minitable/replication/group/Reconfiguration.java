@@ -161,7 +161,7 @@ final class Reconfiguration {
 
     /**
      * Removes a voter only while all the rest work, so a silent one goes first. A leader hands over instead of leaving. A new voter
-     * has to have its promotion on disk: as a learner it could rejoin only with two others.
+     * has to have on disk that its promotion is committed: as a learner it could rejoin only with two others.
      */
     private Optional<GroupMembers> removeVoter(GroupMembers members) {
         List<NodeRef> leavers = unwanted(members.getVotersList()).toList();
@@ -169,7 +169,8 @@ final class Reconfiguration {
             GroupMembers rest = Members.without(members, leaver);
             if (!isSelf(leaver)
                     && rest.getVotersList().stream()
-                            .allMatch(voter -> isWorking(voter) && leader.hasSynced(voter, members.getIndex()))) {
+                            .allMatch(voter -> isWorking(voter) && leader.hasSynced(voter, members.getIndex()))
+                    && !(isWorking(leaver) && rest.getVotersList().stream().anyMatch(this::mayNotKnowThatItVotes))) {
                 return Optional.of(rest);
             }
         }
@@ -177,6 +178,13 @@ final class Reconfiguration {
             members.getVotersList().forEach(transfer);
         }
         return Optional.empty();
+    }
+
+    /** A silent leaver is not kept for this: it could vouch for nobody, and four voters need all the other three. */
+    private boolean mayNotKnowThatItVotes(NodeRef voter) {
+        return !isSelf(voter)
+                && log.hasJustPromoted(voter.getId())
+                && leader.appliedIndex(voter) < log.committedMembers().getIndex();
     }
 
     private boolean isWorking(NodeRef voter) {

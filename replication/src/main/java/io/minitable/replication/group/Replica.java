@@ -47,6 +47,7 @@ final class Replica<R> implements ReplicatedGroup<R> {
 
     private long invitedAtIndex;
     private long membersIndex;
+    private long committedMembersIndex;
     private boolean creating;
     private boolean awake;
 
@@ -115,15 +116,32 @@ final class Replica<R> implements ReplicatedGroup<R> {
                 && !surroundings.sharedLog().hasNoRoom()
                 && surroundings.sharedLog().hungFor().isZero()
                 && catchUp.leaderCommitIndex() - appliedIndex() <= surroundings.maxPending();
+        LogEnd furthest = furthest();
         return new ReplicaStatus(
                 log.term(),
-                Terms.number(log.furthestEnd().term()),
+                Terms.number(furthest.term()),
+                furthest.index(),
                 log.lastIndex(),
                 appliedIndex(),
                 applier.hasState(),
                 log.damage().exists(),
                 hasJoined() ? List.of() : incarnation.waitingFor(),
                 caughtUp);
+    }
+
+    /** The last entry that a force would have. A machine may be ahead of its log, or too old for the log to continue it. */
+    private LogEnd furthest() {
+        StateMachine<R> machine = applier.machine();
+        if (machine == null) {
+            return log.end();
+        }
+        return applier.hasState() && appliedIndex() <= log.lastIndex()
+                ? log.end()
+                : new LogEnd(
+                        Math.max(
+                                machine.appliedTerm(),
+                                applier.hasState() ? log.end().term() : 0),
+                        machine.appliedIndex());
     }
 
     @Override
@@ -233,6 +251,7 @@ final class Replica<R> implements ReplicatedGroup<R> {
             return;
         }
         wake();
+        storePromotion();
         stages.followRole();
         stages.sendSoon();
         if (log.effectiveMembers().getIndex() != membersIndex) {
@@ -243,6 +262,16 @@ final class Replica<R> implements ReplicatedGroup<R> {
         log.evictThrough(Math.min(applier.hasState() ? appliedIndex() : Long.MAX_VALUE, stages.sharedIndex()));
         announce();
         stages.duties().ifPresent(LeaderDuties::onProgress);
+    }
+
+    /** A commit is otherwise stored only with the next record. The leader takes its having applied the promotion for this. */
+    private void storePromotion() {
+        if (log.committedMembers().getIndex() != committedMembersIndex) {
+            committedMembersIndex = log.committedMembers().getIndex();
+            if (log.hasJustPromoted(surroundings.selfId())) {
+                log.promise();
+            }
+        }
     }
 
     GroupLog log() {

@@ -10,6 +10,7 @@ import io.minitable.protocol.GroupLogRecord;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.GroupPosition;
 import io.minitable.protocol.GroupState;
+import io.minitable.replication.consensus.Members;
 import io.minitable.replication.consensus.RaftLog;
 import io.minitable.replication.consensus.Terms;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ public final class GroupLog implements RaftLog {
     private long cachedBytes;
     private long statePosition;
 
-    /** The last state that changed the term, the vote, the incarnations or the entries. Others only repeat or trim. */
+    /** The last state that changed the term, the vote, the incarnations or the entries, or stored a promotion. Others only repeat or trim. */
     private long promisePosition;
 
     private long lastPosition;
@@ -99,11 +100,6 @@ public final class GroupLog implements RaftLog {
 
     public LogEnd end() {
         return new LogEnd(termAt(lastIndex()), lastIndex());
-    }
-
-    /** The log's end, or the last entry of a machine that is ahead of it. */
-    public LogEnd furthestEnd() {
-        return Comparators.max(end(), damage.applied());
     }
 
     @Override
@@ -163,6 +159,12 @@ public final class GroupLog implements RaftLog {
         return membersAt(Long.MAX_VALUE);
     }
 
+    /** Whether the committed members are those that made this learner a voter. */
+    public boolean hasJustPromoted(long nodeId) {
+        GroupMembers members = committedMembers();
+        return Members.isVoter(members, nodeId) && !Members.isVoter(membersAt(members.getIndex() - 1), nodeId);
+    }
+
     /** A committed point that can be a log's base. */
     public GroupPosition baseAt(long index) {
         return positionAt(index).toBuilder()
@@ -209,8 +211,7 @@ public final class GroupLog implements RaftLog {
     public void vote(int newTerm, long nodeId) {
         term = newTerm;
         votedFor = nodeId;
-        writeState(false);
-        promisePosition = statePosition;
+        promise();
     }
 
     public GroupLives incarnations() {
@@ -219,6 +220,11 @@ public final class GroupLog implements RaftLog {
 
     public void setIncarnations(GroupLives changed) {
         incarnations = changed;
+        promise();
+    }
+
+    /** Stores the state, and has Raft send nothing until that is durable. */
+    public void promise() {
         writeState(false);
         promisePosition = statePosition;
     }

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import io.minitable.core.Settings;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.ReplicationHost;
+import io.minitable.replication.SnapshotSink;
+import io.minitable.replication.StateMachine;
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
@@ -47,6 +49,24 @@ class HeapStoreTest {
 
         assertThat(state.save()).isEqualTo(COMMAND);
         assertThat(world.await(group.propose(COMMAND))).isTrue();
+    }
+
+    @Test
+    void theAppliedTermGoesWithASnapshotAndSurvivesARestart() {
+        VirtualProcess node = world.start("node", settings);
+        HeapStore<Boolean> store = new HeapStore<>(node, disk, _ -> new LastCommand());
+        StateMachine<Boolean> machine = store.create(GROUP, List.of(node.self()));
+        machine.enterTerm(7);
+        machine.skip(2);
+        SnapshotSink<Boolean> sink = store.receive(
+                        GROUP + 1, world.await(machine.snapshot().header()))
+                .orElseThrow();
+        world.await(sink.finish(2));
+        world.await(store.flush());
+
+        assertThat(new HeapStore<>(node, disk, _ -> new LastCommand()).load().values())
+                .extracting(StateMachine::appliedTerm)
+                .containsExactly(7L, 7L);
     }
 
     private static final class LastCommand implements HeapState<Boolean> {

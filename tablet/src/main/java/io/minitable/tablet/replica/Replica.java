@@ -287,18 +287,18 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         return tablet.appliedIndex();
     }
 
-        @Override
-        public long appliedTerm() {
-            return tablet.appliedTerm();
-        }
+    @Override
+    public long appliedTerm() {
+        return tablet.appliedTerm();
+    }
 
-        @Override
-        public void enterTerm(long term) {
-            tablet.enterTerm(term);
-        }
+    @Override
+    public void enterTerm(long term) {
+        tablet.enterTerm(term);
+    }
 
-        @Override
-        public Optional<GroupMembers> founders() {
+    @Override
+    public Optional<GroupMembers> founders() {
         return tablet.record().hasFounders() ? Optional.of(tablet.record().getFounders()) : Optional.empty();
     }
 

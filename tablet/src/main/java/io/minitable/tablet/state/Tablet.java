@@ -372,7 +372,7 @@ public final class Tablet {
     private TabletProgress progress(long index) {
         return TabletProgress.newBuilder()
                 .setAppliedIndex(index)
-.setAppliedTerm(index == 0 ? 0 : appliedTerm)
+                .setAppliedTerm(index == 0 ? 0 : appliedTerm)
                 .setLast(last)
                 .setUnchangedSince(unchangedSince)
                 .setRetryHorizon(retries.horizon())
