@@ -23,7 +23,12 @@ Most voters of later members that include the node now count too. `TwoHistoriesT
 
 **Cost.** The log has format 3, which earlier builds refuse. An entry takes 8 bytes more on disk and 4 on the wire, and a trimmed group's state record up to 512. Speed was not measured.
 
-**Left.** Entries that were written before this fix have no marks, and a restore of every voter with its memory and its date changes none. If the lost history has trimmed over 64 terms away, it is known only by running voters that lack those entries.
-Voters that have all just started then look exactly like two old disks beside a good one, for any bound on the terms. They take its snapshot, after their own rows are filed.
+**Beyond 64 terms.** Voters that have all just started look exactly like two old disks beside a good one, for any bound on the terms, and took the lost history's snapshot.
+Letting the majority win in doubt would lose writes to one old disk beside one server that was long down. But a tablet's time is replicated and never falls, and the history that went on is the later one.
+So reports now give the applied index and its time, and two replicas have parted if the one with more entries has the earlier time. That trusts no clock: a wrong one can only hide a parting.
+A replica that has not joined takes no offer of a snapshot while it is still applying its own log, which can delay one by 200 ms.
 
-**Test.** `TwoHistoriesTest`, which has that last case as a known bug, and `RestoredMemoryTest` for the jump.
+**Left.** Entries that were written before this fix have no marks, and a restore of every voter with its memory and its date changes none. Beyond 64 terms, voters that have all just started still take a lost history whose clock was ahead of theirs.
+So do the controllers, whose state gives no time. Their clock's ceiling might serve, but a ceiling that ever fell would part sound controllers, and that was not ruled out.
+
+**Test.** `TwoHistoriesTest`, and `RestoredMemoryTest` for the jump. `LongLostHistoryTest` has what is left as a known bug.

@@ -18,6 +18,11 @@ public interface StateMachine<R> {
     /** The term of that entry, which is stored with the index and goes with a snapshot. 0 if it is not known. */
     long appliedTerm();
 
+    /** The time as of that entry, on which all replicas agree and which never falls. 0 if the machine keeps none. */
+    default long appliedTime() {
+        return 0;
+    }
+
     /** Gives the term of the entry that is about to be applied or skipped. */
     void enterTerm(long term);
 

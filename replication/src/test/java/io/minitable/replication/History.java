@@ -41,4 +41,9 @@ final class History {
     void forget(long groupId) {
         states.remove(groupId);
     }
+
+    /** Allows terms to be given out again, as voters that go back in time do. */
+    void forgetLeaders() {
+        leaders.clear();
+    }
 }

@@ -3,7 +3,6 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.protocol.NodeRole;
-import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -76,10 +75,6 @@ class TwoHistoriesTest {
     }
 
     @Test
-    @KnownBug(
-            value =
-                    "voters that have all just started cannot tell a history that is over 64 terms ahead from their own",
-            failsWith = "the replicas that gave way")
     void soItDoesThoughAllRestartAndTheOtherHasTrimmedOver64Terms() {
         theHistoryOfMostVotersStaysThoughTheOtherHadMoreLeadersAndWrites(true, true, 100);
     }

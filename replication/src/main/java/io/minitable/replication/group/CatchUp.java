@@ -130,6 +130,10 @@ final class CatchUp<R> {
                 .setJoined(replica.hasJoined())
                 .setShapeIndex(replica.shapeIndex())
                 .addIncarnations(replica.incarnation().asKnown());
+        StateMachine<R> machine = replica.applier().machine();
+        if (machine != null) {
+            standing.setAppliedIndex(machine.appliedIndex()).setAppliedTime(machine.appliedTime());
+        }
         report(surroundings, log, asker, inquiry, standing);
         if ((log.isBlank() || replica.isAlone()) && contact == null) {
             contact = asker;
@@ -273,7 +277,9 @@ final class CatchUp<R> {
         if (report.getNonce() != replica.incarnation().nonce() || !replica.isOpen()) {
             return;
         }
-        if (report.getParted() || log.contradicts(new LogEnd(report.getCommitTerm(), report.getCommitIndex()))) {
+        if (report.getParted()
+                || log.contradicts(new LogEnd(report.getCommitTerm(), report.getCommitIndex()))
+                || isOutOfOrder(report)) {
             peers.remove(sender.getId());
             noteParted(sender, report);
             return;
@@ -294,7 +300,12 @@ final class CatchUp<R> {
             signOfLifeTick = ticker.now();
         }
         LogEnd end = new LogEnd(report.getLastTerm(), report.getLastIndex());
-        Peer peer = new Peer(sender, end, report.getSnapshotIndex(), ticker.now());
+        // A machine that is still replaying has yet to show which history it is of.
+        Peer peer = new Peer(
+                sender,
+                end,
+                replica.isApplying() && !replica.hasJoined() ? 0 : report.getSnapshotIndex(),
+                ticker.now());
         peers.put(sender.getId(), peer);
         if (!replica.hasJoined()) {
 
@@ -311,6 +322,23 @@ final class CatchUp<R> {
         if (report.getDamaged() && log.damage().exists() && !log.isBlank() && !fetching && !isTransferring()) {
             fetchEntries(peer, log.commitIndex());
         }
+    }
+
+    /**
+     * Whether the machine with more entries has the earlier time, which no one history allows. That tells a lost history from the
+     * one that went on after it, however many terms its log has forgotten.
+     */
+    private boolean isOutOfOrder(GroupMessage.Report report) {
+        StateMachine<R> machine = replica.applier().machine();
+        if (machine == null
+                || machine.appliedTime() == 0
+                || report.getAppliedTime() == 0
+                || report.getCommitTerm() == log.committedEnd().term()) {
+            return false;
+        }
+        return Long.signum(report.getAppliedIndex() - machine.appliedIndex())
+                        * Long.signum(report.getAppliedTime() - machine.appliedTime())
+                < 0;
     }
 
     /**

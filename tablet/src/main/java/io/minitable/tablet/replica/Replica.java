@@ -293,6 +293,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     }
 
     @Override
+    public long appliedTime() {
+        return keeper.store().isCorrupt() ? 0 : tablet.lastEntry();
+    }
+
+    @Override
     public void enterTerm(long term) {
         tablet.enterTerm(term);
     }
