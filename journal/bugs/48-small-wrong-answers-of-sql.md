@@ -21,7 +21,6 @@
 **Mended later.** PostgreSQL 18 reads an abbreviation by the session's zone if that zone has used it, so `'… CST'` in `Asia/Shanghai` was stored 14 hours late. Each abbreviation was read
 in each of PostgreSQL's zones, and `TimeZones` now lists those that have another meaning in all years. A default keeps the meaning that its literal had (`CornersOfSqlTest`).
 
-**Left.** A view keeps no modifiers, so other changes of one are still accepted; its answers are those of its new text. `HST` in Hawaii and `NZST` in New Zealand before about 1947, `KST` in Korea's years of +08:30,
-and `MSK` from 2011 to 2014 in former Soviet zones follow those zones' history in PostgreSQL, and not here. The library of zones has no abbreviations. The manual says so.
+**Left.** A view keeps no modifiers, so other changes of one are still accepted; its answers are those of its new text. The other abbreviations are in [their own file](abbreviations-of-the-sessions-zone.md).
 
 **Tests.** `SameAsPostgresTest.theRowsOfASetKeepTheirOrder`, the lines of `queries.sql` for these values, and `views.sql` and `defaults.sql` in `SchemaTest`.

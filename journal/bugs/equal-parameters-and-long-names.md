@@ -15,7 +15,8 @@ An outer aggregate in `HAVING EXISTS (… WHERE …)` gave the tester `42803`. T
 
 **Cost.** Not measured. DuckDB no longer aggregates below a join by itself.
 
-**Left.** `COPY` takes LF and CRLF in one input, which PostgreSQL refuses. Released versions take it, and no row is lost, so it stays and the manual says so. Keys that become equal when literals are folded, as in
-`ROLLUP (a + (1 + 1), a + 2)`, are still one key. PostgreSQL itself confuses some equal parameters in a plan for given values, so the test compares with its generic plan.
+**Mended later.** Keys that became equal when constants were folded, as in `ROLLUP (a + (1 + 1), a + 2)`, were one key. A folded operator or function is now part of a key's spelling, as a parameter is (`CornersOfSqlTest`).
+
+**Left.** `COPY` takes LF and CRLF in one input, which PostgreSQL refuses. Released versions take it, and no row is lost, so it stays and the manual says so. PostgreSQL itself confuses some equal parameters in a plan for given values, so the test compares with its generic plan.
 
 **Tests.** `SmallDifferencesTest` and `ProtocolCornersTest.onlyAPortalWithRowsCanBeExecutedAfterItsEnd`.

@@ -14,5 +14,6 @@
 **Cost.** Not measured. A set below a sort or an ordered aggregate is numbered by one thread. `set_config` beside a user's table, which used to work, is refused.
 
 **Mended later.** `SELECT set_config(…) FROM pg_settings WHERE …` ran whatever its condition was. It is now refused, unless the condition only names the same setting, as tools write it.
+It still ran for a name that has no row there, such as `my.x`. The binder now looks for the row, and makes no call without one. `width_bucket` took an array with a NULL bound, and now fails with `22004` (both in `CornersOfSqlTest`).
 
 **Tests.** The lines for these in `orders.sql`, `queries.sql` and `refused.sql` of `SameAsPostgresTest`, and in `defaults.sql` of `SchemaTest`.

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that need a table, a zone or a setting of their own. */
 class CornersOfSqlTest extends BesidePostgres {
@@ -21,7 +22,11 @@ class CornersOfSqlTest extends BesidePostgres {
         "America/Adak, BST",
         "Europe/Moscow, MST",
         "Asia/Tokyo, CST",
-        "-8, PST"
+        "-8, PST",
+        "CST-8, CST",
+        "<EST>+3:30, est",
+        "UTC+3, UTC",
+        "ABC-8, CST"
     })
     void anAbbreviationHasTheMeaningOfTheSessionsZone(String zone, String abbreviation) throws SQLException {
         try (Pair pair = connect()) {
@@ -31,6 +36,82 @@ class CornersOfSqlTest extends BesidePostgres {
                                 extract(epoch FROM ('2024-01-1' || i || ' 12:00 %1$s')::timestamptz),
                                 to_timestamp(i) AT TIME ZONE '%1$s', extract(epoch FROM date_trunc('day', to_timestamp(i), '%1$s'))
                             FROM generate_series(1, 2) i ORDER BY i""".formatted(abbreviation))).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "US/Hawaii, HST",
+        "Asia/Seoul, KST",
+        "Asia/Pyongyang, KST",
+        "Pacific/Auckland, NZST",
+        "Europe/Kyiv, MSK",
+        "Europe/Simferopol, MSK",
+        "America/Sao_Paulo, -03",
+        "America/Sao_Paulo, -04",
+        "Europe/Berlin, +02",
+        "-8, -08",
+        "5.5, +05:30",
+        "ABC+8, -08"
+    })
+    void anAbbreviationFollowsTheHistoryOfTheSessionsZone(String zone, String abbreviation) throws SQLException {
+        try (Pair pair = connect()) {
+            pair.run("SET TIME ZONE '" + zone + "'");
+            assertThat(pair.differences("""
+                            SELECT extract(epoch FROM day AT TIME ZONE '%1$s'), day AT TIME ZONE 'UTC' AT TIME ZONE '%1$s'
+                            FROM generate_series(timestamp '1925-01-01', '2020-01-01', '100 days') day""".formatted(abbreviation))).isEmpty();
+        }
+    }
+
+    @Test
+    void aViewKeepsTheMeaningThatItsAbbreviationHad() throws SQLException {
+        try (Pair pair = connect()) {
+            pair.run(
+                    "SET TIME ZONE 'CST-8'",
+                    "CREATE VIEW corner_zone AS SELECT timestamptz '2100-01-01 00:00 CST' AS at",
+                    "SET TIME ZONE 'UTC'");
+            assertThat(pair.differences("SELECT extract(epoch FROM at) FROM corner_zone"))
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"my.x, 1", "timezone, Asia/Tokyo"})
+    void setConfigRunsOnlyForARow(String name, String value) throws SQLException {
+        try (Pair pair = connect()) {
+            pair.run(
+                    "SET TIME ZONE 'UTC'",
+                    "SELECT set_config('%1$s', '%2$s', false) FROM pg_settings WHERE name = '%1$s'"
+                            .formatted(name, value));
+            assertThat(pair.differences("SELECT current_setting('" + name + "', true)"))
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"i / 10.0", "i", "nullif(i, 31) / 10.0", "nullif(i, 31)"})
+    void aNullBoundIsRefusedUnlessTheValueIsNull(String value) throws SQLException {
+        try (Pair pair = connect()) {
+            assertThat(pair.differences(
+                            "SELECT width_bucket(" + value + ", ARRAY[1, NULL, 3]) FROM generate_series(31, 31) i"))
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a + 2, a + (1 + 1)",
+        "a + (0 + 2), a + (1 + 1)",
+        "a + 2, a + '2'",
+        "a + -2, a + (-2)",
+        "a::text || 'bc', a::text || ('b' || 'c')"
+    })
+    void keysAreOneOnlyIfTheirConstantsAreWrittenAlike(String one, String other) throws SQLException {
+        try (Pair pair = connect()) {
+            assertThat(pair.differences(
+                            "SELECT %1$s, %2$s FROM generate_series(1, 2) a GROUP BY ROLLUP (%1$s, %2$s) ORDER BY 1, 2"
+                                    .formatted(one, other)))
+                    .isEmpty();
         }
     }
 

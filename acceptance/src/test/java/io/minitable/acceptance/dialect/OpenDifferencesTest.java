@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,42 +22,6 @@ class OpenDifferencesTest extends BesidePostgres {
     void aListOfFloatingNumericsIsCompared(String sql) throws SQLException {
         try (Pair both = connect()) {
             assertThat(both.differences(sql)).isEmpty();
-        }
-    }
-
-    @Test
-    @KnownBug(
-            value = "the abbreviation in a POSIX zone of the session is not known",
-            failsWith = "the zone's own offset")
-    void aPosixZoneDefinesItsAbbreviation() throws SQLException {
-        try (Pair both = connect()) {
-            both.run("SET timezone = 'CST-8'");
-            assertThat(both.differences("SELECT extract(epoch FROM '2024-01-01 12:00 CST'::timestamptz)::bigint"))
-                    .as("the zone's own offset")
-                    .isEmpty();
-        }
-    }
-
-    @Test
-    @KnownBug(value = "set_config runs though pg_settings has no such row", failsWith = "a setting that no row has set")
-    void setConfigRunsOnlyForARow() throws SQLException {
-        try (Pair both = connect()) {
-            both.run("SELECT set_config('my.x', '1', false) FROM pg_settings WHERE name = 'my.x'");
-            assertThat(both.differences("SELECT current_setting('my.x', true)"))
-                    .as("a setting that no row has set")
-                    .isEmpty();
-        }
-    }
-
-    @Test
-    @KnownBug(value = "width_bucket takes a NULL bound", failsWith = "22004")
-    void aNullBoundIsRefused() throws SQLException {
-        try (Pair both = connect()) {
-            assertThat(Answer.of(
-                                    both.actual(),
-                                    "SELECT width_bucket(i / 10.0, ARRAY[1, NULL, 3]) FROM generate_series(31, 31) i")
-                            .state())
-                    .isEqualTo("22004");
         }
     }
 }

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBColumnType;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public enum JavaFunction {
     /** Microseconds since 1970 on this server's clock. */
     CLOCK(_ -> Long.toString(Micros.of(Instant.now()))),
+
+    /** A number that is larger each time. */
+    TICK(_ -> tick()),
 
     /** A {@link CalendarSeries}: its four components, and then the three arguments of its method. */
     CALENDAR_SERIES(given -> new CalendarSeries(
@@ -76,6 +80,8 @@ public enum JavaFunction {
     JSONB_WITHOUT_NULLS(given -> JsonbWriter.withoutNulls(Json.of(given[0]))),
     JSONB_PRETTY(given -> JsonbWriter.pretty(Json.of(given[0])));
 
+    private static final AtomicLong TICKS = new AtomicLong();
+
     /** As long as the largest row. */
     private static final int MAX_ARGUMENT_CHARACTERS = 1 << 20;
 
@@ -107,6 +113,10 @@ public enum JavaFunction {
                 .collect(joining(", ", sqlName() + "(", ")"));
     }
 
+    private static String tick() {
+        return Long.toString(TICKS.incrementAndGet());
+    }
+
     private String sqlName() {
         return "java_" + name().toLowerCase(Locale.ROOT);
     }
@@ -119,7 +129,7 @@ public enum JavaFunction {
                         .withVarArgs(text)
                         .withReturnType(text)
                         .withVectorizedFunction(function::applyToRows);
-                (function == CLOCK ? builder.withVolatile() : builder).register(engine);
+                (function == CLOCK || function == TICK ? builder.withVolatile() : builder).register(engine);
             }
         }
     }

@@ -16,6 +16,7 @@ import java.time.zone.ZoneOffsetTransitionRule;
 import java.time.zone.ZoneOffsetTransitionRule.TimeDefinition;
 import java.time.zone.ZoneRules;
 import java.time.zone.ZoneRulesProvider;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -45,11 +47,29 @@ public final class Regions {
             .flatMap(Set::stream)
             .sorted()
             .toList();
+
+    /** What abbreviations have meant in single zones: the first offset, and then each change's instant and offset. */
+    private static final Map<String, String> HISTORIES = Map.of(
+            "HST/Honolulu", "-10:30 1947-06-08T12:30:00Z -10",
+            "KST/Pyongyang", "+08:30 1945-08-23T15:00:00Z +09 2015-08-14T15:00:00Z +08:30 2018-05-04T15:00:00Z +09",
+            "KST/Seoul", "+08:30 1945-09-07T15:00:00Z +09 1954-03-20T15:00:00Z +08:30 1961-08-09T15:30:00Z +09",
+            "MSK/Simferopol", "+03 2014-03-29T22:00:00Z +04 2014-10-25T22:00:00Z +03",
+            "NZST/Auckland", "+12:30 1928-10-13T14:30:00Z +12");
+
+    /** All that {@link #find} knows, in order. */
+    static final List<String> ALL =
+            Stream.concat(NAMES.stream(), HISTORIES.keySet().stream()).sorted().toList();
+
     private static final Map<String, String> IDS =
-            NAMES.stream().collect(toUnmodifiableMap(name -> name.toLowerCase(Locale.ROOT), name -> PREFIX + name));
+            ALL.stream().collect(toUnmodifiableMap(name -> name.toLowerCase(Locale.ROOT), name -> PREFIX + name));
+
+    /** It parts the label of a fixed offset from its seconds. */
+    private static final String AFTER_LABEL = "~";
+
+    private static final Map<String, ZoneId> LABELLED = new ConcurrentHashMap<>();
 
     static {
-        ZoneRulesProvider.registerProvider(new Provider());
+        ZoneRulesProvider.registerProvider(new Provider(Set.copyOf(IDS.values()), Regions::rulesOf));
     }
 
     private Regions() {}
@@ -80,7 +100,22 @@ public final class Regions {
 
     /** The zone, or the offset, that {@link #nameOf} was given. */
     public static ZoneId restored(String name) {
-        return find(name).orElseGet(() -> ZoneId.of(name));
+        String[] parts = name.split(AFTER_LABEL, -1);
+        return parts.length == 2
+                ? labelled(parts[0], ZoneOffset.ofTotalSeconds(Integer.parseInt(parts[1])))
+                : find(name).orElseGet(() -> ZoneId.of(name));
+    }
+
+    /** A fixed offset that carries a label of letters. Each is kept for good, so the caller must bound their number. */
+    public static ZoneId labelled(String label, ZoneOffset offset) {
+        return LABELLED.computeIfAbsent(PREFIX + label + AFTER_LABEL + offset.getTotalSeconds(), id -> {
+            ZoneRulesProvider.registerProvider(new Provider(Set.of(id), _ -> offset.getRules()));
+            return ZoneId.of(id);
+        });
+    }
+
+    public static boolean hasLabel(ZoneId zone, String label) {
+        return zone.getId().startsWith(PREFIX + label + AFTER_LABEL);
     }
 
     private static String nameOf(String id) {
@@ -108,17 +143,40 @@ public final class Regions {
         return org.threeten.bp.zone.ZoneRulesProvider.getRules(UNIVERSAL.contains(name) ? "Etc/UTC" : name, true);
     }
 
+    private static ZoneRules rulesOf(String name) {
+        String history = HISTORIES.get(name);
+        if (history == null) {
+            return Provider.rules(carried(name));
+        }
+        String[] words = history.split(" ", -1);
+        List<ZoneOffsetTransition> changes = new ArrayList<>();
+        for (int i = 1; i < words.length; i += 2) {
+            ZoneOffset before = ZoneOffset.of(words[i - 1]);
+            changes.add(ZoneOffsetTransition.of(
+                    LocalDateTime.ofInstant(Instant.parse(words[i]), before), before, ZoneOffset.of(words[i + 1])));
+        }
+        ZoneOffset first = ZoneOffset.of(words[0]);
+        return ZoneRules.of(first, first, List.of(), changes, List.of());
+    }
+
     private static final class Provider extends ZoneRulesProvider {
+        private final Set<String> ids;
+        private final Function<String, ZoneRules> rulesByName;
         private final Map<String, ZoneRules> converted = new ConcurrentHashMap<>();
+
+        Provider(Set<String> ids, Function<String, ZoneRules> rulesByName) {
+            this.ids = ids;
+            this.rulesByName = rulesByName;
+        }
 
         @Override
         protected Set<String> provideZoneIds() {
-            return Set.copyOf(IDS.values());
+            return ids;
         }
 
         @Override
         protected ZoneRules provideRules(String id, boolean forCaching) {
-            return converted.computeIfAbsent(id, _ -> rules(carried(nameOf(id))));
+            return converted.computeIfAbsent(id, _ -> rulesByName.apply(nameOf(id)));
         }
 
         @Override

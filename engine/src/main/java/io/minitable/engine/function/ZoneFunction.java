@@ -23,7 +23,7 @@ public enum ZoneFunction {
 
     /** What stands for a zone within one query. */
     public static int numberOf(String name) {
-        return Collections.binarySearch(Regions.names(), Regions.nameOf(Regions.named(name)));
+        return Collections.binarySearch(Regions.ALL, Regions.nameOf(Regions.named(name)));
     }
 
     /** The SQL of a call, given that of a timestamp and of a zone's number. */
@@ -68,7 +68,7 @@ public enum ZoneFunction {
             }
             if (numbers.getLong(row) != known) {
                 known = numbers.getLong(row);
-                zone = Regions.named(Regions.names().get((int) known));
+                zone = Regions.named(Regions.ALL.get((int) known));
             }
             results.setLong(row, apply(times.getLong(row), zone));
         }

@@ -36,7 +36,7 @@ final class BindContext implements Typing.Session {
     private final Effects effects = new Effects();
     private final Relations relations = new Relations(this);
     private final Map<Variable, List<Variable>> primaryKeys = new HashMap<>();
-    private final List<Integer> usedParameters = new ArrayList<>();
+    private final List<Object> spelling = new ArrayList<>();
 
     private int draws;
     private BiConsumer<String, Scalar.Constant> literals = (_, _) -> {};
@@ -89,16 +89,16 @@ final class BindContext implements Typing.Session {
         while (parameterTypes.size() < number) {
             parameterTypes.add(PgType.UNKNOWN);
         }
-        usedParameters.add(number);
+        spelling.add(number);
         SqlType type = SqlType.of(parameterTypes.get(number - 1));
         return parameterValues == null
                 ? new Scalar.Parameter(number, type)
                 : Scalars.constant(parameterValues.get(number - 1), type);
     }
 
-    /** The number of each parameter that has been bound so far, in that order. */
-    List<Integer> usedParameters() {
-        return usedParameters;
+    /** What constants do not show, in the order of binding: the numbers of parameters, and what {@link TwinExpressions} adds. */
+    List<Object> spelling() {
+        return spelling;
     }
 
     List<PgType> parameterTypes() {

@@ -14,7 +14,7 @@ public final class Binder {
 
     public static BoundQuery bindQuery(Query query, Namespace namespace, Parameters parameters) {
         BindContext context = new BindContext(namespace, parameters);
-        context.effects().allowIn(query);
+        context.effects().allowIn(query, namespace);
         return bind(query, context);
     }
 

@@ -74,6 +74,9 @@ final class CallBinder {
                     ? Builtins.undefined(call.name().toString(), Typing.kinds(expressions.bindAll(call.arguments())))
                     : Failures.wrongKind(call.name() + " is not an aggregate or window function");
         }
+        if (context.effects().skips(call) && !context.describing()) {
+            return new Constant(null, SqlType.TEXT);
+        }
         context.effects().check(call);
         String name = call.name().name();
         if (name.matches("_pg_truetyp(id|mod)")

@@ -6,6 +6,7 @@ import io.minitable.sql.syntax.Expression.Call;
 import io.minitable.sql.syntax.Expression.LiteralKind;
 import io.minitable.sql.syntax.FromItem;
 import io.minitable.sql.syntax.Query;
+import io.minitable.sql.tree.Table;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -17,9 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** {@code set_config} runs while its statement is bound, so it is allowed only where the statement is sure to reach it. */
 final class Effects {
     private final Set<Call> reached = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Call> skipped = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** For a query that will be run. */
-    void allowIn(Query query) {
+    void allowIn(Query query, Namespace namespace) {
         if (!(query.body() instanceof Query.Select select)
                 || !isAbsentOr(query.limit(), LiteralKind.NUMBER, "[1-9][0-9]*")
                 || query.offset() != null
@@ -27,15 +29,25 @@ final class Effects {
             return;
         }
         boolean keepsAll = isAbsentOr(select.where(), LiteralKind.BOOLEAN, "true");
-        boolean readsSettings =
-                select.from().size() == 1 && isOfSettings(select.from().getFirst());
-        if (keepsAll && (readsSettings || select.from().isEmpty())) {
+        Table.Virtual settings = select.from().size() == 1 && query.with().isEmpty()
+                ? settingsIn(select.from().getFirst(), namespace)
+                : null;
+        if (keepsAll && (settings != null || select.from().isEmpty())) {
             select.items().forEach(item -> allowIn(item.value()));
-        } else if (readsSettings) {
-            select.items().stream()
+        } else if (settings != null) {
+            List<Call> calls = select.items().stream()
                     .map(Query.Item::value)
                     .filter(item -> setsWhatIsAskedFor(item, select.where()))
-                    .forEach(this::allowIn);
+                    .map(Call.class::cast)
+                    .toList();
+            if (calls.stream().allMatch(call -> hasRowFor(call, settings))) {
+                calls.forEach(this::allowIn);
+            } else if (calls.size() == select.items().size()
+                    && select.groupBy().isEmpty()
+                    && query.order().isEmpty()) {
+                reached.addAll(calls);
+                skipped.addAll(calls);
+            }
         } else if (keepsAll && select.from().size() == 1) {
             allowIn(select.from().getFirst());
         }
@@ -56,9 +68,10 @@ final class Effects {
         }
     }
 
-    /** Tools ask {@code WHERE name = '…'} whether the server has the setting, which the call finds out too. */
+    /** Tools ask {@code WHERE name = '…'} whether the server has the setting. */
     private static boolean setsWhatIsAskedFor(Expression item, @Nullable Expression condition) {
         return item instanceof Call call
+                && isSetConfig(call)
                 && !call.arguments().isEmpty()
                 && condition instanceof Expression.Operator test
                 && test.name().equals("=")
@@ -68,11 +81,20 @@ final class Effects {
                 && name.equals(call.arguments().getFirst());
     }
 
-    private static boolean isOfSettings(FromItem item) {
-        return item instanceof FromItem.Aliased aliased
-                ? isOfSettings(aliased.item())
-                : item instanceof FromItem.TableName table
-                        && table.name().name().equals("pg_settings");
+    private static boolean hasRowFor(Call call, Table.Virtual settings) {
+        String name = ((Expression.Literal) call.arguments().getFirst()).text();
+        return settings.rows().get().stream().anyMatch(row -> name.equals(row[0]));
+    }
+
+    private static Table.@Nullable Virtual settingsIn(FromItem item, Namespace namespace) {
+        if (item instanceof FromItem.Aliased aliased) {
+            return aliased.columns().isEmpty() ? settingsIn(aliased.item(), namespace) : null;
+        }
+        return item instanceof FromItem.TableName table
+                        && table.name().name().equals("pg_settings")
+                        && namespace.table(table.name()).orElse(null) instanceof Table.Virtual settings
+                ? settings
+                : null;
     }
 
     /** It does not recurse, since the depth of the expression has not been checked yet. */
@@ -93,8 +115,17 @@ final class Effects {
         }
     }
 
+    private static boolean isSetConfig(Call call) {
+        return call.name().name().equals("set_config");
+    }
+
+    /** Whether the call is in the list of a query that is sure to have no rows. */
+    boolean skips(Call call) {
+        return skipped.contains(call);
+    }
+
     void check(Call call) {
-        if (call.name().name().equals("set_config") && !reached.contains(call)) {
+        if (isSetConfig(call) && !reached.contains(call)) {
             throw Errors.unsupported(
                     "set_config under a condition, beside a table or in EXPLAIN",
                     "Call it in a SELECT of its own, or use SET.");

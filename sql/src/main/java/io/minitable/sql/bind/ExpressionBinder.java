@@ -196,7 +196,11 @@ final class ExpressionBinder {
                         : scope.arguments().get(parameter.number() - 1);
             case ColumnName name -> context.relations().noteRead(scope.resolve(name.parts()));
             case Operator operator -> operator(operator);
-            case Call call -> new CallBinder(context, this, windows).bind(call);
+            case Call call ->
+                noted(
+                        new CallBinder(context, this, windows).bind(call),
+                        call.name().name(),
+                        List.of());
             case Cast cast -> cast(cast);
             case Case choice -> choice(choice);
             case InList list -> comparisons().in(list);
@@ -265,8 +269,16 @@ final class ExpressionBinder {
                                                 .skip(1)
                                                 .map(index -> typing.require("array subscript", index, PgType.INT4)))
                                 .toList());
-            default -> typing.call(name, values);
+            // A sign is part of its number, in PostgreSQL too.
+            default -> values.size() == 1 ? typing.call(name, values) : noted(typing.call(name, values), name, values);
         };
+    }
+
+    private Scalar noted(Scalar result, String name, List<Scalar> operands) {
+        if (twins != null && result instanceof Constant) {
+            twins.noteFolded(name, operands);
+        }
+        return result;
     }
 
     private Scalar cast(Cast cast) {

@@ -12,29 +12,37 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * Keeps apart the expressions of one select that are equal only because of the values of their parameters. A grouping set makes
- * NULL of a key that it leaves out, and so can tell {@code a + $1} from {@code a + $2}. Each twin gets one {@code coalesce} more.
+ * Keeps apart the expressions of one select that are equal only because their parameters and constants have been worked out. A grouping
+ * set makes NULL of a key that it leaves out, and so can tell {@code a + $1} from {@code a + $2}, and {@code a + 2} from
+ * {@code a + (1 + 1)}. Each twin gets one {@code coalesce} more.
  */
 final class TwinExpressions {
     private final BindContext context;
 
-    /** For each value, the lists of parameters that it was written with. */
-    private final Map<Scalar, List<List<Integer>>> spellings = new HashMap<>();
+    /** For each value, the ways in which it was written. */
+    private final Map<Scalar, List<List<Object>>> spellings = new HashMap<>();
 
     TwinExpressions(BindContext context) {
         this.context = context;
     }
 
+    /** Hears of an operator or a function that has become a constant. */
+    void noteFolded(String name, List<Scalar> operands) {
+        context.spelling().add(name);
+        operands.forEach(operand -> context.spelling()
+                .add(operand instanceof Constant constant ? String.valueOf(constant.value()) : operand));
+    }
+
     /** A constant operand stays one, as some functions need that. */
     Scalar operand(Supplier<Scalar> binder) {
-        int start = context.usedParameters().size();
+        int start = context.spelling().size();
         Scalar value = binder.get();
         return value instanceof Constant ? value : apart(value, start);
     }
 
     /** A whole key or item of the select list, where a constant can be a key too. */
     Scalar whole(Supplier<Scalar> binder) {
-        int start = context.usedParameters().size();
+        int start = context.spelling().size();
         Scalar value = binder.get();
         return value instanceof Constant ? apart(value, start) : value;
     }
@@ -48,9 +56,9 @@ final class TwinExpressions {
                         || ArrayFunctions.returnsSet(part))) {
             return value;
         }
-        List<Integer> used = context.usedParameters();
-        List<Integer> spelling = List.copyOf(used.subList(start, used.size()));
-        List<List<Integer>> known = spellings.computeIfAbsent(value, _ -> new ArrayList<>());
+        List<Object> used = context.spelling();
+        List<Object> spelling = List.copyOf(used.subList(start, used.size()));
+        List<List<Object>> known = spellings.computeIfAbsent(value, _ -> new ArrayList<>());
         if (known.isEmpty() && (value instanceof Variable || value instanceof Constant)) {
             // A bare column or literal stays as it is.
             known.add(List.of());

@@ -103,6 +103,8 @@ record Decisions(RecipeSource source, RecipeSource plain, boolean textOnly, Effo
                         .map(bound -> Scalars.cast(
                                 compared(new Call(">=", List.of(value, bound), SqlType.BOOLEAN)), SqlType.INTEGER))
                         .reduce((one, other) -> Scalars.call("+", one, other)))
+                // The call itself tells a NULL value from a NULL bound, which is an error.
+                .map(count -> Scalars.call("coalesce", count, call))
                 .orElseGet(() -> new Placings(source).inArray(call));
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.sql.emit;
 
+import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;
@@ -68,7 +69,8 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
                         .map(found ->
                                 new Placed(new Limit(found.sorted(), limit.count(), limit.offset()), found.order));
             case Recursion recursion
-            when ofAnyRows && !isCorrelated(recursion) && canEnd(recursion) -> Optional.of(asTheyCome(recursion));
+            when ofAnyRows && canEnd(recursion) ->
+                Optional.of(isCorrelated(recursion) ? ticked(recursion) : asTheyCome(recursion));
             case Windowing windowing -> windowed(windowing);
             case Filter filter ->
                 placed(filter.input())
@@ -247,6 +249,14 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
 
     private Placed numbered(Relation rows) {
         return placed(rows).orElseGet(() -> asTheyCome(rows));
+    }
+
+    /** DuckDB yields the rounds of all outer rows together, and a window would part them by an unstable sort before it counts. */
+    private Placed ticked(Recursion recursion) {
+        Binding tick = variables.bind(
+                "tick",
+                new Scalar.Raw("CAST(" + JavaFunction.TICK.sql("''") + " AS BIGINT)", List.of(), SqlType.BIGINT));
+        return new Placed(Widening.with(recursion, List.of(tick)), List.of(ascending(tick.variable())));
     }
 
     private Placed asTheyCome(Relation rows) {

@@ -41,6 +41,9 @@ record ShortenSources(ToLongFunction<Relation> counter, UnaryOperator<Relation> 
 
     private static final int GROWTH = 4;
 
+    /** With so many more in a trial, the chance that the real run has too few is below 10⁻⁴⁰. */
+    private static final int SPARE_ROWS = 300;
+
     static Relation apply(Relation query, ToLongFunction<Relation> counter) {
         return Trees.contains(query, ShortenSources::isSource)
                 ? new ShortenSources(counter, part -> part).rewrite(query)
@@ -78,17 +81,39 @@ record ShortenSources(ToLongFunction<Relation> counter, UnaryOperator<Relation> 
         long enough = steps.stream()
                 .filter(step -> !(step instanceof Project || step instanceof Windowing))
                 .findFirst()
-                .map(dropping -> enough(dropping, found, wanted))
+                .map(dropping -> enoughAlways(dropping, found, wanted))
                 .orElse(wanted);
         return enough == Long.MAX_VALUE ? limit : withFirst(enough, limit);
     }
 
+    /** A trial that draws random numbers says something of the real run only if each row has its own luck, and far more come through. */
+    private long enoughAlways(Relation rows, Relation source, long wanted) {
+        Relation whole = context.apply(rows);
+        if (!Trees.outerVariables(whole).isEmpty()) {
+            return Long.MAX_VALUE;
+        } else if (!Trees.containsScalar(whole, Scalars::isVolatile)) {
+            return enough(rows, source, wanted);
+        }
+        return drawsForEachRow(rows)
+                ? enough(rows, source, LongMath.saturatedAdd(LongMath.saturatedMultiply(wanted, GROWTH), SPARE_ROWS))
+                : Long.MAX_VALUE;
+    }
+
+    private boolean drawsForEachRow(Relation rows) {
+        if (isSource(rows)) {
+            return !draws(rows);
+        }
+        return (rows instanceof Project || rows instanceof Filter)
+                && !Trees.hasScalar(rows, part -> part instanceof Subquery subquery && draws(subquery.relation()))
+                && drawsForEachRow(rows.inputs().getFirst());
+    }
+
+    private boolean draws(Relation rows) {
+        return Trees.containsScalar(context.apply(rows), Scalars::isVolatile);
+    }
+
     /** How many of the source's rows give the wanted ones, or {@link Long#MAX_VALUE} for all. The last trial stops short of an error. */
     private long enough(Relation rows, Relation source, long wanted) {
-        Relation whole = context.apply(rows);
-        if (!Trees.outerVariables(whole).isEmpty() || Trees.containsScalar(whole, Scalars::isVolatile)) {
-            return Long.MAX_VALUE;
-        }
         long tooFew = 0;
         long tooMany = Long.MAX_VALUE;
         for (long tried = wanted; tooFew < tried && tried < tooMany; ) {

@@ -132,7 +132,9 @@ public final class ArrayFunctions {
                 "width_bucket(element, array) int4",
                 call -> CompareKeys.fill(
                         call,
-                        "CASE WHEN {0} IS NOT NULL THEN len(list_filter(key({1}), lambda bound: bound <= key({0}))) END"));
+                        "CASE WHEN {0} IS NULL THEN NULL WHEN list_count({1}) < len({1}) THEN "
+                                + Template.error("22004", "thresholds array must not contain NULLs")
+                                + " ELSE len(list_filter(key({1}), lambda bound: bound <= key({0}))) END"));
         registry.define("&&(array, array) bool", call -> CompareKeys.fill(call, "list_has_any(key({0}), key({1}))"));
         registry.defineLenient(
                 "equals any(element, array) bool",

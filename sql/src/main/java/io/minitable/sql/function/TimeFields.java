@@ -6,6 +6,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
+import io.minitable.sql.value.TimeZones;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -63,7 +64,7 @@ public final class TimeFields {
         registry.expand("date_trunc(text, timestamptz, text) timestamptz", (typing, arguments) -> {
             Scalar zone = arguments.getLast();
             return zone instanceof Constant(String name, var _)
-                    ? truncateIn(Zones.named(name, typing.zone()), arguments)
+                    ? truncateIn(TimeZones.parseInValue(name, typing.zone()), arguments)
                     : typing.call(
                             "timezone",
                             zone,

@@ -3,6 +3,7 @@ package io.minitable.sql.function;
 import io.minitable.engine.function.JavaFunction;
 import io.minitable.engine.function.Regions;
 import io.minitable.engine.function.ZoneFunction;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
@@ -12,6 +13,7 @@ import io.minitable.sql.value.TimeZones;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /** Moves between instants and local times. A fixed offset is an addition; only a region needs the rules of {@link Regions}. */
@@ -64,7 +66,12 @@ final class Zones {
             return Scalars.cast(
                     Scalars.call(toLocal ? "+" : "-", Scalars.cast(value, SqlType.TIMESTAMP), zone), result);
         } else if (zone instanceof Constant(String name, var _)) {
-            return toLocal ? toLocal(value, named(name, session)) : toInstant(value, named(name, session));
+            ZoneId named = TimeZones.parseInValue(name, session);
+            return toLocal ? toLocal(value, named) : toInstant(value, named);
+        } else if (Regions.hasLabel(session, "utc") && !session.normalized().equals(ZoneOffset.UTC)) {
+            throw Errors.unsupported(
+                    "a computed time zone in a session whose own zone redefines UTC",
+                    "Set the session's zone to a name such as Europe/Paris, or to a number of hours.");
         }
         return Scalars.call(toLocal ? "to local" : "to instant", value, Scalars.call("region name", zone));
     }
@@ -125,10 +132,5 @@ final class Zones {
                 Scalars.call("is local time", text),
                 toInstant(new Scalar.Cast(text, SqlType.TIMESTAMP), zone),
                 Scalars.call("read instant", text, Constant.text(Regions.nameOf(zone))));
-    }
-
-    /** A bare offset is read as POSIX does, so {@code '+03'} lies west of Greenwich. */
-    static ZoneId named(String name, ZoneId session) {
-        return TimeZones.parseInValue(name.matches("[-+0-9:.]+") ? "UTC" + name : name, session);
     }
 }

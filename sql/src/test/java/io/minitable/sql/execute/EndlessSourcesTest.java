@@ -59,26 +59,35 @@ class EndlessSourcesTest extends OnCrawlTables {
         assertThat(firstColumn(query)).isEqualTo("7 8");
     }
 
-    @Test
-    @KnownBug(value = "the rows of a correlated recursion carry no order", failsWith = "the order of the rounds")
-    void aCorrelatedRecursionKeepsItsOrderBesideASubquery() {
+    @ParameterizedTest
+    @ValueSource(strings = {"UNION ALL", "UNION"})
+    void aCorrelatedRecursionKeepsItsOrderBesideASubquery(String union) {
         assertThat(
                         firstColumn(
-                                "SELECT ARRAY(WITH RECURSIVE r (n) AS (SELECT a UNION ALL SELECT n - 1 FROM r WHERE n > 1)"
+                                "SELECT ARRAY(WITH RECURSIVE r (n) AS (SELECT a " + union
+                                        + " SELECT n - 1 FROM r WHERE n > 1)"
                                         + " SELECT n FROM r WHERE EXISTS (SELECT FROM events WHERE site = n)) FROM generate_series(3, 9, 3) a"))
                 .as("the order of the rounds")
                 .isEqualTo("[3, 2, 1] [6, 5, 4, 3, 2, 1] [9, 8, 7, 6, 5, 4, 3, 2, 1]");
     }
 
-    /** The source fails long after the rows that are taken, which shows that it was read on. */
+    /** The source fails long after the rows that are taken, which shows whether it was read on. */
     @Test
-    @KnownBug(value = "a limit does not end a source under random() and a subquery", failsWith = "division by zero")
     void aLimitEndsASourceThatIsFilteredAtRandom() {
         assertThat(
                         firstColumn(
                                 "SELECT n FROM generate_series(1, 3000000) n"
                                         + " WHERE n + 0 / (3000000 - n) + (random() > 2)::int NOT IN (SELECT hits FROM events) LIMIT 1"))
                 .isEqualTo("7");
+    }
+
+    @Test
+    @KnownBug(value = "a limit does not end a source whose condition uses an outer row", failsWith = "division by zero")
+    void aLimitEndsASourceThatIsFilteredByAnOuterRow() {
+        assertThat(firstColumn(
+                        "SELECT (SELECT n FROM generate_series(1, 3000000) n WHERE n + 0 / (3000000 - n) > a LIMIT 1)"
+                                + " FROM generate_series(1, 2) a"))
+                .isEqualTo("2 3");
     }
 
     private static String firstColumn(String query) {
