@@ -19,7 +19,9 @@ A change that does without a gateway's word now counts only on saved catalogs. A
 **Cost.** One log entry for each tablet and `ALTER TABLE`, also once after the upgrade, and the schema in each such tablet's record. Each `ALTER TABLE` takes up to a tick longer, which was not measured.
 Each node makes one more call for each version of the catalog.
 
-**What is left.** A tablet that has no leader while a column is added, and whose servers then restart without controllers, does not fill in that column's default for a table that was opened before.
+**Defaults had the same gap,** found by review. A change of a default, or a new column with one that is not a constant, succeeded though a tablet had no leader. Servers that had not heard of it could then elect one, and
+wrote rows of an open `Table` without that default. Nothing that they hold can tell them, so such a change now ends like a drop, with `40003` after 20 s. So does a statement that finds nothing to change in a table
+with a dropped column or such a default, since it may be a repeat. A constant default of a new column needs no tablet, and still does not wait.
 
 **Test.** `DroppedColumnTest`, which replaces an expected failure that had no controllers to wait. `CutOffGatewayTest.serversThatHaveNotSavedAChangeDoNotCount`.
 `ClientWritesTest.aServerThatHasNoCatalogYetRefusesValuesForADroppedColumn`.

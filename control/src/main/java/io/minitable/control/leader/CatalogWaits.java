@@ -10,7 +10,6 @@ import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
-import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -150,30 +149,41 @@ final class CatalogWaits {
             return Operation.done();
         }
         long version = alteredVersions.of(requestId, table.get().descriptor()::getAlteredVersion);
-        boolean drops = countDropped(change.getAfter()) > countDropped(change.getBefore());
+        boolean bindsWrites = bindsOlderWriters(change);
         Optional<String> obstacle = term.directory().table(table.get().id()).orElseThrow().tablets().stream()
                 .map(TabletEntry::getTablet)
                 .filter(tablet -> !tablet.getFrozen()
                         && tablets.status(tablet.getTabletId()).report().getAlteredVersion() < version)
-                .filter(tablet -> drops || tablets.leader(tablet).isPresent())
+                .filter(tablet -> bindsWrites || tablets.leader(tablet).isPresent())
                 .map(tablet ->
                         "tablet " + tablet.getTabletId() + " has not recorded the change " + tablets.troubles(tablet))
                 .findFirst();
         if (obstacle.isPresent() && isWithin(PATIENCE, requestId)) {
             return Operation.waiting(obstacle.get());
         }
-        if (obstacle.isPresent() && drops) {
+        if (obstacle.isPresent() && bindsWrites) {
             throw SqlState.OUTCOME_UNKNOWN.error(
-                    "the column is gone, but " + obstacle.get(),
-                    "Until it has, it may take values for the column from Java clients that opened the table before.");
+                    "the columns were changed, but " + obstacle.get(),
+                    "Until it has, it may go by the old columns and defaults for Java clients that opened the table before.");
         }
         return Operation.done(obstacle.orElse(""));
     }
 
-    private static long countDropped(SchemaDescriptor schema) {
-        return schema.getColumnsList().stream()
-                .filter(ColumnDescriptor::getDropped)
-                .count();
+    /**
+     * Whether tablets must now refuse or fill in other cells of rows that were made for earlier columns. A change that finds nothing to
+     * do may repeat one that ended with 40003.
+     */
+    private static boolean bindsOlderWriters(AlterTable change) {
+        List<ColumnDescriptor> before = change.getBefore().getColumnsList();
+        List<ColumnDescriptor> after = change.getAfter().getColumnsList();
+        boolean isRepeat = before.equals(after);
+        return IntStream.range(0, after.size()).anyMatch(position -> {
+            ColumnDescriptor was = isRepeat || position >= before.size()
+                    ? ColumnDescriptor.getDefaultInstance()
+                    : before.get(position);
+            ColumnDescriptor is = after.get(position);
+            return is.getDropped() != was.getDropped() || !is.getDefaultSql().equals(was.getDefaultSql());
+        });
     }
 
     private OperationResponse awaitTablets(long requestId, CatalogChange change, long tableId) {

@@ -68,6 +68,29 @@ class DroppedColumnTest {
     }
 
     @Test
+    void aDefaultThatATabletCannotLogDoesNotSucceedUntilItHas() {
+        List<SimulatedNode> majority = scene.replicas(1).subList(0, 2);
+        majority.forEach(SimulatedNode::crash);
+        scene.runSeconds(5);
+        TableSchema after =
+                before.schema().withColumn(Column.of("added", ColumnType.BIGINT).withDefaultSql("7"));
+
+        assertFails(alter(after), SqlState.OUTCOME_UNKNOWN);
+        assertFails(repeat(), SqlState.OUTCOME_UNKNOWN);
+
+        majority.forEach(SimulatedNode::revive);
+        assertThat(scene.world.await(repeat())).isEmpty();
+    }
+
+    @Test
+    void aRepeatedDropDoesNotSucceedEither() {
+        holdReplication();
+        assertFails(dropValue(), SqlState.OUTCOME_UNKNOWN);
+
+        assertFails(repeat(), SqlState.OUTCOME_UNKNOWN);
+    }
+
+    @Test
     void aLeaderThatHasNotHeardOfAColumnAsksBeforeItRefusesItsCells() {
         Table table = scene.world.await(MinitableClient.on(
                         scene.cluster.operator().process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
@@ -98,6 +121,12 @@ class DroppedColumnTest {
 
     private CompletableFuture<String> alter(TableSchema after) {
         return scene.cluster.control().alterTable(before, after, List.of());
+    }
+
+    /** What a statement with IF EXISTS or IF NOT EXISTS asks for the second time. */
+    private CompletableFuture<String> repeat() {
+        Catalog.Table now = scene.table();
+        return scene.cluster.control().alterTable(now, now.schema(), List.of());
     }
 
     private void assertFails(CompletableFuture<?> call, SqlState state) {
