@@ -12,7 +12,6 @@ not forgotten. Each node's list of files is in the replicated state. Draining a 
 
 **Cost.** A new command in the controllers' log whenever a node's list changes, and a new field in heartbeats. An operator has to clear kept data before a drain succeeds.
 
-**Left.** A file that is set aside in the last three seconds of a drain, or after it, does not fail the call. The node is `draining` again, and the file is listed.
-A node that is replaced by an empty folder loses its entries.
+**Left.** A drain asks a node that is up [for its last files](drain-of-a-returned-server.md). One that is down is judged by its last heartbeat. A node that is replaced by an empty folder loses its entries.
 
 **Test.** `DrainsTest`.

@@ -10,4 +10,7 @@
 
 **Cost.** A drain ends only once the former replicas are deleted, as a rule one round of the controllers later.
 
-**Test.** `ForceLossesTest.aReturnedServerIsNotDrainedBeforeItsRowsAreInAFile`, and `DrainsTest.soDoesOneThatNoHeartbeatHasListedYet`.
+**Sample servers had the same gap,** found by review and staged in the simulator. A former shard waits for the controllers' verdict, and was set aside after the drain had succeeded. The server now refuses that last look
+until each of its stores is acquitted or moved. A damaged store does not count, since a failing disk may never move it and the source has its rows. Draining a sample server takes about 11 s longer, as a shard lingers for 10 s.
+
+**Test.** `LostHistoryTest.aSampleServerIsNotDrainedBeforeItsFormerShardHasBeenJudged`, `ForceLossesTest.aReturnedServerIsNotDrainedBeforeItsRowsAreInAFile`, and `DrainsTest.soDoesOneThatNoHeartbeatHasListedYet`.

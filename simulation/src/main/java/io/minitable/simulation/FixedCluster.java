@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A cluster for testing one role without controllers: the test publishes its catalogs, and its clock is the date. */
@@ -59,6 +60,10 @@ public final class FixedCluster implements Cluster, ClusterClock {
     public CompletableFuture<Void> catalogVouchedFor() {
         return Futures.done();
     }
+
+    /** Nobody drains its nodes. */
+    @Override
+    public void holdDrainWhile(BooleanSupplier maySetMoreAside) {}
 
     @Override
     public boolean hearsControllers() {

@@ -31,6 +31,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,7 @@ public final class NodeAgent implements Cluster, Role {
     private final CatalogLease lease;
     private final long run;
     private final Counter failedHeartbeats;
+    private final List<BooleanSupplier> drainHolders = new CopyOnWriteArrayList<>();
     private volatile long clusterId;
     private List<KeptData> setAside = List.of();
     private boolean lookedAside;
@@ -106,7 +109,7 @@ public final class NodeAgent implements Cluster, Role {
             NodeAgent agent = new NodeAgent(environment, controllerAddresses, roles, memory);
             environment.loop().execute(agent::sendHeartbeat);
             environment.loop().execute(agent::lookAside);
-            environment.rpc().serve(ControlMethods.LOOK_ASIDE, _ -> agent.look());
+            environment.rpc().serve(ControlMethods.LOOK_ASIDE, _ -> agent.lookForTheLastTime());
             if (roles.contains(NodeRole.GATEWAY)) {
                 environment.loop().execute(agent.lease::keepRenewing);
             }
@@ -137,6 +140,13 @@ public final class NodeAgent implements Cluster, Role {
         if (!stopped) {
             look().whenComplete((_, _) -> environment.loop().schedule(ASIDE_INTERVAL, this::lookAside));
         }
+    }
+
+    private CompletableFuture<ListKeptDataResponse> lookForTheLastTime() {
+        if (drainHolders.stream().anyMatch(BooleanSupplier::getAsBoolean)) {
+            throw SqlState.UNAVAILABLE.error("this node may yet set more aside");
+        }
+        return look();
     }
 
     private CompletableFuture<ListKeptDataResponse> look() {
@@ -278,6 +288,11 @@ public final class NodeAgent implements Cluster, Role {
     @Override
     public CompletableFuture<Void> catalogVouchedFor() {
         return lease.held();
+    }
+
+    @Override
+    public void holdDrainWhile(BooleanSupplier maySetMoreAside) {
+        drainHolders.add(maySetMoreAside);
     }
 
     @Override

@@ -322,6 +322,31 @@ class LostHistoryTest {
     }
 
     @Test
+    void aSampleServerIsNotDrainedBeforeItsFormerShardHasBeenJudged() {
+        scene.world.await(scene.cluster.control().drainNode("s2"));
+        backUp(NodeRole.TABLET, NodeRole.CONTROLLER);
+        backups.put(samples.getFirst(), samples.getFirst().backUp());
+        scene.world.await(scene.cluster.control().undrainNode("s2"));
+        scene.runSeconds(5);
+        writeWhatWillBeLost();
+        samples.getLast().crash();
+        restore();
+        scene.runSeconds(20);
+        scene.network.hold(packet ->
+                packet.message() instanceof HistoryReport && packet.from().equals("s2"));
+        samples.getLast().revive();
+        scene.runSeconds(3);
+
+        CompletableFuture<String> drain = scene.cluster.control().drainNode("s2");
+        scene.runSeconds(5);
+        assertThat(drain).isNotDone();
+        scene.network.release();
+        scene.runUntil(drain::isDone);
+
+        assertThat(samples.getLast().disks().samples().aside()).isNotEmpty();
+    }
+
+    @Test
     void aSampleThatTheOldCatalogDoesNotKnowSpeaksUp() {
         scene.world.await(scene.cluster.control().dropSample(TABLE, Rate.WHOLE));
         backUp(NodeRole.TABLET, NodeRole.CONTROLLER);

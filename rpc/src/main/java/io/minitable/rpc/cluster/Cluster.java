@@ -3,6 +3,7 @@ package io.minitable.rpc.cluster;
 import io.minitable.rpc.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** What a node knows of its cluster. Any thread may ask. */
@@ -27,6 +28,9 @@ public interface Cluster {
 
     /** False from a heartbeat that no controller answered until one is answered. Any thread may ask. */
     boolean hearsControllers();
+
+    /** Keeps a drain of this node from ending while the condition holds. Any thread must be able to ask it. */
+    void holdDrainWhile(BooleanSupplier maySetMoreAside);
 
     ClusterClock clock();
 

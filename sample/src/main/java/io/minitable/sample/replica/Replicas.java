@@ -46,6 +46,7 @@ final class Replicas {
     private final Set<Long> keptIds = new HashSet<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private @Nullable Catalog catalog;
+    private boolean hasListedFiles;
     private boolean stopped;
 
     Replicas(Environment environment, ShardStorage storage, SampleMeters meters, HistoryCheck check) {
@@ -59,7 +60,10 @@ final class Replicas {
 
     void start() {
         environment.loop().every(RETRY, this::reconcile);
-        worker.call(storage.files()::shards).thenAccept(onDisk -> onDisk.forEach(this::replica));
+        worker.call(storage.files()::shards).thenAccept(onDisk -> {
+            onDisk.forEach(this::replica);
+            hasListedFiles = true;
+        });
     }
 
     void follow(Catalog newer) {
@@ -94,6 +98,17 @@ final class Replicas {
                             || replica.reaches(
                                     watermarks.apply(assignment.table().id()).orElse(Long.MAX_VALUE) - MAX_LAG_MICROS);
                 });
+    }
+
+    /** Whether some store may yet be set aside for a lost history. A damaged one does not count, since a failing disk may never move it. */
+    boolean mayHoldLastCopies() {
+        return !hasListedFiles
+                || replicas.values().stream()
+                        .map(ShardReplica::history)
+                        .anyMatch(history -> history == null
+                                || (history.defect() == Defect.NONE
+                                        ? !history.isHandedOver()
+                                        : history.defect() != Defect.DAMAGED));
     }
 
     CompletableFuture<Void> shutDown() {

@@ -16,6 +16,7 @@ public final class SampleServer implements Role {
     private final Replicas replicas;
     private final Admission admission;
     private volatile boolean healthy;
+    private volatile boolean maySetMoreAside = true;
 
     private SampleServer(Environment environment, Replicas replicas) {
         this.environment = environment;
@@ -37,6 +38,7 @@ public final class SampleServer implements Role {
                 new Audits(new ReplicaAudit.Tools(environment, controllers, server.admission, auditor), replicas);
         FoldScheduler folds = new FoldScheduler(environment, replicas, reporter);
         Exports exports = new Exports(environment, replicas);
+        cluster.holdDrainWhile(() -> server.maySetMoreAside);
         environment.loop().execute(() -> {
             replicas.start();
             check.start(replicas);
@@ -47,7 +49,10 @@ public final class SampleServer implements Role {
             audits.start();
             exports.start();
             cluster.onCatalog(environment.loop(), replicas::follow);
-            environment.loop().every(HEALTH_INTERVAL, () -> server.healthy = replicas.areCurrent(reporter::watermark));
+            environment.loop().every(HEALTH_INTERVAL, () -> {
+                server.healthy = replicas.areCurrent(reporter::watermark);
+                server.maySetMoreAside = replicas.mayHoldLastCopies();
+            });
         });
         return server;
     }
