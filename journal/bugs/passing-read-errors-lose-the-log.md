@@ -37,7 +37,9 @@ A new seeded run, with other pages unreadable at each start, found that and two 
 
 **Cost.** A real bad sector adds 5 s to each start until its file is trimmed. The log's states and entries each have a new optional field. A replica that stays damaged may hold 1 GB of log.
 
-**Left.** A file is still deleted if its pages stay unreadable until the log is half full. Damage that an earlier build stored lacks the new field, and stays.
+A file whose pages stayed unreadable until the log was half full was still deleted, and the copy in `aside` has zeros for them. It is now moved there itself, which takes no room, but frees none either.
+
+**Left.** Neither a node nor `salvage` reads a file that was moved so. Damage that an earlier build stored lacks the new field, and stays.
 An arbiter whose file stays unreadable for 5 s counts as a disk that forgets until its next start.
 
 **Test.** `PassingReadErrorsTest`, `ReplicationSimulationTest`, `HeapStoreTest`, `ArbiterTest` and `DiskTest`.

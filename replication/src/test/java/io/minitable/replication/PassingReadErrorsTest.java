@@ -187,6 +187,37 @@ class PassingReadErrorsTest {
         assertThat(small.write(GROUP, 1)).isGreaterThan(index);
     }
 
+    @Test
+    void thatFileGoesAsideWholeOnceTheLogNeedsItsRoom() {
+        TestGroups small = new TestGroups(
+                2,
+                3,
+                Map.of(
+                        "replication.segment_bytes", "16kb",
+                        "replication.retained_log_bytes", "16kb",
+                        "replication.max_log_bytes", "512kb"));
+        small.found(GROUP, 3);
+        small.nodes.forEach(node -> node.store.flushes = false);
+        small.write(GROUP, 300);
+        TestNode watched = small.nodes.getFirst();
+        String first = watched.disk.list().getFirst();
+        ByteString whole = ByteString.copyFrom(watched.disk.read(first, 0, (int) watched.disk.size(first)));
+        for (TestNode node : small.nodes) {
+            node.disk.makeUnreadable(node.disk.list().getFirst(), 0);
+            node.restart();
+            node.store.flushes = true;
+        }
+
+        small.found(BUSY, 3);
+        for (int round = 0; round < 500 && watched.disk.list().contains(first); round++) {
+            small.write(BUSY, 50);
+            small.world.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(watched.disk.list()).doesNotContain(first);
+        assertThat(watched.disk.aside().values()).anyMatch(kept -> kept.startsWith(whole));
+    }
+
     private void assertStoppedThroughRestarts() {
         for (int start = 0; start < 2; start++) {
             groups.nodes.forEach(TestNode::restart);

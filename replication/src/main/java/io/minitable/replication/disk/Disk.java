@@ -42,6 +42,9 @@ public interface Disk extends AutoCloseable {
     /** Keeps bytes and a note on them for the operator, durably and apart from the files. Says whether the name is new. */
     boolean putAside(String name, ByteBuffer bytes, String note);
 
+    /** The same for a whole file, which leaves the folder without being read. It replaces what has that name. */
+    void moveAside(String name, String note);
+
     /** Leaves a bookmark in the machine's memory, if it has a place for one. It is no part of the folder or its copies. */
     void setBookmark(Bookmark bookmark);
 

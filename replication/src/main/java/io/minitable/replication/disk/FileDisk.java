@@ -150,6 +150,23 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public void moveAside(String name, String note) {
+        try (FileDisk aside = new FileDisk(folder.resolve(ASIDE))) {
+            run(() -> {
+                release(name);
+                Files.move(folder.resolve(name), aside.folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+                syncFolder(aside.folder);
+                syncFolder(folder);
+            });
+            try {
+                aside.replace(name + ".txt", StandardCharsets.UTF_8.encode(note + "\n"));
+            } catch (UncheckedIOException _) {
+                // A full disk has no room for the note, and the file is listed without it.
+            }
+        }
+    }
+
+    @Override
     public boolean keepBookmark() {
         return call(bookmarkFile::keep);
     }

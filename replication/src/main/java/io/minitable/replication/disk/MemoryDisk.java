@@ -169,6 +169,13 @@ public final class MemoryDisk implements Disk {
         return aside.putIfAbsent(name, ByteString.copyFrom(bytes)) == null;
     }
 
+    @Override
+    public synchronized void moveAside(String name, String note) {
+        Content file = file(name);
+        aside.put(name, ByteString.copyFrom(file.bytes, 0, file.size));
+        delete(name);
+    }
+
     /** What was put aside, by name. */
     public synchronized Map<String, ByteString> aside() {
         return Map.copyOf(aside);

@@ -66,16 +66,17 @@ final class Trimmer<R> {
                 needed = Math.min(needed, log.firstSegment());
             }
         }
-        if (pressed || !awaitsUnreadPages()) {
-            shared.deleteBefore(needed);
+        boolean keepsUnread = awaitsUnreadPages();
+        if (pressed
+                || !keepsUnread
+                || 2 * shared.segmentCount() > shared.limits().maxSegments()) {
+            shared.deleteBefore(needed, keepsUnread);
         }
     }
 
     /** No entry points to a page that was not read, yet it may hold the only copy of what a replica lacks. */
     private boolean awaitsUnreadPages() {
-        SharedLog shared = surroundings.sharedLog();
-        return shared.hasUnreadPages()
-                && 2 * shared.segmentCount() <= shared.limits().maxSegments()
+        return surroundings.sharedLog().hasUnreadPages()
                 && logs.stream().anyMatch(log -> log.damage().liesInHoles());
     }
 

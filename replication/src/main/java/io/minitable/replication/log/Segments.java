@@ -194,8 +194,14 @@ final class Segments {
     }
 
     /** Ends the use of a segment, and keeps its file for a later one unless enough are waiting. */
-    void retire(int segment) {
-        if (unread.remove(segment) == null && spares.size() < MAX_SPARES && files.containsKey(segment)) {
+    void retire(int segment, boolean keepsUnread) {
+        boolean isUnread = unread.remove(segment) != null;
+        if (isUnread && keepsUnread) {
+            disk.moveAside(
+                    name(segment),
+                    "A file of the replication log with pages that could not be read, which may hold the last copy of some entries.");
+            files.remove(segment);
+        } else if (!isUnread && spares.size() < MAX_SPARES && files.containsKey(segment)) {
             disk.rename(name(segment), SPARE_PREFIX + segment);
             files.remove(segment);
             spares.add(SPARE_PREFIX + segment);

@@ -263,15 +263,15 @@ public final class SharedLog {
     }
 
     /** Deletes the segments before one, once everything written so far is synced. */
-    public void deleteBefore(int segment) {
+    public void deleteBefore(int segment, boolean keepsUnread) {
         int from = firstSegment;
         if (segment > from) {
             firstSegment = segment;
             // The reader deletes, so that reads which were asked for earlier still find their files.
             whenSynced(
                     nextPosition - 1,
-                    () -> haltOnFailure(
-                            reader.run(() -> IntStream.range(from, segment).forEach(segments::retire))));
+                    () -> haltOnFailure(reader.run(
+                            () -> IntStream.range(from, segment).forEach(old -> segments.retire(old, keepsUnread)))));
         }
     }
 
