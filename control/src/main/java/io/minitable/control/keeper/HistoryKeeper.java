@@ -3,6 +3,7 @@ package io.minitable.control.keeper;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Gauge;
+import io.minitable.control.placement.Tablet;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
@@ -19,13 +20,16 @@ import io.minitable.protocol.LostWritesList;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.Recollection;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -85,11 +89,40 @@ public final class HistoryKeeper implements ControlPlugin {
                         return HistoryReportReply.newBuilder()
                                 .mergeFrom(reply)
                                 .setPauseMillis(pauseMillis)
+                                .addAllUndecided(undecided(report.getRecollectionsList()))
                                 .build();
                     } catch (InvalidProtocolBufferException e) {
                         throw new IllegalStateException(e);
                     }
                 });
+    }
+
+    /** A replica from before a split has the last copy of a child's rows if that child's replicas are lost. */
+    private List<Integer> undecided(List<Recollection> memories) {
+        Map<Long, List<TabletRoute>> leaderlessByTable = new HashMap<>();
+        List<Integer> positions = new ArrayList<>();
+        for (int position = 0; position < memories.size(); position++) {
+            Recollection memory = memories.get(position);
+            if (memory.getTabletId() != 0
+                    && leaderlessByTable.computeIfAbsent(memory.getTableId(), this::leaderless).stream()
+                            .anyMatch(
+                                    other -> other.getTabletId() != memory.getTabletId() && hasKeysOf(memory, other))) {
+                positions.add(position);
+            }
+        }
+        return positions;
+    }
+
+    private List<TabletRoute> leaderless(long tableId) {
+        return context.tablets(tableId).stream()
+                .filter(route -> route.getLeaderId() == Tablet.NO_LEADER)
+                .toList();
+    }
+
+    private static boolean hasKeysOf(Recollection memory, TabletRoute tablet) {
+        KeyRange keys = Messages.range(tablet.getKeys());
+        return memory.getWitnessedList().stream()
+                .anyMatch(witnessed -> Messages.range(witnessed.getKeys()).overlaps(keys));
     }
 
     /** Routine reports wait a moment for each other, and then share their messages and their sync. */

@@ -294,9 +294,12 @@ public final class Recollections {
     private CompletableFuture<Void> tellOfTheDestroyed() {
         List<Destroyed> batch = waiting.stream().limit(MAX_PER_REPORT).toList();
         return tell(batch.stream().map(destroyed -> destroyed.recollection).toList())
-                .thenAccept(forked -> {
+                .thenAccept(reply -> {
                     for (int position = 0; position < batch.size(); position++) {
-                        take(batch.get(position), forked.contains(position));
+                        boolean isForked = reply.getForkedList().contains(position);
+                        if (isForked || !reply.getUndecidedList().contains(position)) {
+                            take(batch.get(position), isForked);
+                        }
                     }
                 });
     }
@@ -341,7 +344,7 @@ public final class Recollections {
                 .filter(replica -> isWorthTelling(replica) && !replica.lineage().equals(copied.get(replica.id())))
                 .toList();
         return tell(asked.stream().map(this::recollect).toList())
-                .thenCompose(forked -> Futures.all(forked.stream()
+                .thenCompose(reply -> Futures.all(reply.getForkedList().stream()
                         .map(asked::get)
                         .filter(Replica::isServing)
                         .map(this::copyAside)
@@ -390,10 +393,9 @@ public final class Recollections {
                 .build();
     }
 
-    /** Gives the positions of those that have forked. */
-    private CompletableFuture<List<Integer>> tell(List<Recollection> recollections) {
+    private CompletableFuture<HistoryReportReply> tell(List<Recollection> recollections) {
         if (recollections.isEmpty()) {
-            return CompletableFuture.completedFuture(List.of());
+            return CompletableFuture.completedFuture(HistoryReportReply.getDefaultInstance());
         }
         if (cluster.catalog().version() == 0) {
             return CompletableFuture.failedFuture(SqlState.UNAVAILABLE.error("this node has no catalog yet"));
@@ -408,8 +410,6 @@ public final class Recollections {
                         .toList())
                 .setCatalogVersion(cluster.catalog().version())
                 .build();
-        return controllers
-                .call(KeeperMethods.REPORT_HISTORY, report, TIMEOUT)
-                .thenApply(HistoryReportReply::getForkedList);
+        return controllers.call(KeeperMethods.REPORT_HISTORY, report, TIMEOUT);
     }
 }
