@@ -19,6 +19,8 @@ Restored rows keep their old timestamps. Old copies also outranked a replica wit
 
 **Cost.** Two more calls before an old replica stops, and it waits for the successor to start. New fields in calls between nodes; the controllers' log is unchanged. The notice's time is earlier than it need be for an idle tablet.
 
-**Left.** A file's note is not rewritten when a later force loses more; `salvage --all` has those rows.
+**A file from between two forces,** found by review, kept the first force's time, so its note counted too few and `salvage` hid the others. A server that has such files now reads the list of lost writes every 5 s (`Recounts`).
+If a loss of those keys began before the file's time and ended after it, the file is written again with all its rows counting. Going by any later force of the table lost: forcing tablets in turn would have blurred every note.
+That costs one call every 5 s for each server with files, and room for a second copy of the file. One that was moved off its server keeps its time, and needs `salvage --all`.
 
 **Test.** `ForceLossesTest`, and `ShortfallTest` for restored rows.

@@ -134,6 +134,25 @@ class ForceLossesTest {
     }
 
     @Test
+    void soDoesOneThatWasWrittenBetweenTheForces() {
+        writeWithoutTheThird();
+        force();
+        scene.cluster.add("t5", NodeRole.TABLET);
+        scene.runSeconds(30);
+        SimulatedNode returned = majority.getFirst();
+        returned.revive();
+        scene.runSeconds(30);
+        assertThat(awaitNote(returned)).contains("; 1 were written after");
+
+        scene.replicas(KEY).forEach(SimulatedNode::wipe);
+        scene.runSeconds(10);
+        scene.force(KEY, true);
+        scene.runSeconds(20);
+
+        assertThat(awaitNote(returned)).startsWith(Workload.KEYS + " rows").contains("the table may lack all of them");
+    }
+
+    @Test
     void aForceWaitsForTheOperatorsWordOnAGatewayThatMayBeWithTheOldReplicas() {
         scene.cluster.node("g2").pause();
         majority.forEach(SimulatedNode::pause);

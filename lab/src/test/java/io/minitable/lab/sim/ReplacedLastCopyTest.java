@@ -6,6 +6,8 @@ import io.minitable.core.Key;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.NodeRole;
 import io.minitable.tablet.api.LocalTablet;
+import io.minitable.testing.KnownBug;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -27,7 +29,10 @@ class ReplacedLastCopyTest {
 
     @Test
     void itsRowsAreInAFileBeforeASnapshotReplacesIt() {
-        SimulatedNode.Backup later = loseAWrite();
+        SimulatedNode.Backup later = loseAWrite(holder, () -> {
+            scene.runSeconds(1);
+            holder.stop();
+        });
         for (int write = 0; write < 1_000; write++) {
             scene.put(1);
         }
@@ -40,21 +45,38 @@ class ReplacedLastCopyTest {
         scene.cluster.await("whole tablets", () -> Simulation.isWhole(scene.cluster));
     }
 
-    /** Leaves the holder down, and gives the disk on which it has the write. */
-    private SimulatedNode.Backup loseAWrite() {
+    @Test
+    @KnownBug(value = "a write whose commit a crash has taken passes for a deposed leader's", failsWith = "its file")
+    void itsRowsAreKeptThoughItCrashedBeforeItKnewTheWriteToBeCommitted() {
+        SimulatedNode follower = scene.replicas(KEY).stream()
+                .filter(node -> !node.equals(scene.leader(KEY)))
+                .findFirst()
+                .orElseThrow();
+        SimulatedNode.Backup later = loseAWrite(follower, () -> {
+            scene.world.runFor(Duration.ofMillis(10));
+            follower.crash();
+        });
+
+        follower.restore(later);
+        scene.runSeconds(30);
+
+        assertThat(follower.disks().aside()).as("its file").isNotEmpty();
+    }
+
+    /** Leaves the witness down, and gives the disk on which it has the write. */
+    private SimulatedNode.Backup loseAWrite(SimulatedNode witness, Runnable end) {
         scene.runSeconds(2);
         Map<SimulatedNode, SimulatedNode.Backup> backups = new LinkedHashMap<>();
         scene.cluster.nodes().stream()
                 .filter(node -> node.role() != NodeRole.GATEWAY)
                 .forEach(node -> backups.put(node, node.backUp()));
         scene.put(KEY);
-        scene.runSeconds(1);
-        holder.stop();
-        SimulatedNode.Backup later = holder.backUp();
+        end.run();
+        SimulatedNode.Backup later = witness.backUp();
         backups.keySet().forEach(SimulatedNode::crash);
         backups.forEach(SimulatedNode::restore);
         scene.runSeconds(10);
-        holder.stop();
+        witness.stop();
         return later;
     }
 

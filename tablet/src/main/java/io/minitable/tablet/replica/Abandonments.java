@@ -1,7 +1,6 @@
 package io.minitable.tablet.replica;
 
 import io.minitable.core.HashBand;
-import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AbandonReplicaRequest;
@@ -17,13 +16,13 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.StoredTablets;
 import io.minitable.tablet.state.WriteResult;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class Abandonments {
     private static final Logger LOG = LoggerFactory.getLogger(Abandonments.class);
     private static final Duration RETRY = Duration.ofSeconds(1);
-    private static final int BUFFER_BYTES = 1 << 16;
 
     private final Environment environment;
     private final Replicas replicas;
@@ -76,6 +73,7 @@ public final class Abandonments {
                 catalog -> catalog.tables().stream()
                         .flatMap(table -> table.descriptor().getAbandonedTabletIdsList().stream())
                         .forEach(replicas::fence));
+        new Recounts(environment.loop(), new ControllerChannel(environment, cluster), writer, aside).start();
     }
 
     /** The listener hears of the writes that a force has lost, before the replica that had them ends. */
@@ -147,7 +145,7 @@ public final class Abandonments {
                 .setInheritedUntil(shortfall.inheritedUntil())
                 .build();
         FrozenTablet tablet = replica.tablet().freeze();
-        return save(tablet, fileName(tablet, ""), judged, "was forced")
+        return save(tablet, fileName(tablet, ""), judged, KeptRows.FORCED)
                 .handle((hasRows, failure) -> {
                     tablet.close();
                     if (failure != null) {
@@ -213,7 +211,8 @@ public final class Abandonments {
     }
 
     static String fileName(FrozenTablet tablet, String mark) {
-        return "tablet-%d-at-%d%s.rows".formatted(tablet.header().getRecord().getTabletId(), tablet.at(), mark);
+        return "tablet-%d-at-%d%s%s"
+                .formatted(tablet.header().getRecord().getTabletId(), tablet.at(), mark, KeptRows.SUFFIX);
     }
 
     /** Says whether there were any rows. */
@@ -233,35 +232,17 @@ public final class Abandonments {
 
     private static String write(FrozenTablet tablet, AbandonReplicaRequest request, String fate, OutputStream file)
             throws IOException {
-        long tableId = tablet.header().getRecord().getTableId();
-        long all = 0;
-        long later = 0;
-        try (OutputStream out = new BufferedOutputStream(new GZIPOutputStream(file, BUFFER_BYTES), BUFFER_BYTES);
-                RowCursor rows = tablet.rows(tablet.range(), HashBand.ALL)) {
-            AbandonedRowsHeader.newBuilder()
-                    .setFormatVersion(Formats.VERSION)
-                    .setRequest(request)
-                    .setTableId(tableId)
-                    .setKeys(Messages.of(tablet.range()))
-                    .build()
-                    .writeDelimitedTo(out);
-            for (StoredRow row = rows.next(); row != null; row = rows.next()) {
-                row.toMessage().writeDelimitedTo(out);
-                all++;
-                later += row.commitTimestamp() > request.getInheritedUntil() ? 1 : 0;
-            }
+        AbandonedRowsHeader header = AbandonedRowsHeader.newBuilder()
+                .setFormatVersion(Formats.VERSION)
+                .setRequest(request)
+                .setTableId(tablet.header().getRecord().getTableId())
+                .setKeys(Messages.of(tablet.range()))
+                .build();
+        try (RowCursor rows = tablet.rows(tablet.range(), HashBand.ALL)) {
+            return KeptRows.write(header, fate, file, () -> {
+                StoredRow row = rows.next();
+                return row == null ? null : row.toMessage();
+            });
         }
-        String note = "%d rows of table %s from tablet %d, which %s; %s; `minitable salvage FILE` prints them"
-                .formatted(
-                        all,
-                        request.hasTable() ? "\"" + request.getTable().getName() + "\"" : String.valueOf(tableId),
-                        request.getTabletId(),
-                        fate,
-                        request.getInheritedUntil() == 0
-                                ? "the table may lack all of them"
-                                : "%d were written after %s, and the table may lack those"
-                                        .formatted(later, Micros.toInstant(request.getInheritedUntil())));
-        LOG.warn("Set aside: {}", note);
-        return note;
     }
 }

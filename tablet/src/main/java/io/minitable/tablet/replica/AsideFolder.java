@@ -5,10 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.minitable.core.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Where the rows of abandoned replicas are kept for an operator. */
 public interface AsideFolder {
@@ -18,6 +22,11 @@ public interface AsideFolder {
     /** Deletes the content and its note, if they are there. */
     void discard(String name) throws IOException;
 
+    /** The names of all contents and notes, sorted. */
+    List<String> names() throws IOException;
+
+    InputStream read(String name) throws IOException;
+
     interface Content {
         /** Returns a note for people. */
         String writeTo(OutputStream out) throws IOException;
@@ -25,6 +34,23 @@ public interface AsideFolder {
 
     static AsideFolder at(Path folder) {
         return new AsideFolder() {
+            @Override
+            public List<String> names() throws IOException {
+                if (Files.notExists(folder)) {
+                    return List.of();
+                }
+                try (Stream<Path> files = Files.list(folder)) {
+                    return files.map(file -> String.valueOf(file.getFileName()))
+                            .sorted()
+                            .toList();
+                }
+            }
+
+            @Override
+            public InputStream read(String name) throws IOException {
+                return Files.newInputStream(folder.resolve(name));
+            }
+
             @Override
             public void discard(String name) throws IOException {
                 Files.deleteIfExists(folder.resolve(name));
@@ -51,6 +77,20 @@ public interface AsideFolder {
     /** For the simulator. The map gets each content by its name, and each note by that name with {@code .txt}. */
     static AsideFolder in(Map<String, ByteString> files) {
         return new AsideFolder() {
+            @Override
+            public List<String> names() {
+                return files.keySet().stream().sorted().toList();
+            }
+
+            @Override
+            public InputStream read(String name) throws IOException {
+                ByteString content = files.get(name);
+                if (content == null) {
+                    throw new NoSuchFileException(name);
+                }
+                return content.newInput();
+            }
+
             @Override
             public void discard(String name) {
                 files.remove(name);
