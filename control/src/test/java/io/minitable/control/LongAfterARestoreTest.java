@@ -8,7 +8,6 @@ import io.minitable.core.ColumnType;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeRole;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,9 +96,6 @@ class LongAfterARestoreTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a lost catalog cannot say which of its older ids it gave out",
-            failsWith = "the tables that are out of service")
     void aNewTableStaysInServiceHoweverLongTheLostHistoryWas() {
         for (int i = 0; i < MANY; i++) {
             lost.await(lost.client.truncateTable("docs"));
@@ -111,7 +107,7 @@ class LongAfterARestoreTest {
         assertThat(kept())
                 .as("the tables that are out of service")
                 .extracting(KeptData::getName)
-                .doesNotContain("clicks");
+                .containsOnly("docs");
     }
 
     private static void makeTables(VirtualCluster cluster, int count) {

@@ -77,6 +77,7 @@ final class ClockTakeover {
         ControlCommand.TakeOver.Builder command = ControlCommand.TakeOver.newBuilder()
                 .setClusterId(clusterId)
                 .setKeepsAnnals(true)
+                .setListsChanges(true)
                 .setClock(timeline.state(environment.loop().nanoTime()));
         if (state.clusterId() != 0
                 && timeline.unbrokenSinceMicros() != state.clock().getUnbrokenSinceMicros()) {

@@ -5,6 +5,7 @@ import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.KeptTable;
+import io.minitable.protocol.RecentChanges;
 import io.minitable.protocol.Skipped;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
@@ -232,6 +233,31 @@ final class CatalogStore implements CatalogEditor {
         CatalogState.Builder next = catalog.state().toBuilder();
         change.accept(next);
         publish(next);
+    }
+
+    /** Nodes learn of the list with the next version. */
+    void beginListingChanges() {
+        if (!catalog.state().hasChanges()) {
+            catalog = new Catalog(catalog.state().toBuilder()
+                    .setChanges(RecentChanges.newBuilder().setSinceVersion(catalog.version()))
+                    .build());
+        }
+    }
+
+    void listChange(Collection<Long> subjects) {
+        if (!subjects.isEmpty()) {
+            listChanges(RecentChanges.newBuilder()
+                    .addChanges(RecentChanges.Change.newBuilder()
+                            .setVersion(nextVersion())
+                            .addAllSubjects(subjects))
+                    .build());
+        }
+    }
+
+    void listChanges(RecentChanges changes) {
+        if (catalog.state().hasChanges()) {
+            edit(next -> next.setChanges(Divergence.joined(next.getChanges(), changes)));
+        }
     }
 
     /** As forced controllers did in format 1. */

@@ -175,12 +175,16 @@ public final class ControlState {
         if (earlier != null) {
             return earlier;
         }
-        long catalogVersion = catalog().version();
+        Catalog before = catalog();
+        long catalogVersion = before.version();
         catalog.beginCommand(
                 rules, command.getEntropy() == 0 ? 0 : 1 + Math.floorMod(command.getEntropy(), largestGap()));
         ControlResult.Builder result = ControlResult.newBuilder();
         try {
             carryOut(command, rules, result);
+            if (before.state().hasChanges() && (command.hasChangeCatalog() || command.hasDiscardTable())) {
+                catalog.listChange(Subjects.changedBy(command, before, catalog()));
+            }
         } catch (MinitableException refusal) {
             result.setFailure(Messages.of(refusal));
         }
@@ -263,6 +267,9 @@ public final class ControlState {
         clusterId = clusterId == 0 ? command.getClusterId() : clusterId;
         if (command.getKeepsAnnals()) {
             catalog.annals().beginAt(nextId());
+        }
+        if (command.getListsChanges()) {
+            catalog.beginListingChanges();
         }
         if (command.getSkipTo() != 0) {
             catalog.skipTo(command.getSkipTo());

@@ -3,14 +3,17 @@ package io.minitable.control.state;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletEntry;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,22 +52,44 @@ final class ForgottenHistory {
         if (store.accountsFor(remembered.version())) {
             return;
         }
+        Catalog own = store.catalog();
+        Optional<Reconciler> reconciler = Divergence.of(own.state(), remembered.state())
+                .map(divergence -> new Reconciler(own, remembered, divergence));
         store.skipTo(Math.max(remembered.version(), remembered.state().getNextId()) + 1);
         for (Catalog.Table table : store.catalog().tables()) {
-            if (reminder.hasEnded(table.descriptor())) {
+            if (reminder.hasEnded(table.descriptor(), reconciler.isPresent())) {
                 takeOutOfService(kept(table.descriptor(), ControlState.FORGOTTEN_END));
             }
         }
         recallNames(remembered);
-        remembered.tables().forEach(table -> recall(table.descriptor(), reminder));
-        remembered.state().getKeptTablesList().forEach(kept -> recall(kept.getTable(), reminder));
+        remembered.tables().forEach(table -> recall(table.descriptor(), reminder, reconciler));
+        remembered.state().getKeptTablesList().forEach(kept -> recall(kept.getTable(), reminder, reconciler));
         if (reminder.followsKeptTables()) {
             store.catalog().state().getKeptTablesList().stream()
-                    .filter(kept -> reminder.hasEnded(kept.getTable()))
+                    .filter(kept -> reminder.hasEnded(kept.getTable(), reconciler.isPresent()))
                     .forEach(kept -> store.keep(kept.toBuilder()
                             .setReason(ControlState.FORGOTTEN_END)
                             .build()));
         }
+        reconciler.ifPresentOrElse(this::reconcileRolesAndViews, () -> recallAllRolesAndViews(reminder));
+        store.listChanges(remembered.state().getChanges());
+    }
+
+    private void reconcileRolesAndViews(Reconciler reconciler) {
+        CatalogState remembered = reconciler.remembered().state();
+        Collection<ViewDescriptor> views = reconciler.views(store.catalog(), store::nextOrdinal);
+        store.edit(next -> next.addRecalledVersions(remembered.getVersion())
+                .clearViews()
+                .addAllViews(views)
+                .setViewsVersion(Math.max(next.getViewsVersion(), remembered.getViewsVersion()))
+                .clearRoles()
+                .addAllRoles(reconciler.roles())
+                .setRolesVersion(Math.max(next.getRolesVersion(), remembered.getRolesVersion())));
+    }
+
+    /** Where the lists of changes do not tell, all the roles come from one history, and so do all the views. */
+    private void recallAllRolesAndViews(Reminder reminder) {
+        Catalog remembered = reminder.catalog();
         recallViews(reminder);
         store.edit(next -> {
             next.addRecalledVersions(remembered.version());
@@ -117,12 +142,12 @@ final class ForgottenHistory {
         }
     }
 
-    private void recall(TableDescriptor remembered, Reminder reminder) {
+    private void recall(TableDescriptor remembered, Reminder reminder, Optional<Reconciler> reconciler) {
         long id = remembered.getId();
         boolean mayDrop = reminder.mayDropColumnsOf(id);
         Optional<KeptTable> kept = store.catalog().keptTable(id);
         if (kept.isPresent()) {
-            store.keep(recalled(kept.get(), remembered, reminder));
+            store.keep(recalled(kept.get(), remembered, reminder, reconciler));
         } else if (store.catalog().table(id).isPresent()) {
             forces.abandon(id, remembered.getAbandonedTabletIdsList());
             TableDescriptor present = store.catalog().table(id).orElseThrow().descriptor();
@@ -132,7 +157,8 @@ final class ForgottenHistory {
                             .setReason(ControlState.FORGOTTEN_DROP)
                             .build(),
                     remembered,
-                    reminder);
+                    reminder,
+                    reconciler);
             if (!mayDrop && Reminder.dropsColumn(remembered, present)) {
                 takeOutOfService(doubted);
             } else if (keepsColumns(doubted.getTable(), present)) {
@@ -151,11 +177,13 @@ final class ForgottenHistory {
     }
 
     /** The table loses no column, but is also worked out without the dropped ones. Its tablets will show which is right. */
-    private KeptTable recalled(KeptTable kept, TableDescriptor theirs, Reminder reminder) {
+    private KeptTable recalled(
+            KeptTable kept, TableDescriptor theirs, Reminder reminder, Optional<Reconciler> reconciler) {
         TableDescriptor own = kept.getTable();
         TableDescriptor remembered = Reminder.withKeptColumns(theirs, own);
         boolean mayDrop = reminder.mayDropColumnsOf(own.getId());
-        KeptTable.Builder next = kept.toBuilder().setTable(merged(own, remembered, mayDrop));
+        KeptTable.Builder next =
+                kept.toBuilder().setTable(merged(withRates(own, remembered, reconciler), remembered, mayDrop));
         if (!reminder.followsKeptTables() || mayDrop) {
             return next.build();
         }
@@ -164,7 +192,7 @@ final class ForgottenHistory {
             next.setDropsVersion(Reminder.dropsVersion(remembered, afterDrops));
         }
         if (next.getDropsVersion() != 0) {
-            next.setAfterDrops(merged(afterDrops, remembered, true));
+            next.setAfterDrops(merged(withRates(afterDrops, remembered, reconciler), remembered, true));
         }
         if (kept.getReason().equals(ControlState.FORGOTTEN_DROP) && !keepsColumns(next.getTable(), own)) {
             next.setReason(MIXED);
@@ -179,11 +207,17 @@ final class ForgottenHistory {
                         columns.get(i), merged.getSchema().getColumns(i)));
     }
 
+    private TableDescriptor withRates(
+            TableDescriptor own, TableDescriptor remembered, Optional<Reconciler> reconciler) {
+        return reconciler
+                .map(both -> both.withRates(own, remembered))
+                .or(() -> Optional.of(remembered).filter(_ -> remembered.getSamplesVersion() > own.getSamplesVersion()))
+                .map(wanted -> SampleBands.withRatesOf(own, wanted, store::nextId))
+                .orElse(own);
+    }
+
     /** Rows know their columns by position. Where the histories differ, a cell may be either's, so it is left as bytes. */
-    private TableDescriptor merged(TableDescriptor own, TableDescriptor remembered, boolean mayDrop) {
-        TableDescriptor present = remembered.getSamplesVersion() > own.getSamplesVersion()
-                ? SampleBands.withRatesOf(own, remembered, store::nextId)
-                : own;
+    private TableDescriptor merged(TableDescriptor present, TableDescriptor remembered, boolean mayDrop) {
         SchemaDescriptor.Builder schema = present.getSchema().toBuilder();
         List<ColumnDescriptor> columns = remembered.getSchema().getColumnsList();
         boolean isNewer = remembered.getAlteredVersion() > present.getAlteredVersion();

@@ -44,6 +44,7 @@ enum Release {
 
     /** What counts against the catalog's limit. */
     int sizeOf(CatalogState catalog) {
-        return (this == FIRST ? catalog.toBuilder().clearNextId().build() : catalog).getSerializedSize();
+        CatalogState.Builder counted = catalog.toBuilder().clearChanges();
+        return (this == FIRST ? counted.clearNextId() : counted).build().getSerializedSize();
     }
 }

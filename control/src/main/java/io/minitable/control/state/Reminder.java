@@ -57,8 +57,13 @@ public record Reminder(Catalog catalog, Optional<List<Long>> alteredTableIds, bo
         return Math.max(remembered.getAlteredVersion(), present.getAlteredVersion() + 1);
     }
 
-    /** Whether the table was dropped or truncated in its history, and has not been recovered since in spite of that. */
-    boolean hasEnded(TableDescriptor table) {
+    /**
+     * Whether the table was dropped or truncated in its history, and has not been recovered since in spite of that.
+     *
+     * @param listsAllEnds whether its list of changes reaches back to where the histories parted. If not, an id from a gap that it
+     *     no longer lists passes for one that it gave out.
+     */
+    boolean hasEnded(TableDescriptor table, boolean listsAllEnds) {
         long id = table.getId();
         boolean isOverruled = followsKeptTables
                 && table.getRecovery().getHadEnded()
@@ -67,7 +72,12 @@ public record Reminder(Catalog catalog, Optional<List<Long>> alteredTableIds, bo
                 && catalog.table(id).isEmpty()
                 && catalog.keptTable(id)
                         .map(kept -> followsKeptTables && kept.getReason().equals(ControlState.FORGOTTEN_END))
-                        .orElseGet(() -> catalog.gaveOut(id));
+                        .orElseGet(() -> catalog.gaveOut(id) && (!listsAllEnds || lists(Subjects.end(id))));
+    }
+
+    private boolean lists(long subject) {
+        return catalog.state().getChanges().getChangesList().stream()
+                .anyMatch(change -> change.getSubjectsList().contains(subject));
     }
 
     /** No command brings a dropped column back, and tablets that went back too may have been using it since. */

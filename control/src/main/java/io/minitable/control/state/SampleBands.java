@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  * them, and a larger one is one more band.
  */
 final class SampleBands {
-    private static final int MAX_RATES = 16;
+    static final int MAX_RATES = 16;
 
     private SampleBands() {}
 

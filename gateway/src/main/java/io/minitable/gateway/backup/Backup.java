@@ -172,6 +172,7 @@ final class Backup {
                 .clearViewsVersion()
                 .clearRemovedVersion()
                 .clearForcedAt()
+                .clearChanges()
                 .clearTables()
                 .addAllTables(tables)
                 .build();
