@@ -3,6 +3,7 @@ package io.minitable.control;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.control.agent.NodeAgent;
+import io.minitable.control.group.Callers;
 import io.minitable.control.group.ControlGroup;
 import io.minitable.control.group.ControllerProbes;
 import io.minitable.control.group.Leadership;
@@ -46,14 +47,15 @@ public final class ControllerRole implements Role {
         ControllerProbes probes = new ControllerProbes(environment, agent);
         Leadership leadership = new Leadership(environment, state, probes, agent.clock());
         Plugins.create(leadership).forEach(state::add);
-        serve(leadership);
+        Callers callers = new Callers(environment.loop());
+        serve(leadership, callers);
         registerGauges(environment.meters(), leadership);
-        return new ControllerRole(environment, new ControlGroup(environment, disk, state, leadership, probes));
+        return new ControllerRole(environment, new ControlGroup(environment, disk, state, leadership, probes, callers));
     }
 
-    private static void serve(Leadership leadership) {
+    private static void serve(Leadership leadership, Callers callers) {
         Supplier<Leader> leader = leadership::requireLeader;
-        leadership.serve(ControlMethods.HEARTBEAT, request -> leader.get().heartbeat(request));
+        leadership.serve(ControlMethods.HEARTBEAT, request -> leader.get().heartbeat(request), callers::note);
         leadership.serve(ControlMethods.READ_CATALOG, request -> leader.get().readCatalog(request));
         leadership.serve(ControlMethods.OPERATE, request -> leader.get().operate(request));
         leadership.serve(ControlMethods.LIST_TABLETS, _ -> leader.get().listTablets());

@@ -7,8 +7,8 @@ import io.minitable.control.agent.NodeMemory;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.replication.disk.MemoryDisk;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,8 +18,43 @@ class RestartedControllersTest {
     private final VirtualCluster cluster = new VirtualCluster(1, 3);
     private final Node first = cluster.node("c1");
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogFromBeforeTheClusterHadAnIdIsForcedToTheSameId(boolean crashesMeanwhile) {
+        long clusterId = goBackToBeforeTheId();
+        if (crashesMeanwhile) {
+            cluster.world.network().isolate("c1");
+            cluster.settings.put("controller.force_recovery", "c1@1");
+            first.restart();
+            cluster.runUntil(() -> !((ControllerRole) first.controller)
+                    .forceToken()
+                    .orElse("c1@1")
+                    .equals("c1@1"));
+            first.crash();
+            cluster.world.network().heal();
+        }
+        force();
+
+        assertThat(first.agent.id()).isEqualTo(clusterId);
+        cluster.runUntil(() -> !cluster.await(cluster.client.listKeptData()).isEmpty());
+    }
+
     @Test
-    void aLogFromBeforeTheClusterHadAnIdIsForcedToTheSameId() {
+    void anIdThatAnEarlierReleaseDrewIsTakenFromTheNodes() {
+        long drawnId = goBackToBeforeTheId() + 1;
+        List.of("gateway", "t1", "t2", "t3").forEach(name -> cluster.node(name).crash());
+        Node server = cluster.node("t1");
+        server.memory.saveClusterId(drawnId);
+        server.restart();
+
+        force();
+
+        assertThat(first.agent.id()).isEqualTo(drawnId);
+        cluster.runUntil(server.agent::isHealthy);
+    }
+
+    /** Leaves the controllers down, and returns the cluster's id. */
+    private long goBackToBeforeTheId() {
         while (((ControllerRole) first.controller).forceToken().isEmpty()) {
             cluster.world.runFor(Duration.ofMillis(1));
         }
@@ -33,10 +68,7 @@ class RestartedControllersTest {
         cluster.controllers().forEach(Node::crash);
         first.disk = oldCopy;
         first.memory = new NodeMemory.OnHeap();
-        force();
-
-        assertThat(first.agent.id()).isEqualTo(clusterId);
-        cluster.runUntil(() -> !cluster.await(cluster.client.listKeptData()).isEmpty());
+        return clusterId;
     }
 
     @ParameterizedTest
@@ -122,7 +154,6 @@ class RestartedControllersTest {
     }
 
     @Test
-    @KnownBug(value = "a controller that is forced alone has no other date to go by", failsWith = "the clock's lead")
     void aControllerThatIsForcedAloneDoesNotSetTheClockByItsOwnDate() {
         cluster.createTable("docs", 1);
         cluster.controllers().forEach(Node::crash);
@@ -140,6 +171,23 @@ class RestartedControllersTest {
         assertThat(cluster.gateway.agent.clock().lowerBoundMicros() - cluster.gateway.process.wallClockMicros())
                 .as("the clock's lead on the date")
                 .isLessThan(10_000_000L);
+    }
+
+    @Test
+    void aForceOutranksOneThatWasMadeAtAWrongDate() {
+        cluster.createTable("docs", 1);
+        MemoryDisk oldCopy = first.disk.copy();
+        cluster.controllers().forEach(Node::crash);
+        first.dateError = Duration.ofDays(1);
+        force();
+        long forcedAt = forcedAt();
+
+        cluster.controllers().forEach(Node::crash);
+        first.disk = oldCopy;
+        first.dateError = Duration.ZERO;
+        force("c1@1@" + forcedAt);
+
+        assertThat(forcedAt()).isGreaterThan(forcedAt);
     }
 
     private void force() {

@@ -1,8 +1,9 @@
 package io.minitable.control;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.minitable.testing.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SlowLeaderTest {
@@ -10,7 +11,6 @@ class SlowLeaderTest {
 
     /** The calls of other roles wait in the queue of a full link, while the controllers' own few messages get through. */
     @Test
-    @KnownBug(value = "a leader stays while its followers hear it", failsWith = "a command beside a choked leader")
     void aLeaderThatOtherNodesCannotReachInTimeHandsOver() {
         cluster.createTable("docs", 1);
         String leader = cluster.leader().name();
@@ -22,5 +22,31 @@ class SlowLeaderTest {
         assertThatCode(() -> cluster.createTable("clicks", 1))
                 .as("a command beside a choked leader")
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void nodesThatAreDownMoveNoLeadership() {
+        cluster.createTable("docs", 1);
+        long epoch = epoch();
+
+        List.of("t1", "t2", "t3").forEach(name -> cluster.node(name).crash());
+        cluster.runSeconds(120);
+
+        assertThat(epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void nodesThatHearNoControllerDoNotKeepItGoingRound() {
+        cluster.createTable("docs", 1);
+        long epoch = epoch();
+
+        cluster.world.network().hold(packet -> packet.to().startsWith("t"));
+        cluster.runSeconds(120);
+
+        assertThat(epoch() - epoch).isLessThanOrEqualTo(VirtualCluster.CONTROLLERS.size());
+    }
+
+    private long epoch() {
+        return cluster.gateway.agent.clock().latest().getEpoch();
     }
 }

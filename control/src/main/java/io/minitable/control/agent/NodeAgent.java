@@ -70,6 +70,7 @@ public final class NodeAgent implements Cluster, Role {
     private int quickHeartbeatsLeft = MAX_QUICK_HEARTBEATS;
     private volatile String lastComplaint = "";
     private long lastComplaintNanos;
+    private long lastAnswerNanos;
     private volatile boolean stopped;
 
     private NodeAgent(
@@ -86,6 +87,7 @@ public final class NodeAgent implements Cluster, Role {
         this.run = environment.random().nextLong() | 1;
         this.lease = new CatalogLease(environment, catalog);
         this.clock = new NodeClock(environment);
+        this.lastAnswerNanos = environment.loop().nanoTime();
         this.failedHeartbeats = Counter.builder("minitable.node.heartbeats.failed")
                 .description("Heartbeats that no leader of the controllers accepted")
                 .register(environment.meters());
@@ -131,6 +133,7 @@ public final class NodeAgent implements Cluster, Role {
         ReadCatalogResponse.Builder response = ReadCatalogResponse.newBuilder()
                 .setClusterId(clusterId)
                 .setForcedAt(last.getForcedAt())
+                .setWallClockMicros(environment.wallClockMicros())
                 .setUncheckedRun(catalog.current().version() == 0 ? run : 0);
         return CompletableFuture.completedFuture(
                 (last.getVersion() > request.getKnownVersion() ? response.setCatalog(last) : response).build());
@@ -192,11 +195,13 @@ public final class NodeAgent implements Cluster, Role {
                 .setUnsaved(!catalog.isSaved())
                 .addAllSetAside(setAside)
                 .setYetToLook(!lookedAside)
+                .setUnansweredMicros(hearsControllers() ? 0 : (sentNanos - lastAnswerNanos) / 1_000)
                 .putAllDetours(environment.rpc().detours())
                 .build();
         return controllers
                 .call(ControlMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)
                 .thenCompose(response -> {
+                    lastAnswerNanos = environment.loop().nanoTime();
                     if (response.getWantsReminder()) {
                         return remind().thenCompose(_ -> beat(0));
                     }
@@ -213,7 +218,8 @@ public final class NodeAgent implements Cluster, Role {
         return controllers.call(ControlMethods.REMIND, catalog.remembered(), REMINDER_TIMEOUT, REMINDER_TIMEOUT);
     }
 
-    private CompletableFuture<Void> join(long answeringClusterId) {
+    /** Completes once the data folder is that cluster's. Halts the node if it is another's. */
+    public CompletableFuture<Void> join(long answeringClusterId) {
         if (clusterId == answeringClusterId) {
             return Futures.done();
         }

@@ -20,7 +20,8 @@ public record Timeline(long run, long epoch, long startNanos, long startMicros, 
      */
     public static final long HEADROOM_MICROS = 3_000_000;
 
-    private static final long AGREEMENT_MICROS = 1_000_000;
+    /** Dates that are this close count as the same. */
+    public static final long AGREEMENT_MICROS = 1_000_000;
 
     /** Room for the writes that a tablet takes until it hears of a leap. */
     private static final long LEAP_MARGIN_MICROS = 100_000;

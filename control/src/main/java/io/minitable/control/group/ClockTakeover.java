@@ -5,9 +5,11 @@ import io.minitable.control.leader.ControlLog;
 import io.minitable.control.state.ControlState;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
-import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ProbeControllerResponse;
+import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.rpc.Environment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -29,15 +31,20 @@ final class ClockTakeover {
         this.state = state;
     }
 
-    /** The founders count only while the cluster has no id. Until then the members do not change, but by a force. */
-    CompletableFuture<Timeline> run(ControlLog log, List<NodeRef> founders) {
+    /** The members count as founders only while the cluster has no id. A force saves the id before it changes them. */
+    CompletableFuture<Timeline> run(ControlLog log) {
         long askedNanos = environment.loop().nanoTime();
+        int members = log.members().size();
         return continued(witnesses(List.of(probes.describeSelf().build()), askedNanos))
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> probes.askAll()
-                        .thenApply(answers -> choose(
-                                witnesses(answers, askedNanos), log.members().size())))
-                .thenCompose(timeline -> commit(timeline, clusterId(founders), log));
+                        .thenCombine(
+                                probes.askServers(
+                                        members < probes.addresses().size()
+                                                ? state.nodes().addressesOf(NodeRole.TABLET)
+                                                : List.of()),
+                                (answers, servers) -> choose(witnesses(answers, askedNanos), members, servers)))
+                .thenCompose(timeline -> commit(timeline, probes.clusterId(log.members()), log));
     }
 
     /** Asks for the date on which most controllers agree, if they do. */
@@ -52,25 +59,31 @@ final class ClockTakeover {
         return Timeline.continued(state.clock(), witnesses, environment.loop().nanoTime());
     }
 
-    private Timeline choose(List<Timeline.Witness> witnesses, int members) {
+    private Timeline choose(List<Timeline.Witness> witnesses, int members, List<ReadCatalogResponse> servers) {
         return continued(witnesses).orElseGet(() -> {
             if (witnesses.isEmpty() || (witnesses.size() <= probes.addresses().size() / 2 && state.clusterId() == 0)) {
                 throw SqlState.UNAVAILABLE.error("too few controllers told their date");
             }
             LOG.info("No controller knows the cluster's time, so it starts again from its ceiling or the date");
             // A lone date may be wrong, and the clock never goes back. It leaps once most controllers agree on one.
+            List<Timeline.Witness> lone = members == 1 ? List.of(checked(witnesses.getFirst(), servers)) : List.of();
             return Timeline.afterBreak(
                     state.clock(),
-                    witnesses.size() > 1 || members == 1 ? witnesses : List.of(),
+                    witnesses.size() > 1 ? witnesses : lone,
                     environment.loop().nanoTime(),
                     environment.random().nextLong());
         });
     }
 
-    /** A log that was copied before its first command has to come to the same id again. The founders' own are random. */
-    private long clusterId(List<NodeRef> founders) {
-        long sum = founders.stream().mapToLong(NodeRef::getId).sum();
-        return probes.folderClusterId() != 0 ? probes.folderClusterId() : Math.max(1, sum & Long.MAX_VALUE);
+    /** A controller that was forced alone has the tablet servers to go by, if most of them agree. */
+    private static Timeline.Witness checked(Timeline.Witness own, List<ReadCatalogResponse> servers) {
+        List<Timeline.Witness> all = new ArrayList<>(List.of(own));
+        servers.forEach(server ->
+                all.add(new Timeline.Witness(own.askedNanos(), Optional.empty(), server.getWallClockMicros())));
+        long agreed = Timeline.agreedDate(all, all.size()).orElse(own.wallClockMicros());
+        return Math.abs(agreed - own.wallClockMicros()) > Timeline.AGREEMENT_MICROS
+                ? new Timeline.Witness(own.askedNanos(), Optional.empty(), agreed)
+                : own;
     }
 
     private CompletableFuture<Timeline> commit(Timeline timeline, long clusterId, ControlLog log) {

@@ -2,6 +2,7 @@ package io.minitable.control.group;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.minitable.control.agent.NodeMemory;
 import io.minitable.control.leader.Leader;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.state.ControlState;
@@ -10,6 +11,7 @@ import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
 import io.minitable.protocol.ControllerLog;
+import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ProbeControllerResponse;
@@ -48,6 +50,8 @@ public final class ControlGroup {
     private final ControlState state;
     private final Leadership leadership;
     private final ControllerProbes probes;
+    private final Callers callers;
+    private final Relief relief;
     private final HeapStore<ControlResult> store;
     private final ReplicationHost<ControlResult> host;
     private final String forceToken;
@@ -57,11 +61,18 @@ public final class ControlGroup {
 
     /** Reads the disk, and blocks meanwhile. */
     public ControlGroup(
-            Environment environment, Disk disk, ControlState state, Leadership leadership, ControllerProbes probes) {
+            Environment environment,
+            Disk disk,
+            ControlState state,
+            Leadership leadership,
+            ControllerProbes probes,
+            Callers callers) {
         this.environment = environment;
         this.state = state;
         this.leadership = leadership;
         this.probes = probes;
+        this.callers = callers;
+        this.relief = new Relief(environment, state, callers);
         this.forceToken = environment.settings().text("controller.force_recovery", "");
         Machine machine = new Machine(state.save());
         this.store = new HeapStore<>(environment, disk, _ -> machine.reset());
@@ -71,6 +82,7 @@ public final class ControlGroup {
 
     private void begin() {
         probes.serve(this::hasHistory, () -> replica().map(this::describeLog));
+        relief.serve(this::replica);
         host.useArbiters("tablet", this::tabletServers);
         if (!hasHistory()) {
             new Founding(environment, probes, this::hasHistory, this::found).attempt();
@@ -87,10 +99,7 @@ public final class ControlGroup {
     }
 
     private List<String> tabletServers() {
-        return state.nodes().withRole(NodeRole.TABLET).stream()
-                .map(record -> NodeRegistry.refOf(record).getAddress())
-                .distinct()
-                .toList();
+        return state.nodes().addressesOf(NodeRole.TABLET);
     }
 
     private boolean hasHistory() {
@@ -129,9 +138,9 @@ public final class ControlGroup {
     /** Says whether there was an answer, or is nobody to ask. */
     private CompletableFuture<Boolean> askLastForce() {
         List<String> servers = tabletServers();
-        return probes.askLastForce(servers).thenApply(last -> {
-            rememberedForce = Math.max(rememberedForce, last.orElse(0));
-            return last.isPresent() || servers.isEmpty();
+        return probes.askServers(servers).thenApply(answers -> {
+            answers.forEach(answer -> rememberedForce = Math.max(rememberedForce, answer.getForcedAt()));
+            return !answers.isEmpty() || servers.isEmpty();
         });
     }
 
@@ -153,9 +162,13 @@ public final class ControlGroup {
                 LOG.warn(
                         "Not forced: {} has a later history. Remove controller.force_recovery, or stop that controller first",
                         later.get().getNode().getName());
-            } else if ((!hasServer || answers.size() < probes.addresses().size() - 1)
+            } else if ((!hasServer
+                            || lacksClusterId()
+                            || answers.size() < probes.addresses().size() - 1)
                     && environment.loop().nanoTime() - untilNanos < 0) {
                 environment.loop().schedule(UPKEEP_INTERVAL, () -> forceUnlessOutdated(untilNanos));
+            } else if (lacksClusterId()) {
+                probes.saveClusterId(likeliestClusterId(group)).thenRun(() -> forceUnlessOutdated(untilNanos));
             } else if (forceToken().equals(Optional.of(forceToken))) {
                 force(group);
             } else {
@@ -167,9 +180,24 @@ public final class ControlGroup {
         });
     }
 
+    private boolean lacksClusterId() {
+        return state.clusterId() == 0 && !probes.knowsCluster();
+    }
+
+    /** The first releases drew it at random, so only the nodes that are calling can tell. */
+    private long likeliestClusterId(ReplicatedGroup<ControlResult> group) {
+        long derived = probes.clusterId(Members.all(group.members()));
+        List<Long> claimed = callers.heartbeats().stream()
+                .map(HeartbeatRequest::getClusterId)
+                .filter(id -> id != NodeMemory.NO_CLUSTER)
+                .distinct()
+                .toList();
+        return claimed.size() == 1 ? claimed.getFirst() : derived;
+    }
+
     private void force(ReplicatedGroup<ControlResult> group) {
         LOG.warn("Forced by an operator: this controller goes on alone, and what only the others knew is lost");
-        leadership.noteLostHistory(group.members());
+        leadership.noteLostHistory(rememberedForce);
         var _ = group.force();
     }
 
@@ -188,6 +216,7 @@ public final class ControlGroup {
             if (leadership.leader().isPresent()) {
                 replaceVoters(group);
             }
+            relief.review(group);
             upkeepsWithoutLeader = group.leader().isPresent() ? 0 : upkeepsWithoutLeader + 1;
             if (upkeepsWithoutLeader % UPKEEPS_BETWEEN_ASKING == 1) {
                 var _ = askLastForce();

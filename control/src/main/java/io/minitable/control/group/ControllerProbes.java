@@ -5,6 +5,7 @@ import io.minitable.control.agent.NodeAgent;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControllerLog;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ProbeControllerResponse;
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.ReadCatalogResponse;
@@ -16,7 +17,6 @@ import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -83,20 +83,28 @@ public final class ControllerProbes {
                 addresses.stream().filter(address -> !address.equals(own)).toList());
     }
 
-    /** The latest force of the controllers that these tablet servers remember, or 0. Empty if none answers in time. */
-    CompletableFuture<OptionalLong> askLastForce(List<String> tabletServers) {
+    /** The answers of these tablet servers that came in time, without their catalogs. */
+    CompletableFuture<List<ReadCatalogResponse>> askServers(List<String> tabletServers) {
         ReadCatalogRequest request =
                 ReadCatalogRequest.newBuilder().setKnownVersion(Long.MAX_VALUE).build();
         return askEach(environment.rpc(), tabletServers, ControlMethods.WITNESS_CATALOG, request)
                 .thenApply(answers -> answers.stream()
-                        .filter(answer -> answer.getClusterId() == folderClusterId())
-                        .mapToLong(ReadCatalogResponse::getForcedAt)
-                        .max());
+                        .filter(answer -> answer.getClusterId() == agent.id())
+                        .toList());
     }
 
-    /** The cluster that has accepted this data folder, or 0. */
-    long folderClusterId() {
-        return agent.id();
+    boolean knowsCluster() {
+        return agent.belongsToCluster();
+    }
+
+    /** The folder's, if it has one. Otherwise a log that was copied before its first command has to come to the same id again. */
+    long clusterId(List<NodeRef> founders) {
+        long sum = founders.stream().mapToLong(NodeRef::getId).sum();
+        return knowsCluster() ? agent.id() : Math.max(1, sum & Long.MAX_VALUE);
+    }
+
+    CompletableFuture<Void> saveClusterId(long clusterId) {
+        return agent.join(clusterId);
     }
 
     /** The answers of these controllers that came in time. */

@@ -15,13 +15,11 @@ import io.minitable.core.MinitableException;
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
-import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.PluginBytes;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.replication.ReplicatedGroup;
-import io.minitable.replication.consensus.Members;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
@@ -33,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,7 +52,7 @@ public final class Leadership implements ControlContext {
     private @Nullable TermLog log;
     private volatile @Nullable Leader leader;
     private boolean historyLost;
-    private @Nullable GroupMembers beforeForce;
+    private long lastForce;
 
     public Leadership(Environment environment, ControlState state, ControllerProbes probes, ClusterClock ownClock) {
         this.environment = environment;
@@ -91,9 +90,9 @@ public final class Leadership implements ControlContext {
         }
     }
 
-    /** The next leadership is the first after a forced recovery. */
-    void noteLostHistory(GroupMembers members) {
-        beforeForce = members;
+    /** The next leadership is the first after a forced recovery, which outranks this one, whatever the dates are. */
+    void noteLostHistory(long rememberedForce) {
+        lastForce = rememberedForce;
         historyLost = true;
     }
 
@@ -102,11 +101,11 @@ public final class Leadership implements ControlContext {
             return;
         }
         CompletableFuture<Void> prepared = historyLost
-                ? termLog.propose(ControlCommand.newBuilder().setForceControllers(environment.wallClockMicros()))
+                ? termLog.propose(ControlCommand.newBuilder()
+                                .setForceControllers(Math.max(environment.wallClockMicros(), lastForce + 1)))
                         .thenRun(() -> historyLost = false)
                 : Futures.done();
-        List<NodeRef> founders = beforeForce == null ? termLog.members() : Members.all(beforeForce);
-        prepared.thenCompose(_ -> takeover.run(termLog, founders)).whenComplete((timeline, failure) -> {
+        prepared.thenCompose(_ -> takeover.run(termLog)).whenComplete((timeline, failure) -> {
             if (failure == null) {
                 environment.loop().execute(() -> lead(termLog, timeline));
             } else {
@@ -151,7 +150,18 @@ public final class Leadership implements ControlContext {
     @Override
     public <Q extends MessageLite, R extends MessageLite> void serve(
             Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-        environment.rpc().serve(method, request -> asLeader(_ -> handler.apply(request)));
+        serve(method, handler, _ -> {});
+    }
+
+    /** Also shows the requests that are sent on to the leader. */
+    public <Q extends MessageLite, R extends MessageLite> void serve(
+            Method<Q, R> method, Function<Q, CompletableFuture<R>> handler, Consumer<Q> turnedAway) {
+        environment.rpc().serve(method, request -> {
+            if (leader == null) {
+                turnedAway.accept(request);
+            }
+            return asLeader(_ -> handler.apply(request));
+        });
     }
 
     @Override

@@ -47,6 +47,13 @@ public final class NodeRegistry {
                 .toList();
     }
 
+    public List<String> addressesOf(NodeRole role) {
+        return withRole(role).stream()
+                .map(record -> refOf(record).getAddress())
+                .distinct()
+                .toList();
+    }
+
     public static NodeRef refOf(NodeRecord record) {
         return record.getDescription().getNode();
     }

@@ -1,0 +1,103 @@
+package io.minitable.control.group;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.minitable.control.state.ControlState;
+import io.minitable.control.state.NodeRegistry;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.NodeRole;
+import io.minitable.replication.ReplicatedGroup;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Method;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Relieves a leader that its followers hear, but that most other nodes wait for in vain. Those nodes try a follower next, which
+ * so learns that they live and reach it. Nodes that are down ask nobody, and move no leadership.
+ */
+final class Relief {
+    private static final Logger LOG = LoggerFactory.getLogger(Relief.class);
+    private static final Method<NodeRef, Empty> STEP_ASIDE =
+            Method.live("control.step_aside", NodeRef.parser(), Empty.parser());
+
+    /** For how long nodes have to go unanswered under one leader. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    /** If the fault lies with the nodes, no leader does better, and the leadership must not keep going round. */
+    private static final Duration REST = Duration.ofMinutes(2);
+
+    private final Environment environment;
+    private final ControlState state;
+    private final Callers callers;
+    private long term;
+    private long nextNanos;
+    private long restedNanos;
+    private boolean asked;
+
+    Relief(Environment environment, ControlState state, Callers callers) {
+        this.environment = environment;
+        this.state = state;
+        this.callers = callers;
+        this.restedNanos = environment.loop().nanoTime();
+    }
+
+    void serve(Supplier<Optional<? extends ReplicatedGroup<?>>> replica) {
+        environment.rpc().serve(STEP_ASIDE, successor -> {
+            replica.get()
+                    .filter(group ->
+                            group.isLeader() && group.members().getVotersList().contains(successor))
+                    .ifPresent(group -> group.transferLeadership(successor));
+            return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
+    }
+
+    /** Call it often. */
+    void review(ReplicatedGroup<?> group) {
+        long nowNanos = environment.loop().nanoTime();
+        if (asked && group.isLeader()) {
+            asked = false;
+            restedNanos = nowNanos + REST.toNanos();
+        }
+        Optional<NodeRef> leader = group.leader().filter(_ -> !group.isLeader());
+        if (leader.isEmpty() || group.term() != term) {
+            term = group.term();
+            // Heartbeats from before this leadership have been forgotten by then.
+            nextNanos = nowNanos + 2 * PATIENCE.toNanos();
+        } else if (nowNanos - nextNanos >= 0 && nowNanos - restedNanos >= 0) {
+            asked = mostGoUnanswered();
+            if (asked) {
+                nextNanos = nowNanos + PATIENCE.toNanos();
+                LOG.warn(
+                        "Most nodes get no answer from {}, so this controller asks to lead",
+                        leader.get().getName());
+                var _ = environment.rpc().call(leader.get().getAddress(), STEP_ASIDE, environment.self(), PATIENCE);
+            }
+        }
+    }
+
+    private boolean mostGoUnanswered() {
+        Set<Long> unansweredIds = callers.heartbeats().stream()
+                .filter(heartbeat -> heartbeat.getUnansweredMicros() >= TimeUnit.MICROSECONDS.convert(PATIENCE))
+                .map(heartbeat -> heartbeat.getNode().getNode().getId())
+                .collect(toSet());
+        return !unansweredIds.isEmpty()
+                && state.nodes().all().stream()
+                                .filter(record -> !record.getReplaced()
+                                        && record.getDescription().getRolesList().stream()
+                                                .anyMatch(role -> role != NodeRole.CONTROLLER))
+                                .mapToInt(record -> unansweredIds.contains(
+                                                NodeRegistry.refOf(record).getId())
+                                        ? 1
+                                        : -1)
+                                .sum()
+                        > 0;
+    }
+}
