@@ -11,6 +11,6 @@ Catalogs in older log entries have no such version, and replay as they did.
 
 **Cost.** A new field in the catalog.
 
-**What is left.** If the rates are changed again before any node has reminded the controllers, that newer set stands. Pins are still forgotten, which lets a boundary merge away and loses no data.
+**What is left.** Rates that are changed again before any node has reminded the controllers are [joined with the forgotten ones](changes-on-restored-controllers.md). Pins are still forgotten, which lets a boundary merge away and loses no data.
 
 **Test.** `OneHistoryTest.forgottenSampleCallsKeepTheirEffect`.

@@ -49,6 +49,15 @@ In the second, their disks are copied, the whole cluster runs and returns a wate
 disk, date and messages in both, so it acts alike. W is a fall in the second, and no later watermark can be read in either. So both must be refused. It makes no difference whether a sample server is among those that stay down.
 The same holds if one replica of each shard has ended while the others ran on: those others may have been cut off while the higher watermark was given out.
 
+None of the ways round it holds:
+
+- **Every node is up and heard.** The set above may be all nodes but the lost replicas that make the table stuck. Those ran in the second run, and are lost in both.
+- **A mark on disk, as of a clean stop or a parked watermark.** The copies have it too.
+- **The stop was too short for a second run.** Only dates could say so, and the second run may set them back. If they are trusted, a stop is still longer than the one tick that a higher watermark takes.
+- **`on_stale = 'mark'`.** It lifts the limit on age, not promise 3. The first release answered by giving W in both runs, which is the fall that this file begins with.
+
+So promise 3 and an answer exclude each other here. `minitable.read_at` is exempt from that promise, and reads the same rows.
+
 ## Gateways are no witnesses
 
 For a while a doubt also ended if every gateway had kept running and had been given no higher watermark. An independent tester (a model) added a gateway after the copies, read a higher watermark through it, and killed it.

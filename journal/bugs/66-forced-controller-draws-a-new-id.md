@@ -6,6 +6,8 @@
 
 **Fix.** The id is the folder's, if it has one, and otherwise the sum of the founders' random ids, which the log has from its start. The nodes then remind the controllers of their tables.
 
-**Cost.** None. **Left.** The id still differs if the folder has none and the cluster was founded by an earlier release, or if the controller crashes between the force and its first command.
+A crash after the force lost the founders, and an earlier release's id is no sum. So a controller without an id now listens for 5 s, takes the id that the calling nodes agree on or else the sum, and saves it before it is forced.
 
-**Test.** `RestartedControllersTest.aLogFromBeforeTheClusterHadAnIdIsForcedToTheSameId`.
+**Cost.** Those 5 s. **Left.** An earlier release's id is on no disk that the controller can reach if all other nodes are down too. The manual says to keep them running.
+
+**Test.** `RestartedControllersTest.aLogFromBeforeTheClusterHadAnIdIsForcedToTheSameId`, with and without the crash, and `anIdThatAnEarlierReleaseDrewIsTakenFromTheNodes`.

@@ -6,9 +6,11 @@
 
 **Cost.** Until then timestamps are behind the date by the length of the outage. Ages stay right.
 
-**Left.** A group of one, as after a force while the others are down, has no other date and uses its own. Starting from its ceiling was considered, and lost: only the date takes a forced controller past the ids and timestamps that it has forgotten, if the other nodes have restarted too.
+**A force** leaves a group of one, which used its own date. It now asks the tablet servers, and takes the date on which most agree. A force is also named above the last one that they remember, so a wrong date cannot outrank a later force.
 
-**Test.** `RestartedControllersTest.aLeaderThatHearsNoOtherDateDoesNotSetTheClockByItsOwn`. `aControllerThatIsForcedAloneDoesNotSetTheClockByItsOwnDate`, beside it, shows what is left, and is expected to fail.
+**Left.** If no other node answers, a date that is a day ahead gives the controller just the inputs of a true outage of a day. In that outage the lost controllers may have run on, and only the date takes it past their ids and timestamps. So it must take the date in both. Ages stay right.
+
+**Test.** `RestartedControllersTest.aLeaderThatHearsNoOtherDateDoesNotSetTheClockByItsOwn`, `aControllerThatIsForcedAloneDoesNotSetTheClockByItsOwnDate` and `aForceOutranksOneThatWasMadeAtAWrongDate`.
 
 ## A controller's machine that stood still with its date
 
@@ -18,7 +20,8 @@
 
 **Cost.** A machine whose monotonic clock gains over 1% makes the clock leap.
 
-**Left.** If every machine stops together with its date, no node's input differs from a run without the stop, so none can answer differently. Setting the dates afterwards ends it.
+**Left, and impossible.** Take any run, and put into it a pause of length D in which every machine stands still with both its clocks, and no packet moves. A node's inputs are its clocks, its disk and its packets, and all are the same in both runs.
+So it gives the same age in both, while the true age is D more in the second. D can be any length, so only an infinite age is safe, and then no sample could ever be read as fresh. Setting the dates afterwards ends it.
 
 **Test.** `ClusterClockTest.aLeaderWhoseDateStoodStillTooLearnsItFromANodeThatKeptRunning`, and the expected failure beside it.
 
@@ -26,6 +29,10 @@
 
 **Open.** It was shown on virtual time. A tablet server had not heard from the controllers for 100 s, so its bounds were 200 ms wide. A request carried a timestamp 80 ms ahead of the clock, and ages were then 74 ms short.
 Such a timestamp can only come from a tablet that followed a forgotten clock, and is refused for 30 s after the break.
+
+**The server cannot know.** Its bounds are all that it has. In one run the clock is at their upper end and the timestamp is honest, and in another it is at their lower end and the timestamp is ahead. Its inputs are the same in both.
+Nor need any other node learn of it: if the write's segment takes longer than the lead to arrive, all see a timestamp that has passed. So a fix has to treat every honest timestamp within the error alike, by waiting or by adding to its age.
+That is possible, and so this is no proof that the bug must stay. It was left since each way burdens ordinary writes, or changes every message from the tablet to the gateway, for at most 0.1% of the time for which one server was cut off.
 
 | option, compared by argument and not built | verdict |
 | --- | --- |

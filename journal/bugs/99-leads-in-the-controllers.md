@@ -24,10 +24,9 @@ versions that leaves the catalog. So a node with a lost catalog is asked for it,
 
 - The annals hold 65,536 records of each kind. An older end leaves its replicas listed and kept. After more versions than that, a lost catalog is not recalled, and its tables are kept without their names.
 - Ids from before the annals are judged by the old rule.
-- The lost catalog has the same blind spot, and no annals. If its history made over 16 tables or splits, a table that the restored controllers made meanwhile looks like one that it dropped. That table leaves service with all its rows, until `recover_table`.
-  By reading, its roles and views can likewise win over ones that were changed meanwhile. To tell, one would need the point where the histories parted, which neither side has recorded.
+- The lost catalog had the same blind spot. It now [lists its changes](changes-on-restored-controllers.md).
 
-**Test.** `LongAfterARestoreTest`, of which three cases failed before and one is the expected failure of the last point, and `ControlStateTest.anIdOfALostHistoryNeverPassesForThatOfADroppedTable`.
+**Test.** `LongAfterARestoreTest`, of which four cases failed before, and `ControlStateTest.anIdOfALostHistoryNeverPassesForThatOfADroppedTable`.
 
 ## The others
 
@@ -48,13 +47,16 @@ versions that leaves the catalog. So a node with a lost catalog is asked for it,
 | One of 981 writes that a force lost was in no kept file. | Not reproduced: all 763 were in a file when the seed was run again. That seed destroys two of three disks under load, so only the samples hold the lost writes, and they trail by a tick. A write from the last tick then has no copy anywhere. It is still listed in `lost_writes`. |
 | The watermark fell 57 s behind while 1,244 tablets with 8 KiB keys merged. | Not reproduced at that size: it was at most 5 s old while 929 merged to 449, on a loaded machine (one run). By reading, a segment carries both ends of its range, and the list of idle tablets is sent anew up to once a second while merges go on. That is 20 MB for 1,244 such tablets. Not changed. |
 
-## A leader behind a thin link keeps leading
+## A leader behind a thin link kept leading
 
-**Open.** Found by an independent tester (a model), and repeated on real processes. The calls to the controllers' leader and its answers shared 200 kbit/s for 22 s. Sample reads failed with `57P03`, and no DDL finished, for 18 s or more. Writes
+**Found by** an independent tester (a model), and repeated on real processes. The calls to the controllers' leader and its answers shared 200 kbit/s for 22 s. Sample reads failed with `57P03`, and no DDL finished, for 18 s or more. Writes
 went on, and all was well 2 s after the link was.
 
 **Cause,** by reading. Frontier reports, heartbeats and reads of watermarks fill such a link, and time out in its queue. A leader is replaced only when its followers stop hearing it, and nothing measures whether other nodes are answered in time.
 
-**Considered.** A leader could hand over when most nodes' heartbeats are late. An overloaded or half-stopped cluster looks the same, and its leadership would go round and round. It was not built. Stopping that controller ends the fault.
+**Fix.** A heartbeat says for how long its node has gone unanswered. A node that waits in vain tries a follower, and a follower that hears this of most nodes asks the leader to hand over to it.
+The leader's own view would not do, since a half-stopped cluster looks the same to it. Nodes that are down call no follower.
 
-**Test.** `SlowLeaderTest`, which is expected to fail. It holds the other roles' calls in the place of a queue.
+**Cost.** If the fault is an overload, or lies with the nodes, the leadership moves for nothing, at most once to each controller in two minutes.
+
+**Test.** `SlowLeaderTest`. It holds the other roles' calls in the place of a queue.
