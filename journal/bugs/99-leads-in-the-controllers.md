@@ -60,3 +60,6 @@ The leader's own view would not do, since a half-stopped cluster looks the same 
 **Cost.** If the fault is an overload, or lies with the nodes, the leadership moves for nothing, at most once to each controller in two minutes.
 
 **Test.** `SlowLeaderTest`. It holds the other roles' calls in the place of a queue.
+
+**Left.** The handover was not seen on real processes. Behind a proxy, an idle cluster went on answering at 200 kbit/s, and elected another leader at 60 kbit/s. At 120 kbit/s with six readers, reads took seconds and DDL passed a limit of 3 s, under the same leader (one run each).
+The expected failure shows that: a link on which most nodes still get a heartbeat through every 5 s causes no handover.

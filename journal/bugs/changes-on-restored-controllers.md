@@ -15,4 +15,4 @@ Where both changed a thing, the controllers' own change stands, but a role gets 
 **Left.** If a list does not reach back to where the histories parted, the old rules apply, as the manual says. Some bound is needed, since every node holds the catalog, and any of them may be the only one to remember.
 A view is left out, with no notice, if the two histories' views would read each other, or if its source is gone.
 
-**Test.** `ChangesInBothHistoriesTest`, and `LongAfterARestoreTest.aNewTableStaysInServiceHoweverLongTheLostHistoryWas`.
+**Test.** `ChangesInBothHistoriesTest`, whose expected failure shows that bound, and `LongAfterARestoreTest.aNewTableStaysInServiceHoweverLongTheLostHistoryWas`.

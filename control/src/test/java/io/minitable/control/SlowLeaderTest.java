@@ -3,6 +3,8 @@ package io.minitable.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.minitable.rpc.methods.ControlMethods;
+import io.minitable.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +23,23 @@ class SlowLeaderTest {
 
         assertThatCode(() -> cluster.createTable("clicks", 1))
                 .as("a command beside a choked leader")
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug(value = "a leader stays while it answers heartbeats", failsWith = "a command beside a slow leader")
+    void soDoesOneThatAnswersOnlyTheirHeartbeatsInTime() {
+        cluster.createTable("docs", 1);
+        String leader = cluster.leader().name();
+        cluster.world
+                .network()
+                .hold(packet -> packet.to().equals(leader)
+                        && !VirtualCluster.CONTROLLERS.contains(packet.from())
+                        && !packet.method().equals(ControlMethods.HEARTBEAT));
+        cluster.runSeconds(60);
+
+        assertThatCode(() -> cluster.createTable("clicks", 1))
+                .as("a command beside a slow leader")
                 .doesNotThrowAnyException();
     }
 

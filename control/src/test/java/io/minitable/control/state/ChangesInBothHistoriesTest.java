@@ -22,6 +22,7 @@ import io.minitable.protocol.SampleOfTable;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.Messages;
+import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -122,6 +123,21 @@ class ChangesInBothHistoriesTest {
 
         assertThat(roles()).isEqualTo(lost.catalog().state().getRolesList());
         assertThat(restored.catalog().state().getSerializedSize()).isLessThan(60_000);
+    }
+
+    @Test
+    @KnownBug(value = "the list of changes no longer reaches back to the copy", failsWith = "the revoked right")
+    void aRightStaysAwayHoweverLongTheLostHistoryWas() throws Exception {
+        edit(lost, "ann", EditRole.newBuilder().setRevoke(ADMIN));
+        for (int i = 0; i < 3_000; i++) {
+            edit(lost, "bob", EditRole.newBuilder().setConnectionLimit(i));
+        }
+        apply(restored, takeOver(2, 1L << 50));
+        createRole(restored, "eve", WRITER);
+
+        recall(lost.catalog().state());
+
+        assertThat(roles().getFirst().getKind()).as("the revoked right").isEqualTo(ANALYST);
     }
 
     @Test
