@@ -169,6 +169,105 @@ class CutOffGatewayTest {
         assertThat(mayBeginStatements()).isFalse();
     }
 
+    /** The new node has the name, an empty folder and another address, and is cut off from the given side. */
+    private Node replace(String name, String... side) {
+        Node old = cluster.node(name);
+        cluster.runUntil(() -> !cluster.listing(name).getState().equals("up"));
+        Node next = cluster.startAt(name + "-new", name, old.role);
+        List.of(side).forEach(inside -> cluster.world.network().cut(inside, name + "-new"));
+        cluster.runUntil(next.agent::isHealthy);
+        return next;
+    }
+
+    @Test
+    void oneThatIsReplacedFromAnotherAddressCountsUntilItIsSaidToHaveStopped() {
+        cutOff("far", "t1", "t2");
+        var _ = replace("far", "t1", "t2");
+        cluster.runSeconds(60);
+
+        assertThat(mayBeginStatements()).isTrue();
+        cluster.assertRefused(client.rename("docs", "pages"), SqlState.NOT_IN_PREREQUISITE_STATE);
+        cluster.assertRefused(client.dropRole("ada"), SqlState.OUTCOME_UNKNOWN);
+
+        far.crash();
+        cluster.await(client.drainNode("far@far"));
+        cluster.assertRefused(client.dropRole("ada"), SqlState.UNDEFINED_OBJECT);
+        assertThat(cluster.listing("far").getState()).isEqualTo("up");
+    }
+
+    @Test
+    void aReplacedOneHoldsNoLeaseAgainAndHoldsNothingUp() {
+        cutOff("far");
+        var _ = replace("far");
+        cluster.await(client.rename("docs", "pages"));
+        cluster.runSeconds(5);
+
+        cluster.world.network().heal();
+        cutOff("far", "t1", "t2");
+        cluster.await(client.dropRole("ada"));
+
+        assertThat(mayBeginStatements()).isFalse();
+    }
+
+    @Test
+    void aChangeWaitsForTheLeaseOfOneThatWasJustReplaced() {
+        VirtualCluster.CONTROLLERS.forEach(name -> cluster.world.network().cut("far", name));
+        var _ = replace("far");
+        cutOff("far");
+
+        cluster.await(client.dropRole("ada"));
+
+        assertThat(mayBeginStatements()).isFalse();
+    }
+
+    @Test
+    void aDismissedOneServesAgainOnceItHasItsNameBack() {
+        cutOff("far");
+        Node next = replace("far");
+        cluster.runSeconds(10);
+
+        next.crash();
+        cluster.world.network().heal();
+        cluster.runSeconds(10);
+
+        assertThat(mayBeginStatements()).isTrue();
+    }
+
+    @Test
+    void serversThatAreReplacedFromOtherAddressesStillCountAsItsWitnesses() {
+        cutOff("far", "t1", "t2");
+        var _ = replace("t1", "far", "t1", "t2");
+        var _ = replace("t2", "far", "t1", "t2");
+        cluster.runSeconds(60);
+
+        assertThat(mayBeginStatements()).isTrue();
+        cluster.assertRefused(client.dropRole("ada"), SqlState.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void soDoesADrainedServerThatIsGone() {
+        cluster.await(client.drainNode("t5"));
+        cutOff("far", "t4", "t5");
+        cluster.runSeconds(120);
+
+        assertThat(mayBeginStatements()).isTrue();
+        cluster.assertRefused(client.dropRole("ada"), SqlState.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void aServerThatHasBeenForgottenDoesNotMakeUpItsQuorum() {
+        cluster.await(client.drainNode("t5"));
+        cutOff("far", "t5");
+        cluster.runUntil(() -> cluster.await(client.listNodes()).stream()
+                .noneMatch(node -> node.getNode().getNode().getName().equals("t5")));
+
+        cluster.world.network().heal();
+        cutOff("far", "t4", "t5");
+        cluster.await(client.dropRole("ada"));
+
+        assertThat(mayBeginStatements()).isFalse();
+    }
+
     @Test
     void aChangeThatWasGivenUpHoldsItsOwnTableUntilItsOutcomeIsKnown() {
         long id = cluster.table("docs").getId();

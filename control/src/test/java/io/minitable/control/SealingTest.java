@@ -2,9 +2,14 @@ package io.minitable.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.control.state.Restores;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.CreateTabletRequest;
+import io.minitable.protocol.FinishRestore;
+import io.minitable.protocol.SchemaDescriptor;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.simulation.VirtualNetwork;
 import java.util.List;
@@ -44,6 +49,31 @@ class SealingTest {
         network.release();
         cluster.assertRefused(client.dropTable("docs"), SqlState.UNDEFINED_TABLE);
         cluster.createTable("docs", 1);
+    }
+
+    @Test
+    void soDoesARestore() {
+        cluster.createTable("docs", 1);
+        String staged = Restores.STAGING_PREFIX + 0;
+        SchemaDescriptor schema = Messages.of(VirtualCluster.SCHEMA);
+        cluster.await(client.beginRestore(
+                CreateTable.newBuilder()
+                        .setName(staged)
+                        .setRestoringAs("docs")
+                        .setSchema(schema)
+                        .build(),
+                0));
+        FinishRestore.Builder finish =
+                FinishRestore.newBuilder().addTableIds(cluster.table(staged).getId());
+        finish.getDefinitionsBuilder().addTablesBuilder().setName("docs").setSchema(schema);
+        network.hold(packet -> packet.method().equals(TabletAdminMethods.SEAL));
+        cluster.assertRefused(client.dropTable("docs"), SqlState.OUTCOME_UNKNOWN);
+
+        cluster.assertRefused(client.finishRestore(finish.build()), SqlState.NOT_IN_PREREQUISITE_STATE);
+
+        network.release();
+        cluster.await(client.finishRestore(finish.build()));
+        assertThat(cluster.table("docs").getId()).isEqualTo(finish.getTableIds(0));
     }
 
     /** Its neighbour could redirect a client to it. */

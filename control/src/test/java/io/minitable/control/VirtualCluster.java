@@ -55,10 +55,10 @@ final class VirtualCluster {
         NodeAgent agent;
         Role controller;
 
-        Node(String name, NodeRole role, NodeRole... otherRoles) {
+        Node(VirtualProcess started, NodeRole role, NodeRole... otherRoles) {
             this.role = role;
             this.otherRoles = otherRoles;
-            run(world.start(name, new Settings(settings)));
+            run(started);
         }
 
         private void run(VirtualProcess started) {
@@ -96,8 +96,20 @@ final class VirtualCluster {
 
     /** Starts a node with an empty disk. */
     Node start(String name, NodeRole role, NodeRole... otherRoles) {
-        Node node = new Node(name, role, otherRoles);
+        Node node = new Node(world.start(name, new Settings(settings)), role, otherRoles);
         nodes.put(name, node);
+        return node;
+    }
+
+    /** Starts a node with an empty disk, whose name is not its address. The tests know it by the address. */
+    Node startAt(String address, String name, NodeRole role) {
+        NodeRef self = NodeRef.newBuilder()
+                .setId(world.random().nextLong(1, Long.MAX_VALUE))
+                .setName(name)
+                .setAddress(address)
+                .build();
+        Node node = new Node(world.start(self, new Settings(settings)), role);
+        nodes.put(address, node);
         return node;
     }
 

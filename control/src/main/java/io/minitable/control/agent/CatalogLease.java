@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A server that has restarted without the controllers may be on an old disk, and lack what it had. It counts only beside a whole
  * quorum of others, until one of those has shown that it hides nothing.
+ *
+ * <p>The controllers stop counting a node that the catalog has dismissed. So such a gateway has no lease, and such a server no say.
  */
 public final class CatalogLease {
     /** Counted from before the read. */
@@ -49,6 +51,7 @@ public final class CatalogLease {
     /** For each witness, when it was asked the last question that it has answered. The latest answer is last. */
     private final SequencedMap<String, Moment> answered = new LinkedHashMap<>();
 
+    private final Map<String, Long> witnessIds = new HashMap<>();
     private final Map<String, Suspect> suspects = new HashMap<>();
     private boolean reading;
     private volatile @Nullable Moment start;
@@ -68,12 +71,17 @@ public final class CatalogLease {
         witnesses = named;
         answered.keySet().retainAll(Set.copyOf(named.getAddressesList()));
         suspects.keySet().retainAll(answered.keySet());
+        witnessIds.keySet().retainAll(answered.keySet());
     }
 
     /** Completes once the lease holds. Any thread may ask. */
     CompletableFuture<Void> held() {
         CompletableFuture<Void> next = renewal;
-        return isYoungerThan(start, LENGTH) ? Futures.done() : next;
+        return isYoungerThan(start, LENGTH) && !isDismissed(environment.self().getId()) ? Futures.done() : next;
+    }
+
+    private boolean isDismissed(long nodeId) {
+        return catalog.current().dismissalOf(nodeId).isPresent();
     }
 
     private void renew() {
@@ -101,6 +109,7 @@ public final class CatalogLease {
                 .call(address, ControlMethods.WITNESS_CATALOG, catalog.request(false), LENGTH)
                 .thenAccept(response -> {
                     catalog.accept(response);
+                    witnessIds.put(address, response.getWitnessId());
                     noteRun(address, response.getUncheckedRun());
                 })
                 .whenComplete((_, failure) -> {
@@ -122,6 +131,7 @@ public final class CatalogLease {
     }
 
     private void extendByQuorum() {
+        answered.keySet().removeIf(address -> isDismissed(witnessIds.getOrDefault(address, 0L)));
         int quorum = witnesses.getQuorum();
         int withSuspects = Math.clamp(witnesses.getAddressesCount(), quorum, quorum + 1);
         List<String> latest = new ArrayList<>();
@@ -150,7 +160,9 @@ public final class CatalogLease {
 
     private void extend(Moment from) {
         Moment before = start;
-        if (isYoungerThan(from, LENGTH) && (before == null || from.nanos - before.nanos >= 0)) {
+        if (isYoungerThan(from, LENGTH)
+                && !isDismissed(environment.self().getId())
+                && (before == null || from.nanos - before.nanos >= 0)) {
             start = from;
             CompletableFuture<Void> awaited = renewal;
             renewal = new CompletableFuture<>();

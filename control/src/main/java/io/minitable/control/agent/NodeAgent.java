@@ -132,6 +132,7 @@ public final class NodeAgent implements Cluster, Role {
         }
         ReadCatalogResponse.Builder response = ReadCatalogResponse.newBuilder()
                 .setClusterId(clusterId)
+                .setWitnessId(description.getNode().getId())
                 .setForcedAt(last.getForcedAt())
                 .setWallClockMicros(environment.wallClockMicros())
                 .setUncheckedRun(catalog.current().version() == 0 ? run : 0);

@@ -4,6 +4,7 @@ import io.minitable.control.placement.Layout;
 import io.minitable.control.placement.Server;
 import io.minitable.control.placement.TablePlacer;
 import io.minitable.control.placement.Tablet;
+import io.minitable.control.state.Restores;
 import io.minitable.control.state.SplitKeys;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -88,7 +89,7 @@ final class CatalogOperations {
         if (redefines(change) && !renamesNothing) {
             requireInTouch(requestId);
         }
-        takenName(change).ifPresent(name -> requireOutOfUse(requestId, name));
+        takenNames(change).forEach(name -> requireOutOfUse(requestId, name));
         if (!change.hasCreateTable()) {
             return commit(command);
         }
@@ -122,13 +123,15 @@ final class CatalogOperations {
                 || change.getCreateView().getReplace();
     }
 
-    /** The name that the change gives to a table or a view, if it may have meant something else before. */
-    private static Optional<String> takenName(CatalogChange change) {
+    /** The names that the change gives to tables or views, which may have meant something else before. */
+    private static List<String> takenNames(CatalogChange change) {
         return switch (change.getChangeCase()) {
-            case CREATE_TABLE -> Optional.of(change.getCreateTable().getName());
-            case CREATE_VIEW -> Optional.of(change.getCreateView().getView().getName());
-            case RENAME -> Optional.of(change.getRename().getNewName());
-            default -> Optional.empty();
+            case CREATE_TABLE -> List.of(change.getCreateTable().getName());
+            case CREATE_VIEW -> List.of(change.getCreateView().getView().getName());
+            case RENAME -> List.of(change.getRename().getNewName());
+            case FINISH_RESTORE ->
+                Restores.relationNames(change.getFinishRestore().getDefinitions());
+            default -> List.of();
         };
     }
 
@@ -194,7 +197,9 @@ final class CatalogOperations {
         if (!nodes.hasHeardEveryone()) {
             throw term.tryAgain();
         }
-        List<NodeRef> silent = nodes.unaccountedGateways();
+        List<NodeRef> silent = nodes.unaccountedGateways().stream()
+                .filter(gateway -> !nodes.isReplaced(gateway.getId()))
+                .toList();
         if (!silent.isEmpty()) {
             String name = silent.getFirst().getName();
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(

@@ -5,7 +5,9 @@ import io.minitable.control.state.NodeRegistry;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.CatalogWitnesses;
 import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.Dismissal;
 import io.minitable.protocol.NodeDescription;
+import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TableDescriptor;
@@ -47,7 +49,8 @@ final class CatalogSpread {
             return Optional.empty();
         }
         CatalogWitnesses.Builder witnesses = CatalogWitnesses.newBuilder().setQuorum(quorum());
-        present(NodeRole.TABLET, _ -> true).forEach(server -> witnesses.addAddresses(server.getAddress()));
+        present(NodeRole.TABLET, id -> !nodes.isReplaced(id))
+                .forEach(server -> witnesses.addAddresses(server.getAddress()));
         return Optional.of(witnesses.build());
     }
 
@@ -67,14 +70,36 @@ final class CatalogSpread {
         return version;
     }
 
+    /**
+     * Whether a node that was replaced, or was drained and is gone, can be forgotten. It may only be cut off, and hold a lease or
+     * renew one. So it is first dismissed in the catalog, and counts until no gateway can go on without that version.
+     */
+    boolean letGo(NodeRecord record) {
+        boolean sharesInLeases = NodeRegistry.hasRole(record, NodeRole.TABLET)
+                || (NodeRegistry.hasRole(record, NodeRole.GATEWAY) && !NodeRegistry.isWrittenOff(record));
+        if (!sharesInLeases || term.state().nodes().hasEnded(record)) {
+            return true;
+        }
+        long nodeId = NodeRegistry.refOf(record).getId();
+        Optional<Dismissal> dismissal = term.state().catalog().dismissalOf(nodeId);
+        if (dismissal.isEmpty()) {
+            var _ = term.log().propose(ControlCommand.newBuilder().setDismissNodeId(nodeId));
+            return false;
+        }
+        long version = dismissal.get().getVersion();
+        return hasSpread(version, present(NodeRole.GATEWAY, id -> nodes.catalogVersion(id) < version));
+    }
+
     boolean hasSpread(long version) {
+        return hasSpread(version, gatewaysBehind(version));
+    }
+
+    private boolean hasSpread(long version, List<NodeRef> behind) {
         if (version <= spreadVersion) {
             return true;
         }
-        LongPredicate isBehind = id -> nodes.catalogVersion(id) < version;
-        if (!otherGateways(isBehind).isEmpty()) {
-            if (!misledGateways(isBehind, id -> nodes.savedVersion(id) < version)
-                    .isEmpty()) {
+        if (!behind.isEmpty()) {
+            if (!misledGateways(behind, id -> nodes.savedVersion(id) < version).isEmpty()) {
                 return false;
             }
             long sinceNanos = unrenewableSinceNanos.computeIfAbsent(version, _ -> term.nowNanos());
@@ -105,11 +130,10 @@ final class CatalogSpread {
      * one counts only if those servers could commit its writes, in case it was drained unheard and still runs.
      */
     List<NodeRef> misledGateways(LongPredicate isAmong) {
-        return misledGateways(isAmong, isAmong);
+        return misledGateways(otherGateways(isAmong), isAmong);
     }
 
-    private List<NodeRef> misledGateways(LongPredicate isUnaware, LongPredicate isAmong) {
-        List<NodeRef> gateways = otherGateways(isUnaware);
+    private List<NodeRef> misledGateways(List<NodeRef> gateways, LongPredicate isAmong) {
         if (gateways.isEmpty() || present(NodeRole.TABLET, isAmong).size() < quorum()) {
             return List.of();
         }
@@ -145,8 +169,8 @@ final class CatalogSpread {
 
     List<NodeRef> present(NodeRole role, LongPredicate isAmong) {
         return term.state().nodes().withRole(role).stream()
-                .filter(record -> !record.getReplaced())
-                .map(NodeRegistry::refOf)
+                .filter(nodes::mayShareInLeases)
+                .map(NodeTracker::uniqueRefOf)
                 .filter(node -> isAmong.test(node.getId()))
                 .toList();
     }

@@ -105,7 +105,7 @@ final class CatalogWaits {
         List<NodeRef> behind = spread.gatewaysBehind(version);
         String detail = "not every gateway has confirmed the change: " + String.join(", ", TabletChanges.names(behind));
         List<Long> undrained = NodeTracker.ids(behind).stream()
-                .filter(id -> !spread.isDrained(id))
+                .filter(id -> !spread.isDrained(id) && !nodes.isReplaced(id))
                 .toList();
         boolean needsTheirWord = freesName && !undrained.isEmpty();
         if (spread.hasSpread(version) && !needsTheirWord) {

@@ -15,6 +15,7 @@ import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The operators' commands that drain nodes. A drain succeeds only once nothing would be lost with the node. */
@@ -41,15 +42,25 @@ final class Drains {
      * the node's other roles then keep it from being drained.
      */
     CompletableFuture<Operation> drain(long requestId, String name, boolean begun) {
+        Optional<NodeRef> replaced = term.state().nodes().all().stream()
+                .filter(record -> record.getReplaced() && nodes.mayShareInLeases(record))
+                .map(NodeTracker::uniqueRefOf)
+                .filter(former -> former.getName().equals(name))
+                .findFirst();
+        if (replaced.isPresent()) {
+            return markStopped(replaced.get()).thenApply(_ -> Operation::done);
+        }
         NodeRef node = NodeRegistry.refOf(term.state().nodes().requireNamed(name));
         if (begun
                 || term.state().resultOf(requestId).isPresent()
                 || !nodes.unaccountedGateways().contains(node)) {
             return advance(requestId, name, begun);
         }
-        return term.log()
-                .propose(ControlCommand.newBuilder().setMarkStoppedNodeId(node.getId()))
-                .thenCompose(_ -> advance(requestId, name, false));
+        return markStopped(node).thenCompose(_ -> advance(requestId, name, false));
+    }
+
+    private CompletableFuture<ControlResult> markStopped(NodeRef node) {
+        return term.log().propose(ControlCommand.newBuilder().setMarkStoppedNodeId(node.getId()));
     }
 
     /** Counts once a call, as a count visits every tablet and a drain takes many calls anyway. */

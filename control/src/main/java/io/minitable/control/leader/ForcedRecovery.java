@@ -284,7 +284,7 @@ final class ForcedRecovery {
                 && term.state()
                         .nodes()
                         .node(nodeId)
-                        .filter(NodeRecord::getReplaced)
+                        .filter(term.state().nodes()::hasLostItsAddress)
                         .isEmpty();
     }
 

@@ -94,7 +94,7 @@ public final class Leader {
         reminders = new Reminders(term, tablets);
         kept = new KeptDataKeeper(term, nodes, tablets, commands);
         listings = new Listings(term, survey, nodes, tablets);
-        rounds = new Rounds(term, survey, nodes, tablets, lifecycle, placement, listings, kept);
+        rounds = new Rounds(term, survey, nodes, tablets, lifecycle, placement, listings, kept, spread);
         tablets.afterRecording(merges::pursueAll);
         rounds.scheduleNext();
         polls = new CatalogPolls(term);

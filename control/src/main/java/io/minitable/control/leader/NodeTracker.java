@@ -62,6 +62,10 @@ final class NodeTracker {
                 .node(description.getNode().getId())
                 .filter(known -> !known.getReplaced()
                         && !known.getStopped()
+                        && term.state()
+                                .catalog()
+                                .dismissalOf(description.getNode().getId())
+                                .isEmpty()
                         && known.getDescription().equals(description))
                 .isPresent();
     }
@@ -272,10 +276,38 @@ final class NodeTracker {
     /** The gateways that may be at work out of the controllers' reach, for all that the operator has said. */
     List<NodeRef> unaccountedGateways() {
         return term.state().nodes().withRole(NodeRole.GATEWAY).stream()
-                .filter(record -> !record.getReplaced() && !NodeRegistry.isWrittenOff(record))
-                .map(NodeRegistry::refOf)
-                .filter(gateway -> !isHeard(gateway.getId()))
+                .filter(record -> !NodeRegistry.isWrittenOff(record))
+                .filter(record -> record.getReplaced()
+                        ? mayShareInLeases(record)
+                        : !isHeard(NodeRegistry.refOf(record).getId()))
+                .map(NodeTracker::uniqueRefOf)
                 .toList();
+    }
+
+    /** One that was replaced from another address may only be cut off, so it counts until its dismissal has spread. */
+    boolean mayShareInLeases(NodeRecord record) {
+        return !record.getReplaced()
+                || (!term.state().nodes().hasEnded(record)
+                        && term.state()
+                                .catalog()
+                                .dismissalOf(NodeRegistry.refOf(record).getId())
+                                .filter(dismissal ->
+                                        dismissal.getVersion() <= term.state().spreadVersion())
+                                .isEmpty());
+    }
+
+    /** A replaced node goes by its name and its address, since another has the name. */
+    static NodeRef uniqueRefOf(NodeRecord record) {
+        NodeRef node = NodeRegistry.refOf(record);
+        return record.getReplaced()
+                ? node.toBuilder()
+                        .setName(node.getName() + "@" + node.getAddress())
+                        .build()
+                : node;
+    }
+
+    boolean isReplaced(long nodeId) {
+        return term.state().nodes().node(nodeId).filter(NodeRecord::getReplaced).isPresent();
     }
 
     boolean isUp(long nodeId) {

@@ -24,6 +24,7 @@ final class Rounds {
     private final PlacementDriver placement;
     private final Listings listings;
     private final KeptDataKeeper kept;
+    private final CatalogSpread spread;
     private volatile Map<String, Integer> tabletsByState = Map.of();
     private volatile Map<String, Integer> nodesByState = Map.of();
 
@@ -35,7 +36,8 @@ final class Rounds {
             TableLifecycle lifecycle,
             PlacementDriver placement,
             Listings listings,
-            KeptDataKeeper kept) {
+            KeptDataKeeper kept,
+            CatalogSpread spread) {
         this.term = term;
         this.survey = survey;
         this.nodes = nodes;
@@ -44,6 +46,7 @@ final class Rounds {
         this.placement = placement;
         this.listings = listings;
         this.kept = kept;
+        this.spread = spread;
     }
 
     /** They go on until the survey is closed. */
@@ -94,7 +97,7 @@ final class Rounds {
             Server server = nodes.server(record);
             int replicas = census.replicasOn(server.id());
             boolean departed = record.getReplaced() || (server.draining() && server.liveness() == Server.Liveness.GONE);
-            if (departed && replicas == 0) {
+            if (departed && spread.letGo(record) && replicas == 0) {
                 nodes.forget(server.id());
                 tablets.forget(server.id());
             } else if (!record.getReplaced()) {

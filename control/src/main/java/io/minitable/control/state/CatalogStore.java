@@ -25,6 +25,9 @@ final class CatalogStore implements CatalogEditor {
     /** As many as the nodes are told of. The controllers go by their {@link Annals} for what is older. */
     private static final int RECENT_GAPS = 16;
 
+    /** A node that was dismissed before so many others is taken to have stopped. */
+    private static final int MAX_DISMISSALS = 1_024;
+
     private final Annals annals = new Annals();
     private Catalog catalog =
             new Catalog(CatalogState.newBuilder().setVersion(1).setNextId(1).build());
@@ -105,6 +108,20 @@ final class CatalogStore implements CatalogEditor {
     @Override
     public void touch() {
         edit(next -> next.setTouches(next.getTouches() + 1));
+    }
+
+    void dismiss(long nodeId) {
+        if (catalog.dismissalOf(nodeId).isEmpty()) {
+            CatalogState.Builder next = catalog.state().toBuilder();
+            next.addDismissalsBuilder().setNodeId(nodeId).setVersion(nextVersion());
+            publish(next.getDismissalsCount() > MAX_DISMISSALS ? next.removeDismissals(0) : next);
+        }
+    }
+
+    void readmit(long nodeId) {
+        catalog.dismissalOf(nodeId)
+                .map(catalog.state().getDismissalsList()::indexOf)
+                .ifPresent(position -> edit(next -> next.removeDismissals(position)));
     }
 
     /** Uses up an id, for a number that no table has as its ordinal or in the place of one. */

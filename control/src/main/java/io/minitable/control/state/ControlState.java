@@ -216,7 +216,11 @@ public final class ControlState {
         switch (command.getCommandCase()) {
             case TAKE_OVER -> takeOver(command.getTakeOver());
             case RAISE_CEILING_MICROS -> raiseCeiling(command.getRaiseCeilingMicros());
-            case REGISTER_NODE -> nodes.register(command.getRegisterNode());
+            case REGISTER_NODE -> {
+                nodes.register(command.getRegisterNode());
+                catalog.readmit(command.getRegisterNode().getNode().getId());
+            }
+            case DISMISS_NODE_ID -> catalog.dismiss(command.getDismissNodeId());
             case SET_DRAINING ->
                 nodes.setDraining(
                         command.getSetDraining().getNodeId(),

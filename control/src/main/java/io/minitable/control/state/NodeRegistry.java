@@ -54,6 +54,18 @@ public final class NodeRegistry {
                 .toList();
     }
 
+    /** Whether the operator has said that the node does not run, or another has taken its address. Silence shows neither. */
+    public boolean hasEnded(NodeRecord record) {
+        return record.getStopped() || hasLostItsAddress(record);
+    }
+
+    public boolean hasLostItsAddress(NodeRecord record) {
+        return record.getReplaced()
+                && rivalsOf(refOf(record)).stream()
+                        .anyMatch(rival ->
+                                refOf(rival).getAddress().equals(refOf(record).getAddress()));
+    }
+
     public static NodeRef refOf(NodeRecord record) {
         return record.getDescription().getNode();
     }

@@ -41,7 +41,7 @@ public final class Restores {
         }
     }
 
-    private static List<String> relationNames(CatalogState definitions) {
+    public static List<String> relationNames(CatalogState definitions) {
         return Stream.concat(
                         definitions.getTablesList().stream().map(TableDescriptor::getName),
                         definitions.getViewsList().stream().map(ViewDescriptor::getName))

@@ -161,6 +161,7 @@ final class Backup {
         return catalog.state().toBuilder()
                 .clearVersion()
                 .clearNextId()
+                .clearDismissals()
                 .clearSkippedIds()
                 .clearSkippedVersions()
                 .clearRecentIdGaps()

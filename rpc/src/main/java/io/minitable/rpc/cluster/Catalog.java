@@ -4,6 +4,7 @@ import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.Dismissal;
 import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.Skipped;
 import io.minitable.protocol.TableDescriptor;
@@ -73,6 +74,12 @@ public final class Catalog {
 
     public Optional<Table> table(String name) {
         return Optional.ofNullable(byName.get(name));
+    }
+
+    public Optional<Dismissal> dismissalOf(long nodeId) {
+        return state.getDismissalsList().stream()
+                .filter(dismissal -> dismissal.getNodeId() == nodeId)
+                .findAny();
     }
 
     public Views views() {
