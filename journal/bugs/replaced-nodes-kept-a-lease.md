@@ -1,0 +1,20 @@
+# Replaced and forgotten nodes kept a gateway on an old catalog
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** A gateway was cut off with two tablet servers, and a new node took its name. Two renames succeeded, and the old gateway acknowledged 20 inserts into the
+table that used to have the name. In another run one of the two servers had been drained, and was forgotten. The gateway then admitted a dropped user, who deleted a row.
+
+**Cause.** The controllers stopped counting a node once it was replaced, or drained and `gone`. Silence does not show that it has stopped, and the gateway still had its list of servers.
+A force made the same mistake.
+
+**What would not do.** Counting such nodes for ever blocks DDL after one gateway and two servers have been replaced, however far apart. Counting only the majorities of tablets
+stops the lost writes, but not the old view or the dropped user.
+
+**Fix.** The catalog dismisses the node, which ends its part in leases for every gateway that has that version. The node is counted until that version has spread.
+A node whose address was taken is still assumed to have stopped, and so is a silent gateway that the operator drains.
+
+**Cost.** A new command of the controllers, and a catalog version for each dismissal. DDL just after a gateway is replaced from another address takes 3 s more.
+If a gateway and two servers are all lost before that has spread, DDL waits until the gateway is drained, as `name@address` if it was replaced.
+
+**Test.** `CutOffGatewayTest`, from `oneThatIsReplacedFromAnotherAddressCountsUntilItIsSaidToHaveStopped` to `aServerThatHasBeenForgottenDoesNotMakeUpItsQuorum`.
