@@ -7,6 +7,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.SqlRole;
+import io.minitable.protocol.TabletListing;
 import io.minitable.simulation.VirtualNetwork;
 import java.time.Duration;
 import java.util.List;
@@ -245,7 +246,22 @@ class CutOffGatewayTest {
     }
 
     @Test
-    void soDoesADrainedServerThatIsGone() {
+    void aForceWaitsForOneThatWasReplacedTogetherWithItsReplicas() {
+        TabletListing tablet = cluster.tablets().getFirst();
+        long id = tablet.getRoute().getTabletId();
+        List<String> replicas = VirtualCluster.replicas(tablet);
+        List<String> lost = List.of("far", replicas.get(0), replicas.get(1));
+        lost.forEach(name -> cluster.node(name).crash());
+        lost.forEach(this::replace);
+
+        cluster.assertRefused(client.forceTablet(id, false), SqlState.NOT_IN_PREREQUISITE_STATE);
+
+        cluster.await(client.drainNode("far@far"));
+        cluster.await(client.forceTablet(id, false));
+    }
+
+    @Test
+    void aDrainedServerThatIsGoneStillCountsAsItsWitness() {
         cluster.await(client.drainNode("t5"));
         cutOff("far", "t4", "t5");
         cluster.runSeconds(120);
