@@ -149,6 +149,14 @@ class ImportTest {
         assertLoads(Files.write(folder.resolve("f.csv.gz"), gzipped(CSV)), "");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100_000})
+    void zerosAfterAGzippedFileArePadding(int zeros) throws IOException, SQLException {
+        byte[] padded = Bytes.concat(gzipped(CSV.substring(0, 9)), gzipped(CSV.substring(9)), new byte[zeros]);
+
+        assertLoads(Files.write(folder.resolve("f.csv.gz"), padded), "");
+    }
+
     @Test
     void aParquetFileLoadsWhateverItsName() throws IOException, SQLException {
         Path made = parquet("FROM (VALUES ('a', " + Sql.text(ROWS.getFirst().get(1))
@@ -362,6 +370,11 @@ class ImportTest {
                         "f.csv.gz",
                         Bytes.concat(gzipped(CSV), Arrays.copyOf(gzipped("c,t,1,\n"), 6)),
                         "gz: it is cut short"),
+                argumentSet(
+                        "zeros between two parts",
+                        "f.csv.gz",
+                        Bytes.concat(gzipped(CSV), new byte[9], gzipped("c,t,1,\n")),
+                        "gz: it is damaged"),
                 argumentSet("cut in the header", "f.csv.gz", Arrays.copyOf(gzipped(CSV), 20), "gz: it is cut short"),
                 argumentSet(
                         "cut in the rows",

@@ -1,5 +1,6 @@
 package io.minitable.cli.load;
 
+import java.io.BufferedInputStream;
 import io.minitable.core.MinitableException;
 import java.io.BufferedReader;
 import java.io.Closeable;
@@ -32,13 +33,7 @@ final class TextFile implements Closeable {
     TextFile(Path file, FileOptions options, long skipLines) throws IOException {
         sizeBytes = Files.size(file);
         counted = BoundedInputStream.builder().setPath(file).get();
-        // Java's own decoder takes a file that is cut in the header of a later part for a whole one.
-        InputStream plain = isGzipped(file)
-                ? GzipCompressorInputStream.builder()
-                        .setInputStream(counted)
-                        .setDecompressConcatenated(true)
-                        .get()
-                : counted;
+        InputStream plain = isGzipped(file) ? unzipped(new BufferedInputStream(counted)) : counted;
         BOMInputStream marked = BOMInputStream.builder()
                 .setInputStream(plain)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
@@ -52,6 +47,31 @@ final class TextFile implements Closeable {
         long skipped = 0;
         while (skipped < skipLines && reader.readLine() != null) {
             skipped++;
+        }
+    }
+
+    /** Java's own decoder takes a file that is cut in the header of a later part for a whole one. */
+    private static InputStream unzipped(BufferedInputStream zipped) throws IOException {
+        return GzipCompressorInputStream.builder()
+                .setInputStream(zipped)
+                .setDecompressConcatenated(true)
+                .setOnMemberEnd(_ -> skipPadding(zipped))
+                .get();
+    }
+
+    /** Tapes and some archivers fill the last block with zeros. */
+    private static void skipPadding(BufferedInputStream zipped) throws IOException {
+        zipped.mark(1);
+        int next = zipped.read();
+        if (next != 0) {
+            zipped.reset();
+            return;
+        }
+        while (next == 0) {
+            next = zipped.read();
+        }
+        if (next > 0) {
+            throw new IOException("more follows the zeros after its end");
         }
     }
 
