@@ -26,6 +26,8 @@ That reorders bursts, and the published figures were not measured again. Single 
 No query failed, no node ended, and short queries took under 0.1 s once the heavy ones had ended. In the middle column the short query was its session's first, and in the last it was not; without the fix that makes no difference.
 The 11 s beside twelve sessions, which were seen on 20 million rows, did not show at this size.
 
-**Left.** A session's first query, or one after a slow one, waits behind all of its login's: 62 s in such a run. Nothing tells it from theirs before it has run. Dashboards with a login of their own do not wait.
+**A session's first query** still waited behind all of its login's: 62 s in such a run. Sessions that have not ended a query yet now pass too, in turn, after the quick ones and within the same eight. Not timed.
 
-**Test.** `RoleLimitsTest.aNewCeilingBindsAnOpenSession`, which was expected to fail before. `TurnsTest.aSessionOfQuickQueriesPassesItsLoginsBacklogButCannotStarveIt`, and the first query as a known bug.
+**Left.** A query after a slow one of its session waits in order, and a new session waits behind other new ones. Nothing tells it from theirs before it has run.
+
+**Test.** `RoleLimitsTest.aNewCeilingBindsAnOpenSession`, which was expected to fail before. `TurnsTest.aSessionOfQuickQueriesPassesItsLoginsBacklogButCannotStarveIt`, `aNewSessionDoesNotWaitForAllOfItsLoginsBacklog` and the one beside it.

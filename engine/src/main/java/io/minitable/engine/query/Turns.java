@@ -3,9 +3,11 @@ package io.minitable.engine.query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A user's <em>load</em> is the weight of their running queries. It may grow only while it is below the room that all
  *       loads leave. So one user takes half of the room at most, two take a third each, and some is left for a newcomer.
  *   <li>Of the users who may begin a query, the one with the least load goes first. Each user's go in order, except
- *       that each may be passed by a few from sessions whose last query was quick.
+ *       that each may be passed by a few from sessions whose last query was quick, or else from new sessions in turn.
  *   <li>A query that is known to be dear weighs more than 1. It takes no seat, and a user's dear queries take a third of
  *       the room at most. While some wait, the user may have only a few others running, which could be dear too.
  * </ul>
@@ -31,7 +33,7 @@ public final class Turns {
 
     private static final int MAX_OVERTAKES = 8;
     private static final int SEAT_TIMES_OF_A_QUICK_QUERY = 10;
-    private static final int MAX_QUICK_SESSIONS = 10_000;
+    private static final int MAX_KNOWN_SESSIONS = 10_000;
 
     private final int seats;
     private final long seatNanos;
@@ -41,7 +43,7 @@ public final class Turns {
     private final Map<String, User> users = new HashMap<>();
     private final SequencedSet<User> waitingUsers = new LinkedHashSet<>();
     private final SequencedSet<Turn> seated = new LinkedHashSet<>();
-    private final SequencedSet<Requester> quickSessions = new LinkedHashSet<>();
+    private final SequencedMap<Requester, Boolean> wasQuickBySession = new LinkedHashMap<>();
     private int load;
     private int waiting;
     private boolean isTimerSet;
@@ -54,6 +56,9 @@ public final class Turns {
         /** Those of the ordinary ones that will probably be quick. */
         private final SequencedSet<Turn> quick = new LinkedHashSet<>();
 
+        /** Those of the ordinary ones whose session has not ended a query yet. The session that was served last comes last. */
+        private final SequencedMap<Requester, SequencedSet<Turn>> untried = new LinkedHashMap<>();
+
         private int overtakes;
         private int load;
         private int dearLoad;
@@ -63,15 +68,30 @@ public final class Turns {
         }
 
         Turn nextOrdinary() {
-            return quick.isEmpty() || overtakes >= MAX_OVERTAKES ? ordinary.getFirst() : quick.getFirst();
+            if (overtakes >= MAX_OVERTAKES || (quick.isEmpty() && untried.isEmpty())) {
+                return ordinary.getFirst();
+            }
+            return (quick.isEmpty() ? untried.firstEntry().getValue() : quick).getFirst();
         }
 
         void dequeueToBegin(Turn turn) {
             if (turn.weight == 1) {
                 overtakes = turn.equals(ordinary.getFirst()) ? 0 : overtakes + 1;
             }
+            dequeue(turn);
+        }
+
+        /** Says whether it was waiting. */
+        boolean dequeue(Turn turn) {
             quick.remove(turn);
-            turn.queue().remove(turn);
+            SequencedSet<Turn> ofSession = untried.get(turn.requester);
+            if (ofSession != null && ofSession.remove(turn)) {
+                untried.remove(turn.requester);
+                if (!ofSession.isEmpty()) {
+                    untried.put(turn.requester, ofSession);
+                }
+            }
+            return turn.queue().remove(turn);
         }
 
         boolean isWaiting() {
@@ -145,7 +165,12 @@ public final class Turns {
         var turn =
                 new Turn(users.computeIfAbsent(requester.user(), User::new), requester, Math.min(weight, heaviest()));
         turn.queue().add(turn);
-        if (turn.weight == 1 && quickSessions.contains(requester)) {
+        if (turn.weight == 1 && !wasQuickBySession.containsKey(requester)) {
+            turn.user
+                    .untried
+                    .computeIfAbsent(requester, _ -> new LinkedHashSet<>())
+                    .add(turn);
+        } else if (turn.weight == 1 && wasQuickBySession.getOrDefault(requester, false)) {
             turn.user.quick.add(turn);
         }
         waitingUsers.add(turn.user);
@@ -158,8 +183,7 @@ public final class Turns {
             return;
         }
         turn.isClosed = true;
-        if (turn.queue().remove(turn)) {
-            turn.user.quick.remove(turn);
+        if (turn.user.dequeue(turn)) {
             waiting--;
         } else {
             noteTime(turn);
@@ -175,12 +199,10 @@ public final class Turns {
     }
 
     private void noteTime(Turn ended) {
-        quickSessions.remove(ended.requester);
-        if (nanoTime.getAsLong() - ended.begunNanos <= SEAT_TIMES_OF_A_QUICK_QUERY * seatNanos) {
-            quickSessions.add(ended.requester);
-        }
-        if (quickSessions.size() > MAX_QUICK_SESSIONS) {
-            quickSessions.removeFirst();
+        wasQuickBySession.putLast(
+                ended.requester, nanoTime.getAsLong() - ended.begunNanos <= SEAT_TIMES_OF_A_QUICK_QUERY * seatNanos);
+        if (wasQuickBySession.size() > MAX_KNOWN_SESSIONS) {
+            wasQuickBySession.pollFirstEntry();
         }
     }
 

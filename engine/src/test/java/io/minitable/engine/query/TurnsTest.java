@@ -3,11 +3,11 @@ package io.minitable.engine.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.engine.query.Turns.Turn;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -69,7 +69,6 @@ class TurnsTest {
     }
 
     @Test
-    @KnownBug(value = "a session's first query waits behind all of its login's", failsWith = "the newcomer has begun")
     void aNewSessionDoesNotWaitForAllOfItsLoginsBacklog() {
         List<Turn> heavy = request("ann", 1, 100);
         letAnHourPass();
@@ -81,6 +80,31 @@ class TurnsTest {
         }
 
         assertThat(first.begun().isDone()).as("the newcomer has begun").isTrue();
+    }
+
+    @Test
+    void itPassesTheSessionsThatAreKnownToBeSlowButNotTheQuickOnes() {
+        var dashboard = new Requester("ann", 100);
+        turns.request(dashboard, 1).close();
+        List<Requester> slow = LongStream.range(0, 100)
+                .mapToObj(id -> new Requester("ann", id))
+                .toList();
+        for (Requester session : slow) {
+            try (Turn _ = turns.request(session, 1)) {
+                letAnHourPass();
+            }
+        }
+        List<Turn> heavy =
+                slow.stream().map(session -> turns.request(session, 1)).toList();
+        letAnHourPass();
+        Turn first = turns.request(new Requester("ann", 101), 1);
+        Turn panel = turns.request(dashboard, 1);
+
+        heavy.getFirst().close();
+        assertThat(panel.begun()).isDone();
+        assertThat(first.begun()).isNotDone();
+        panel.close();
+        assertThat(first.begun()).isDone();
     }
 
     @Test
