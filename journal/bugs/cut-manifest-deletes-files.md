@@ -10,8 +10,11 @@
 
 **Cost.** One more sync and a small write for each flush, not measured. A folder that was copied while its node ran may be listed as kept data.
 
-**Left.** Nothing here reads the files that the manifest no longer names. So if every replica's manifest is cut, and no store opens in a state that its log continues, the tablet stays `unavailable`.
-That happened in three of four runs on real processes, as a rule because compactions had removed the earlier state's files. Such a store is kept twice, in the room of one.
-Its rows are in the kept files, and need RocksDB's own tools or a backup. Rebuilding the manifest takes `RepairDB`, which the Java binding lacks.
+**Reading those files.** If every replica's manifest is cut, and no store opens in a state that its log continues, the tablet stays `unavailable`. That happened in three of four runs on real processes.
+`salvage` now has RocksDB rebuild the manifest, in a temporary folder of links (`RebuiltManifest`). The Java binding lacks `RepairDB`, but its library exports the C interface. It does so for a folder that was kept for a cut
+manifest, and for one that does not open.
 
-**Test.** `CutManifestTest`, where what is left is an expected failure.
+**Left.** Mending does not use a rebuilt manifest, and `salvage` exits with an error after its rows. Only the manifest knew which files were obsolete, which flushes were whole, and how new an ingested file is.
+So such a tablet needs an operator, like one whose copies are all damaged in the same rows.
+
+**Test.** `CutManifestTest`.

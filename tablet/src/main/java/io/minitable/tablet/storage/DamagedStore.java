@@ -13,6 +13,9 @@ public interface DamagedStore extends StoreSnapshot {
      */
     void listKeys(Span span, Consumer<byte[]> reader);
 
+    /** Whether it was put together from all its files, for want of their list. Some may be obsolete, or of a flush that never ended. */
+    boolean isRebuilt();
+
     /** Durably adds consecutive entries of a tablet's log, of which there is at least one. */
     void keepEntries(long tabletId, List<GroupEntry> entries);
 

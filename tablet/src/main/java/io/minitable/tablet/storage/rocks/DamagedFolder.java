@@ -32,13 +32,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A damaged RocksDB, which is only read. Kept entries lie beside its files, in {@code logs/TABLET/FIRST-INDEX.gz}. */
-record DamagedFolder(Path folder, RocksDatabase database) implements DamagedStore {
+record DamagedFolder(
+        Path folder, RocksDatabase database, @Nullable RebuiltManifest rebuilt) implements DamagedStore {
     private static final Logger LOG = LoggerFactory.getLogger(DamagedFolder.class);
     private static final String SUFFIX = ".gz";
 
     @Override
+    public boolean isRebuilt() {
+        return rebuilt != null;
+    }
+
+    @Override
     public byte @Nullable [] get(Space space, byte[] key) {
-        return database.call(rocks -> rocks.get(database.family(space), key));
+        if (rebuilt == null) {
+            return database.call(rocks -> rocks.get(database.family(space), key));
+        }
+        // A get stops at the first file that has the key, and the files' order is lost. A cursor compares their
+        // versions.
+        try (StoreCursor versions = cursor(new Span(space, key, Arrays.copyOf(key, key.length + 1)))) {
+            return versions.valid() ? versions.value() : null;
+        }
     }
 
     @Override
@@ -124,5 +137,8 @@ record DamagedFolder(Path folder, RocksDatabase database) implements DamagedStor
     @Override
     public void close() {
         database.close();
+        if (rebuilt != null) {
+            rebuilt.close();
+        }
     }
 }

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class DamagedStores {
     private static final Logger LOG = LoggerFactory.getLogger(DamagedStores.class);
     private static final String SUFFIX = ".corrupt";
+    private static final Path CUT_MARK = Path.of("cut-manifest");
     private static final StoreOptions READING = new StoreOptions(1 << 20, 4 << 20);
 
     private DamagedStores() {}
@@ -34,14 +35,13 @@ public final class DamagedStores {
         LOG.error("Moved the store to {}; delete it once every tablet is ready", aside);
     }
 
-    /** Keeps the files of a store that is about to be opened, but for one. Links take no room while the store has them too. */
-    static void linkAside(Path directory, Path leftOut) {
+    /** Keeps the files of a store whose manifest is shorter than its mark says. Links take no room while the store has them too. */
+    static void linkAside(Path directory, Path mark) {
         Path aside = nextPlace(directory);
         try (Stream<Path> files = Files.list(directory)) {
             DurableFiles.createFolders(aside);
-            for (Path file : files.filter(file -> !file.equals(leftOut) && !Files.isDirectory(file))
-                    .toList()) {
-                Files.createLink(aside.resolve(file.getFileName()), file);
+            for (Path file : files.filter(file -> !Files.isDirectory(file)).toList()) {
+                Files.createLink(aside.resolve(file.equals(mark) ? CUT_MARK : file.getFileName()), file);
             }
             DurableFiles.sync(aside);
         } catch (IOException e) {
@@ -62,18 +62,41 @@ public final class DamagedStores {
         return Files.exists(folder.resolve("CURRENT"));
     }
 
-    /** Opening changes nothing in the folder. */
+    /** For an operator, who gets all its files if its manifest is cut short or useless. Opening changes nothing in the folder. */
     public static DamagedStore open(Path folder) {
-        return new DamagedFolder(
-                folder,
-                new RocksDatabase(folder, READING, true, new UnreadableFiles(UnreadableFiles.PATIENCE, () -> true)));
+        if (Files.notExists(folder.resolve(CUT_MARK))) {
+            try {
+                return openAsListed(folder);
+            } catch (StoreException e) {
+                if (e.kind() != StoreException.Kind.CORRUPT) {
+                    throw e;
+                }
+            }
+        }
+        RebuiltManifest rebuilt = RebuiltManifest.of(folder);
+        try {
+            // Only a writer adds the spaces that have no file.
+            database(rebuilt.folder(), false).close();
+            return new DamagedFolder(folder, database(rebuilt.folder(), true), rebuilt);
+        } catch (StoreException e) {
+            rebuilt.close();
+            throw e;
+        }
+    }
+
+    private static DamagedStore openAsListed(Path folder) {
+        return new DamagedFolder(folder, database(folder, true), null);
+    }
+
+    private static RocksDatabase database(Path folder, boolean onlyReads) {
+        return new RocksDatabase(folder, READING, onlyReads, new UnreadableFiles(UnreadableFiles.PATIENCE, () -> true));
     }
 
     static List<DamagedStore> openBeside(Path directory) {
         List<DamagedStore> opened = new ArrayList<>();
         for (Path folder : besides(directory)) {
             try {
-                opened.add(open(folder));
+                opened.add(openAsListed(folder));
             } catch (StoreException e) {
                 LOG.warn("{} cannot be opened: {}", folder, e.getMessage());
             }

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.tablet.storage.DamagedStore;
 import io.minitable.tablet.storage.Space;
+import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.StoreOptions;
-import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** RocksDB takes a list of files that was cut short for a torn write, and deletes the files that it no longer names. */
 class CutManifestTest {
@@ -42,7 +47,6 @@ class CutManifestTest {
     }
 
     @Test
-    @KnownBug(value = "files that a cut manifest no longer names are kept, but not read", failsWith = "the later row")
     void theirRowsCanBeSalvaged() throws IOException {
         Path directory = folder.resolve("store");
         writeTwiceAndCut(directory);
@@ -51,6 +55,36 @@ class CutManifestTest {
         try (DamagedStore kept = DamagedStores.open(folder.resolve("store.corrupt"))) {
             assertThat(kept.get(Space.ROWS, LATE)).as("the later row").isEqualTo(LATE);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 50, 99})
+    void theLatestVersionsAreSalvagedWhereverItIsCutAndNoFileChanges(int percent) throws IOException {
+        Path directory = folder.resolve("store");
+        byte[] deleted = "deleted".getBytes(UTF_8);
+        byte[] erased = "erased".getBytes(UTF_8);
+        try (RocksStore store = new RocksStore(directory, SMALL)) {
+            List.of(EARLY, deleted, erased).forEach(key -> writeAndFlush(store, key));
+            store.reclaim(Span.from(Space.ROWS, new byte[0]));
+            store.write(batch -> {
+                batch.put(Space.ROWS, EARLY, LATE);
+                batch.delete(Space.ROWS, deleted);
+                batch.delete(new Span(Space.ROWS, erased, LATE));
+            });
+            writeAndFlush(store, LATE);
+        }
+        byte[] whole = Files.readAllBytes(manifest(directory));
+        Files.write(manifest(directory), Arrays.copyOf(whole, whole.length * percent / 100));
+        new RocksStore(directory, SMALL).close();
+        Path kept = folder.resolve("store.corrupt");
+        String[] files = kept.toFile().list();
+
+        try (DamagedStore store = DamagedStores.open(kept)) {
+            assertThat(store.isRebuilt()).isTrue();
+            assertThat(Stream.of(EARLY, deleted, erased, LATE).map(key -> store.get(Space.ROWS, key)))
+                    .containsExactly(LATE, null, null, LATE);
+        }
+        assertThat(kept.toFile().list()).containsExactlyInAnyOrder(files);
     }
 
     @Test
