@@ -34,9 +34,16 @@ On a sample, the size of a correlated subquery's value joined a second copy of t
 
 Review found that a sum with `random()` in its terms or its `FILTER` was not checked, and gave -320 for -250. The random numbers are now drawn into columns below the sum. None of this was timed.
 
-**Left.** Sorts, groups and `INTERSECT` still use doubles, with the notice. A value that was cut loses its size in an array, a scalar subquery, a shared `WITH` query or an aggregate such as `max`, so arithmetic on it afterwards shows 15 digits, of which nine
-or more are right. A difference outside a sum that calls `random()`, and a sum whose `random()` is in a subquery, are not checked.
-On a whole sample, a rounded sum of logarithms that loses two digits is worked out exactly, however far the boundary is: the tester's 200,000 rows took over 70 s, and 0.3 s before. That stays, since a rounding cannot see the
-size of its terms through `exp` or an array, and the looser test gave wrong digits.
+**Mended last.** A value that was cut lost its size in an array, a subquery, a shared `WITH` query, `max` or a root, so arithmetic on it showed 15 digits, of which nine were right. `LostSizes` now finds the values that go there and are then
+computed with, and those are worked out once they lose one digit. That costs them a second or third run. Sizes also pass through `sqrt`, `exp` and `power` of a column, which may show fewer digits than before. A first try tightened
+every check of such a query, and made `max(ln(x) / (SELECT max(ln(x)) …))` take 11 s for 200,000 rows. Carrying sizes through `min` and `max` lost on paper: the largest size would cut a small result to nothing.
 
-**Tests.** `CancellingSumsTest`, `CancellingTermsTest`, `FirstRunsTest` (expected to fail), and in `SameAsPostgresTest`: `numericsHaveTheSameDigits` and `aggregatesOfQuotientsKeepWhatIsLeftWhenTheirDigitsCancel`.
+On a whole sample, a rounded sum of logarithms that lost two digits was worked out however far the boundary was: over 70 s for 200,000 rows. The guards see its size unless `LostSizes` finds a place where it is lost, so only then is that
+needed. It now takes under a second. From the fourth nested check, a value is worked out exactly in every row, and `54001` is left for one without a recipe.
+
+**Left.** Sorts, groups and `INTERSECT` still use doubles, with the notice. A difference of logarithms right inside a root or a power loses its size, and so does a value without a recipe that is passed on. Working the first out
+would take 100 µs for most rows of a root mean square, and a size above its check would double an expression that is limited to three levels already (`CancellingTermsTest`, expected to fail).
+A difference outside a sum that calls `random()`, and a sum whose `random()` is in a subquery, are not checked.
+Logarithms that are rounded after their size is lost are still slow (`FirstRunsTest`, expected to fail). Wider guards would do instead only for one loss, and would send large values to a second run.
+
+**Tests.** `CancellingSumsTest`, `CancellingTermsTest`, `FirstRunsTest`, and in `SameAsPostgresTest`: `numericsHaveTheSameDigits` and `aggregatesOfQuotientsKeepWhatIsLeftWhenTheirDigitsCancel`.

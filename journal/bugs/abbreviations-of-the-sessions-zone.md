@@ -13,6 +13,8 @@ that differ now have their own histories. The zones with abbreviations of whole 
 **Cost.** Newly `0A000`: a POSIX zone that gives a known abbreviation an offset that is no quarter of an hour, or gives `Z` or digits another meaning; and a computed zone where the session redefines `UTC`.
 A view that is made in a POSIX zone stores a name of that zone which older versions cannot read.
 
+`SET TIME ZONE INTERVAL`, which a tester (a model) found to be a syntax error, is now `0A000` with a hint.
+
 **Left.** A local time within two hours of a change of meaning, which the zone's clocks skipped, was not compared with PostgreSQL.
 
 **Tests.** `CornersOfSqlTest`.

@@ -58,24 +58,52 @@ class CancellingTermsTest extends BesidePostgres {
                 "SELECT round(sum(" + nested("greatest(%s - cost / 7, 0) * 1.1", 9) + "), 2) FROM fees");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 9})
+    void checksThatWouldFillTheGatewayGiveWayToExactDigits(int depth) throws SQLException {
+        assertSameOnSourceAndSample("SELECT sum(" + nested("sqrt(abs(%s - cost / 7))", depth) + ") FROM fees");
+    }
+
     @Test
-    void checksThatWouldFillTheGatewayAreRefused() throws SQLException {
+    void checksThatWouldFillTheGatewayAreRefusedWithoutExactDigits() throws SQLException {
         try (Pair both = connect()) {
-            String sql = "SELECT sum(" + nested("sqrt(abs(%s - cost / 7))", 9) + ") FROM fees";
+            String sql = "SELECT sum(" + nested("sqrt(abs(%s - (ARRAY[cost / 7])[1]))", 9) + ") FROM fees";
             assertThat(Answer.of(both.actual(), sql).state()).isEqualTo("54001");
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT sum(((id % 2 * 2 - 1) * 100000 + 1) / 3.0) FROM fees) / 7",
+                "SELECT (SELECT sum(ln(cost + 1.01) - ln(cost + 1)) FROM fees WHERE id < 50) / 7",
+                "SELECT (ARRAY(SELECT s FROM # ORDER BY zone))[1] / 7",
+                "SELECT max(s) / 7 FROM #",
+                "WITH RECURSIVE r (n, x) AS (SELECT 1, max(s) FROM # UNION ALL SELECT 2, x / 7 FROM r WHERE n = 1) SELECT x FROM r WHERE n = 2",
+                "SELECT sqrt(s) FROM # LIMIT 1",
+                "SELECT (SELECT s / 7) FROM # LIMIT 1",
+                "SELECT lag(s) OVER (ORDER BY zone) / 7 FROM # ORDER BY zone DESC LIMIT 1",
+                "WITH w AS (SELECT * FROM #) SELECT a.s / 7 FROM w a, w b LIMIT 1",
+                "SELECT exp(sum(ln(1 + (price - cost) / 1000))) - 1 FROM fees"
+            })
+    void arithmeticOnACutNumericShowsOnlyRightDigits(String written) throws SQLException {
+        assertOnlyRightDigits(written.replace(
+                "#", "(SELECT zone, sum(((id % 2 * 2 - 1) * 100000 + 1) / 3.0) s FROM fees GROUP BY 1) g"));
+    }
+
     @Test
-    @KnownBug(
-            value = "a numeric that was cut loses its size in an array, a scalar subquery or max",
-            failsWith = "47.61904761428")
-    void arithmeticOnACutNumericShowsOnlyRightDigits() throws SQLException {
-        String sum = "SELECT sum(((id % 2 * 2 - 1) * 100000 + 1) / 3.0) FROM fees";
-        BigDecimal shown = new BigDecimal(TestCluster.shared().value("SELECT (" + sum + ") / 7"));
-        assertThat(shown.subtract(new BigDecimal("47.6190476190714286")).abs())
-                .as("the error of %s", shown)
-                .isLessThanOrEqualTo(shown.ulp());
+    @KnownBug(value = "a root loses the size of logarithms that cancel inside it", failsWith = "the error of")
+    void aRootOfLogarithmsThatCancelShowsOnlyRightDigits() throws SQLException {
+        assertOnlyRightDigits("SELECT sqrt(ln(price + 1.0001) - ln(price + 1)) FROM fees WHERE id = 200");
+    }
+
+    private static void assertOnlyRightDigits(String sql) throws SQLException {
+        try (Pair both = connect()) {
+            var exact = new BigDecimal(
+                    Answer.of(both.expected(), sql).rows().getFirst().getFirst());
+            var shown = new BigDecimal(TestCluster.shared().value(sql));
+            assertThat(shown.subtract(exact).abs()).as("the error of %s", shown).isLessThanOrEqualTo(shown.ulp());
+        }
     }
 
     private static String nested(String level, int depth) {

@@ -64,6 +64,13 @@ class CornersOfSqlTest extends BesidePostgres {
     }
 
     @Test
+    void anIntervalAsTheSessionsZoneIsRefused() throws SQLException {
+        try (Pair pair = connect()) {
+            assertThat(Answer.of(pair.actual(), "SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE").state()).isEqualTo("0A000");
+        }
+    }
+
+    @Test
     void aViewKeepsTheMeaningThatItsAbbreviationHad() throws SQLException {
         try (Pair pair = connect()) {
             pair.run(

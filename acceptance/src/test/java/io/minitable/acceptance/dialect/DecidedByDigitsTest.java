@@ -45,6 +45,11 @@ class DecidedByDigitsTest extends BesidePostgres {
                 "SELECT acct FROM #, unnest(ARRAY(SELECT s)) e WHERE e > 0 ORDER BY 1",
                 "SELECT (array_agg(s ORDER BY acct))[1] > 0 FROM #",
                 "SELECT floor(sum(((id % 2 * 2 - 1) * 1e6 + id * 0.01) / 10) * 1000) FROM decided WHERE id > 1",
+                "SELECT count(*) FROM generate_series(1, 9) i WHERE i IN (SELECT unnest(string_to_array('1,2', ',')::numeric[]))",
+                "SELECT count(*) FROM generate_series(1, 9) i"
+                        + " WHERE i > ALL (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY k / 7.0) FROM generate_series(1, 9) k)",
+                "SELECT id FROM decided WHERE id / 7.0 IN (SELECT percentile_disc(0.3) WITHIN GROUP (ORDER BY id / 7.0 DESC) FROM decided)",
+                "SELECT count(*) FROM decided WHERE id NOT IN (SELECT unnest(array_agg(id + 1 / 3.0)) FROM decided)",
                 "SELECT zeros::numeric[] = '{}' FROM decided WHERE id = 1"
             })
     void isDecidedAsInPostgres(String written) throws SQLException {
@@ -75,7 +80,11 @@ class DecidedByDigitsTest extends BesidePostgres {
                     "CREATE TABLE decided_stored (id integer PRIMARY KEY, a numeric(38,16))",
                     "PREPARE store(int, numeric) AS INSERT INTO decided_stored VALUES ($1, $2)",
                     "EXECUTE store(1, power(1.1, 30))",
-                    "EXECUTE store(2, 2::numeric ^ 62)");
+                    "EXECUTE store(2, 2::numeric ^ 62)",
+                    "PREPARE store_second(int, numeric[]) AS INSERT INTO decided_stored VALUES ($1, $2[2])",
+                    "EXECUTE store_second(3, ARRAY[NULL, 2 / 3.0])",
+                    "EXECUTE store_second(4, ARRAY[1.5] || power(1.1, 30))",
+                    "EXECUTE store_second(5, string_to_array('1,123456789.0123456789', ',')::numeric[])");
             assertThat(pair.differences("SELECT a::text FROM decided_stored ORDER BY id"))
                     .isEmpty();
         }

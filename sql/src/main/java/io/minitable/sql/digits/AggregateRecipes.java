@@ -8,6 +8,7 @@ import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.math.BigInteger;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Finds the recipe of an aggregate from other aggregates of the same rows: of an average, a variance or a standard
@@ -40,6 +42,8 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
     Optional<Scalar> find() {
         if (original.type().isFixedNumeric()) {
             return overMixedScales();
+        } else if (original.name().equals("percentile_disc")) {
+            return effort == Effort.EVERYWHERE && original.type().isFloatingNumeric() ? percentile() : Optional.empty();
         }
         return effort.coversAggregates()
                         && original.arguments().size() == 1
@@ -91,9 +95,28 @@ record AggregateRecipes(Aggregate original, RecipeSource source, Function<Aggreg
     }
 
     private Scalar extreme(Scalar recipe) {
+        return picked(recipe, keyed -> like(original.name(), keyed, SqlType.TEXT));
+    }
+
+    private Optional<Scalar> percentile() {
+        return source.recipe(original.order().getFirst().value())
+                .map(recipe -> picked(
+                        recipe,
+                        keyed -> beside.apply(new Aggregate(
+                                original.name(),
+                                original.arguments(),
+                                false,
+                                original.filter(),
+                                SortKey.mapAll(original.order(), _ -> keyed),
+                                original.side(),
+                                SqlType.TEXT))));
+    }
+
+    /** The recipe that an aggregate picks from texts which sort as the values do. */
+    private static Scalar picked(Scalar recipe, UnaryOperator<Scalar> picker) {
         Scalar bar = Constant.text("|");
         Scalar keyThenRecipe = Scalars.call("||", Scalars.call("||", Recipe.keyOf(recipe), bar), recipe);
-        return Scalars.call("split_part", like(original.name(), keyThenRecipe, SqlType.TEXT), bar, Scalars.integer(2));
+        return Scalars.call("split_part", picker.apply(keyThenRecipe), bar, Scalars.integer(2));
     }
 
     /** A sum has the largest scale of its addends, and a minimum or a maximum has its own. */

@@ -3,11 +3,13 @@ package io.minitable.sql.digits;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Guards for what is decided by doubles. A query that fails one runs again with more recipes, and is an error if there are none. */
 final class Boundaries {
@@ -39,6 +41,32 @@ final class Boundaries {
                 "case",
                 List.of(Scalars.call("<", gap, margin), refusedFromZero(gap, decision), decision),
                 decision.type());
+    }
+
+    /** The value, or a failure where the column has one within its margin. The engine finds those by hashing their neighbourhoods. */
+    static Scalar unlessNearAny(Scalar value, Relation rows, Scalar column) {
+        Scalar margin = marginOf(value);
+        Scalar own = Numbers.asDouble(value);
+        Scalar first = neighbourhood(PlanFunction.SUM.call(SqlType.DOUBLE, own, Scalars.call("-", margin)));
+        Scalar last = neighbourhood(PlanFunction.SUM.call(SqlType.DOUBLE, own, margin));
+        Scalar other = Numbers.asDouble(column);
+        Scalar isNear = Scalars.call("<", PlanFunction.DISTANCE.call(SqlType.DOUBLE, own, other), margin);
+        UnaryOperator<Scalar> hasNear = place -> new Scalar.Subquery(
+                Scalar.SubqueryKind.EXISTS,
+                List.of(),
+                "",
+                new Relation.Project(
+                        new Relation.Filter(
+                                rows, Scalars.call("and", Scalars.call("=", neighbourhood(other), place), isNear)),
+                        List.of()),
+                SqlType.BOOLEAN);
+        Scalar isWide = Scalars.call(">", PlanFunction.DISTANCE.call(SqlType.DOUBLE, first, last), Numbers.real(1));
+        Scalar mayBeNear = Scalars.call("or", Scalars.call("or", hasNear.apply(first), hasNear.apply(last)), isWide);
+        return refusedFromZero(Scalars.call("case", mayBeNear, Scalars.integer(0), Scalars.integer(-1)), value);
+    }
+
+    private static Scalar neighbourhood(Scalar number) {
+        return PlanFunction.NEIGHBOURHOOD.call(SqlType.DOUBLE, number);
     }
 
     /** The decision, or a failure where the number is not negative. */

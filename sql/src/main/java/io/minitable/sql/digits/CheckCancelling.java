@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -42,9 +43,22 @@ import java.util.stream.Stream;
  * @param leavesDoubles whether anything that is not approximate is made of a floating numeric
  * @param passesOn whether a float or a key is made of one
  * @param decides whether this run rounds or compares doubles that have no recipe
+ * @param showsDoubles whether a result is a double
+ * @param outputs the columns that the operator at hand computes
  */
-record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles, boolean passesOn, boolean decides) {
-    /** Roundings and comparisons allow for two lost digits. */
+record CheckCancelling(
+        Variables variables,
+        Effort effort,
+        boolean leavesDoubles,
+        boolean passesOn,
+        boolean decides,
+        boolean showsDoubles,
+        LostSizes lostSizes,
+        List<Variable> outputs) {
+    /** A value that has lost no more is not cut, and so needs no size afterwards. */
+    private static final double NONE_LOST = 10;
+
+    /** Roundings and comparisons allow for two lost digits, even if they cannot see the size. */
     private static final double MOST_LOST_IF_DECIDED = 1e2;
 
     /** The last three digits of a float may vary. */
@@ -62,7 +76,7 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
     /** From this size, a double may lack whole digits. */
     private static final double HUGE = 1e14;
 
-    /** A check repeats its operands a dozen times, with the checks in them. */
+    /** A check repeats its operands a dozen times, with the checks in them. What lies around more is always worked out. */
     private static final int MAX_NESTED_CHECKS = 3;
 
     /** No value is this far below its size. */
@@ -90,9 +104,24 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
                 part -> part instanceof Scalar.Cast cast
                         && cast.type().is(PgType.FLOAT8)
                         && cast.value().type().isFloatingNumeric());
-        var checks = new CheckCancelling(variables, effort, leavesDoubles, makesFloats || hasKeys, decides);
-        Relation checked = Trees.rewrite(query, checks::rewrite);
+        var checks = new CheckCancelling(
+                variables,
+                effort,
+                leavesDoubles,
+                makesFloats || hasKeys,
+                decides,
+                query.columns().stream().anyMatch(column -> isApproximate(column.type())),
+                new LostSizes(bound),
+                List.of());
+        Relation checked = Trees.rewrite(query, operator -> checks.at(operator).rewrite(operator));
         return leavesDoubles && checked instanceof Project top ? checks.shown(top) : checked;
+    }
+
+    private CheckCancelling at(Relation operator) {
+        List<Variable> computed = new ArrayList<>(operator.columns());
+        operator.inputs().forEach(input -> computed.removeAll(Set.copyOf(input.columns())));
+        return new CheckCancelling(
+                variables, effort, leavesDoubles, passesOn, decides, showsDoubles, lostSizes, computed);
     }
 
     static boolean isApproximate(SqlType type) {
@@ -197,7 +226,7 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
         return addsTerms(fold) && !Scalars.isVolatile(fold);
     }
 
-    private static boolean addsTerms(Scalar fold) {
+    static boolean addsTerms(Scalar fold) {
         if (!(fold instanceof Aggregate || fold instanceof Scalar.Window)) {
             return false;
         }
@@ -268,21 +297,34 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
     }
 
     private Scalar tested(Scalar value, Scalar size, RecipeSource source) {
+        Optional<Scalar> cheap = source.with(effort.ofResults(), variables).recipe(value);
+        Optional<Scalar> recipe =
+                cheap.or(() -> source.with(Effort.FUNCTIONS, variables).recipe(value));
+        boolean canBeExact = recipe.isPresent() || hasRecipe(value, source, Effort.EVERYWHERE);
+        Scalar otherwise = recipe.map(found -> Recipe.valueOf(found, value.type()))
+                .orElseGet(() -> PlanFunction.CANCELLED.call(value.type(), size));
         if (nestedChecks(value) >= MAX_NESTED_CHECKS) {
+            if (canBeExact || effort != Effort.EVERYWHERE) {
+                return otherwise;
+            }
             throw new SqlState("54001")
                     .error(
                             "statement is too complex: it nests too many functions of differences of quotients",
                             "Cast the innermost operands to float8.");
         }
-        Optional<Scalar> cheap = source.with(effort.ofResults(), variables).recipe(value);
-        Optional<Scalar> recipe =
-                cheap.or(() -> source.with(Effort.FUNCTIONS, variables).recipe(value));
-        boolean canBeExact = recipe.isPresent() || hasRecipe(value, source, Effort.EVERYWHERE);
+        boolean needsNoFunctions = canBeExact && hasRecipe(value, source, Effort.TOTALS);
         // From a size of 0, there is no exception for small terms or for a zero.
         Scalar test;
-        if (canBeExact && decides) {
+        if (needsNoFunctions
+                ? lostSizes.isComputedWith(outputs) || (leavesDoubles && lostSizes.isShown(outputs))
+                : canBeExact && lostSizes.isComputedWithLater(outputs)) {
+            test = hasCancelled(value, size, 0, NONE_LOST, NEVER);
+        } else if (canBeExact && decides && (needsNoFunctions || lostSizes.isAny())) {
             test = hasCancelled(value, size, 0, MOST_LOST_IF_DECIDED, NEVER);
-        } else if (passesOn && hasRecipe(value, source, Effort.TOTALS)) {
+        } else if (canBeExact && decides && !showsDoubles && !passesOn) {
+            // The guards see its size.
+            test = hasCancelled(value, size, LARGE, MOST_LOST, NEVER);
+        } else if (passesOn && needsNoFunctions) {
             test = hasCancelled(value, size, 0, FEW_LOST, NEVER);
         } else if (canBeExact) {
             test = hasCancelled(
@@ -294,8 +336,6 @@ record CheckCancelling(Variables variables, Effort effort, boolean leavesDoubles
         } else {
             test = hasCancelled(value, size, decides ? LARGE : HUGE, decides ? FEW_LOST : MANY_LOST, NEVER);
         }
-        Scalar otherwise = recipe.map(found -> Recipe.valueOf(found, value.type()))
-                .orElseGet(() -> PlanFunction.CANCELLED.call(value.type(), size));
         boolean isCutLater = decides || (leavesDoubles && canBeExact);
         return new Call("case", List.of(test, otherwise, isCutLater ? value : cut(value, size)), value.type());
     }

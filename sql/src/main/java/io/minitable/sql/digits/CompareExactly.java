@@ -106,7 +106,7 @@ final class CompareExactly {
         Effort spent = isCertain ? effort : Effort.PLAIN;
         RecipeSource shown = source.with(spent.ofResults(), variables);
         var decisions = new Decisions(source.with(spent, variables), shown, readsEstimates, spent, onDoubles);
-        var keys = new Keys(shown, variables, readsEstimates, !estimated, onDoubles);
+        var keys = new Keys(shown, variables, readsEstimates, estimated ? Effort.PLAIN : effort, onDoubles);
         Relation decided = operator.map(
                 input -> input,
                 scalar -> Trees.replace(scalar, part -> keys.apply(decisions.apply(withSmallValues(part)))));

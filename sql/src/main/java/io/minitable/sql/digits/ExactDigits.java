@@ -1,5 +1,6 @@
 package io.minitable.sql.digits;
 
+import io.minitable.sql.function.NumericArrays;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
@@ -55,13 +56,27 @@ public record ExactDigits(Relation relation, List<String> floatingColumns, boole
                 comparisons.comparesDoubles());
     }
 
-    /** The query, made to fail where it would give a double for a numeric. That is for values which another statement will take for exact. */
-    public static Relation required(Relation query) {
-        return query.map(
+    /**
+     * The query, made to fail where it would give a double for a numeric. That is for values which another statement will take for
+     * exact. An array of floating numerics comes as their texts.
+     */
+    public static Relation required(Relation query, Variables variables) {
+        if (Trees.containsScalar(query, Scalars::isVolatile)) {
+            return query;
+        }
+        Relation texts = query instanceof Project top
+                ? new Project(
+                        top.input(),
+                        top.bindings().stream()
+                                .map(column -> NumericArrays.asTexts(column.value())
+                                        .map(array ->
+                                                variables.bind(column.variable().name(), array))
+                                        .orElse(column))
+                                .toList())
+                : query;
+        return texts.map(
                 input -> input,
-                value -> CheckCancelling.isApproximate(value.type())
-                                && !(value instanceof Scalar.Constant)
-                                && !Trees.containsScalar(query, Scalars::isVolatile)
+                value -> CheckCancelling.isApproximate(value.type()) && !(value instanceof Scalar.Constant)
                         ? new Scalar.Cast(new Scalar.Cast(value, SqlType.TEXT), value.type())
                         : value);
     }

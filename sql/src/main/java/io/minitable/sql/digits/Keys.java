@@ -37,10 +37,10 @@ import java.util.function.UnaryOperator;
  * </pre>
  *
  * @param jsonOnly leaves the numerics to their doubles
- * @param isCertain whether no estimate is among the values
+ * @param effort that of the run, or plain if an estimate may be among the values
  * @param onDoubles is told of each numeric key that has no recipe
  */
-record Keys(RecipeSource source, Variables variables, boolean jsonOnly, boolean isCertain, Runnable onDoubles) {
+record Keys(RecipeSource source, Variables variables, boolean jsonOnly, Effort effort, Runnable onDoubles) {
     /** A value's key, the value as text, and the way back from that text. */
     private record Key(Scalar compared, Scalar text, UnaryOperator<Scalar> restore) {}
 
@@ -96,7 +96,7 @@ record Keys(RecipeSource source, Variables variables, boolean jsonOnly, boolean 
 
     /** {@code IN} and its kin compare keys if both sides have them. Otherwise numerics fail, so that a run with more recipes is tried. */
     private Scalar amongRows(Subquery any) {
-        var inner = new Keys(source.of(any.relation()), variables, jsonOnly, isCertain, onDoubles);
+        var inner = new Keys(source.of(any.relation()), variables, jsonOnly, effort, onDoubles);
         List<Scalar> operands = new ArrayList<>();
         List<Binding> columns = new ArrayList<>();
         for (Variable column : any.relation().columns()) {
@@ -104,18 +104,28 @@ record Keys(RecipeSource source, Variables variables, boolean jsonOnly, boolean 
             Optional<Key> outside = of(operand);
             Optional<Key> inside = inner.of(column);
             boolean byKeys = outside.isPresent() && inside.isPresent();
-            boolean isRefused =
-                    !byKeys && isCertain && operand.type().isFloatingNumeric() && !Scalars.isVolatile(operand);
+            boolean isRefused = !byKeys
+                    && effort != Effort.PLAIN
+                    && operand.type().isFloatingNumeric()
+                    && !Scalars.isVolatile(operand);
             operands.add(
-                    byKeys
-                            ? outside.get().compared
-                            : isRefused ? Boundaries.refusedFromZero(Boundaries.sizeOf(operand), operand) : operand);
+                    byKeys ? outside.get().compared : isRefused ? guarded(operand, any.relation(), column) : operand);
             columns.add(variables.bind(column.name(), byKeys ? inside.get().compared : column));
         }
         return operands.equals(any.operands())
                 ? any
                 : new Subquery(
                         any.kind(), operands, any.operator(), new Project(inner.source.rows(), columns), any.type());
+    }
+
+    /** The last run has no more recipes to hope for, and fails only for an operand that some row is too near to. */
+    private Scalar guarded(Scalar operand, Relation rows, Variable column) {
+        if (effort != Effort.EVERYWHERE
+                || !Trees.isMovable(operand)
+                || Trees.containsScalar(rows, Scalars::isVolatile)) {
+            return Boundaries.refusedFromZero(Boundaries.sizeOf(operand), operand);
+        }
+        return Boundaries.unlessNearAny(operand, rows, column);
     }
 
     /** A frame that reaches some distance needs the number itself. */

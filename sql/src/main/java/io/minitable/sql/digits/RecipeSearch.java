@@ -178,20 +178,19 @@ final class RecipeSearch {
         return Optional.of(new Found(new Values(Trees.append(values.columns(), recipe), rows), recipe));
     }
 
-    /** The elements of an array that is written out have their recipes in a second array beside it. */
+    /** The elements of an array that is written out, or cast from texts, have their recipes in a second array beside it. */
     private Optional<Found> unnested(Relation.Unnest unnest, Variable column) {
         var source = new RecipeSource(() -> this, unnest.input());
         return definition(unnest.arrays(), column)
                 .filter(set -> column.type().isFloatingNumeric() && isCall(set, "unnest") && Trees.isMovable(set))
                 .map(set -> set.children().getFirst())
-                .filter(array -> isCall(array, "array"))
-                .flatMap(array -> source.operands(array.children()))
-                .map(recipes -> {
-                    Scalar array = new Scalar.Call("array", recipes, SqlType.TEXT.array());
+                .flatMap(array -> source.elements(array))
+                .map(array -> {
                     Binding beside = variables.bind("recipe", new Scalar.Call("unnest", List.of(array), SqlType.TEXT));
                     return new Found(
                             new Relation.Unnest(source.rows(), Trees.append(unnest.arrays(), beside)),
-                            beside.variable());
+                            // The value's cast checks that a text is a number.
+                            Scalars.unlessNull(column, beside.variable()));
                 });
     }
 

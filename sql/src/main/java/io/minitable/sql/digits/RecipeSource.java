@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -67,6 +69,17 @@ final class RecipeSource {
         List<Scalar> recipes =
                 values.stream().flatMap(value -> operand(value).stream()).toList();
         return recipes.size() == values.size() ? Optional.of(recipes) : Optional.empty();
+    }
+
+    /** An array with the recipes of an array's elements, if that is written out or cast from texts. */
+    Optional<Scalar> elements(Scalar array) {
+        return switch (array) {
+            case Scalar.Cast(Scalar texts, var _) when texts.type().is(PgType.TEXT_ARRAY) -> Optional.of(texts);
+            case Scalar.Call written
+            when written.name().equals("array") ->
+                operands(written.arguments()).map(recipes -> new Scalar.Call("array", recipes, SqlType.TEXT.array()));
+            default -> Optional.empty();
+        };
     }
 
     /** The scale of a fixed numeric in each row, if that is not simply its type's. */

@@ -35,9 +35,13 @@ record TermSizes(RecipeSource source, Variables variables) {
 
     private record Found(Relation rows, Variable size) {}
 
-    /** Whether the value's size takes in those of its operands. */
+    /** Whether the value's size takes in those of its operands. Terms that cancel inside a root or a power are checked there. */
     static boolean follows(Scalar value) {
-        return value instanceof Call call && call.type().isFloatingNumeric() && FOLLOWED.contains(call.name());
+        return value instanceof Call call
+                && call.type().isFloatingNumeric()
+                && (FOLLOWED.contains(call.name())
+                        || (call.name().matches("sqrt|exp|power")
+                                && !Scalars.contains(call, part -> Numbers.isTestOfCancelling(part) || cancels(part))));
     }
 
     /** There is none if the value is its own size. */
@@ -70,15 +74,12 @@ record TermSizes(RecipeSource source, Variables variables) {
                                 size.orElseGet(() -> operand.type().is(PgType.BOOL) ? operand : own(operand)))
                 .toList();
         Scalar last = call.arguments().getLast();
-        boolean hasOwnSizes = found.stream().allMatch(Optional::isEmpty);
-        if (hasOwnSizes && isNeverNegative(call)) {
+        if (found.stream().allMatch(Optional::isEmpty) && !cancels(call)) {
             return Optional.empty();
-        } else if (call.name().matches("[-+%]") && sizes.size() == 2) {
+        } else if (adds(call)) {
             return Optional.of(PlanFunction.SUM.call(SqlType.DOUBLE, sizes));
-        } else if (call.name().matches("ln|log") && !isWhole(last)) {
+        } else if (isLogarithmOfFraction(call)) {
             return Optional.of(PlanFunction.SUM.call(SqlType.DOUBLE, own(call), over(sizes.getLast(), last)));
-        } else if (hasOwnSizes) {
-            return Optional.empty();
         }
         return Optional.of(
                 switch (call.name()) {
@@ -89,12 +90,36 @@ record TermSizes(RecipeSource source, Variables variables) {
                     case "case", "coalesce" -> new Call(call.name(), sizes, SqlType.DOUBLE);
                     case "greatest", "least" -> new Call("greatest", sizes, SqlType.DOUBLE);
                     case "log" -> own(call);
+                    case "sqrt" -> ofPower(call, last, sizes.getLast(), Numbers.real(0.5), Numbers.real(0));
+                    case "exp" -> ofPower(call, Numbers.real(Math.E), Numbers.real(0), last, sizes.getLast());
+                    case "power" -> ofPower(call, call.arguments().getFirst(), sizes.getFirst(), last, sizes.getLast());
                     default -> sizes.getFirst();
                 });
     }
 
+    private static Scalar ofPower(Scalar power, Scalar base, Scalar baseSize, Scalar exponent, Scalar exponentSize) {
+        return PlanFunction.SIZE_OF_POWER.call(
+                SqlType.DOUBLE, own(power), own(base), baseSize, own(exponent), exponentSize);
+    }
+
+    /** Whether it can lose digits even of operands that have all theirs. */
+    static boolean cancels(Scalar value) {
+        return value instanceof Call call
+                && call.type().isFloatingNumeric()
+                && (adds(call) || isLogarithmOfFraction(call))
+                && !isNeverNegative(call);
+    }
+
+    private static boolean adds(Call call) {
+        return call.name().matches("[-+%]") && call.arguments().size() == 2;
+    }
+
+    private static boolean isLogarithmOfFraction(Call call) {
+        return call.name().matches("ln|log") && !isWhole(call.arguments().getLast());
+    }
+
     /** Terms of one sign cannot cancel. */
-    private static boolean isNeverNegative(Scalar value) {
+    static boolean isNeverNegative(Scalar value) {
         return switch (value) {
             case Scalar.Constant(Number number, var _) -> number.doubleValue() >= 0;
             case Scalar.Cast cast -> isNeverNegative(cast.value());

@@ -6,6 +6,7 @@ import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -16,7 +17,7 @@ import java.util.Set;
  * (amounts || a / b)::numeric(30,10)[]  →  amounts::numeric(30,10)[] || (a / b)::numeric(30,10)
  * </pre>
  */
-final class NumericArrays {
+public final class NumericArrays {
     /** These only move elements about, and compare none. */
     private static final Set<String> MOVING =
             Set.of("array", "array_append", "array_prepend", "array_cat", "||", "array_reverse", "case", "coalesce");
@@ -69,6 +70,44 @@ final class NumericArrays {
                                 .toList(),
                         type);
             default -> new Cast(array, type);
+        };
+    }
+
+    /** The texts of the elements, if it is an array of floating numerics whose parts can be told. */
+    public static Optional<Scalar> asTexts(Scalar array) {
+        return Optional.of(array)
+                .filter(_ -> array.type().is(PgType.NUMERIC_ARRAY)
+                        && array.type().element().isFloatingNumeric())
+                .filter(_ -> !(array instanceof Scalar.Constant))
+                .flatMap(NumericArrays::texts);
+    }
+
+    private static Optional<Scalar> texts(Scalar part) {
+        SqlType type = part.type().kind().isArray() ? SqlType.TEXT.array() : SqlType.TEXT;
+        if (part.type().is(PgType.BOOL) || part.type().equals(type)) {
+            return Optional.of(part);
+        } else if (Scalars.isNull(part)) {
+            return Optional.of(new Scalar.Constant(null, type));
+        } else if (type.is(PgType.TEXT)) {
+            return Optional.of(new Cast(part, type));
+        }
+        return switch (part) {
+            case Scalar.Constant(List<?> elements, var _) ->
+                Optional.of(new Scalar.Constant(
+                        elements.stream()
+                                .map(each -> each == null ? null : each.toString())
+                                .toList(),
+                        type));
+            case Cast cast when cast.type().element().isFloatingNumeric() -> texts(cast.value());
+            case Call call
+            when MOVING.contains(call.name()) -> {
+                List<Scalar> parts = call.arguments().stream()
+                        .flatMap(each -> texts(each).stream())
+                        .toList();
+                yield Optional.<Scalar>of(new Call(call.name(), parts, type))
+                        .filter(_ -> parts.size() == call.arguments().size());
+            }
+            default -> Optional.empty();
         };
     }
 

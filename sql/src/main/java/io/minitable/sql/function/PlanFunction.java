@@ -83,6 +83,10 @@ public enum PlanFunction {
             + " * least(greatest(round(\"/\"(({0} - {1}) * {3}, {2} - {1})), 0), {3})) ELSE CAST('inf' AS DOUBLE) END"),
     /** The size of a variance's terms, from the variance and the largest size of its values. */
     VARIANCE_SIZE("{1} * (sqrt({0}) + {1} * 1e-15)"),
+    /** The size of a power's terms, from its own size, those of its base and the base's terms, and those of its exponent and its terms. */
+    SIZE_OF_POWER("({0} * CASE WHEN {1} > 0 THEN greatest(1, {3} * \"/\"({2}, {1}), {4} * abs(ln({1}))) ELSE 1 END)"),
+    /** A whole number that doubles share if they agree in about six digits, or to about 10⁻⁶. It grows with them. */
+    NEIGHBOURHOOD("floor(asinh({0}) * 1e6)"),
     /** The power of two to a multiple of one part in the second argument that lies just beyond a double. */
     OUTER_EDGE("CASE WHEN {0} = 0 THEN 0 ELSE sign({0}) * pow(2, ceil({1} * log2(abs({0}))) / {1}) END"),
     /** A bigint that stands for the arguments' texts: half of their MD5. The engine's own hash has regular collisions. */
