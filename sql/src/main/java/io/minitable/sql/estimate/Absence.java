@@ -95,13 +95,17 @@ record Absence(List<Edge> edges, Lean reach) {
                 : Objects.requireNonNullElse(edges, ONLY_NULL).reaching(reach);
     }
 
-    /** A test has none, since it is judged where it stands. */
+    /**
+     * A test has none, since it is judged where it stands. Other estimates stand still while one row moves an extreme, but one that
+     * is divided by an extreme, as a count is by its span of time, is an estimate like any other.
+     */
     private static Lean reachOf(Call call, List<Read> operands) {
+        Meaning first = operands.getFirst().meaning();
         if ((call.type().equals(SqlType.BOOLEAN) && !call.name().equals("coalesce"))
-                || operands.stream()
-                        .map(Read::meaning)
-                        .anyMatch(operand -> operand.lean() != Lean.NONE && operand.reach() == Lean.NONE)) {
+                || (call.name().equals("/") && first.lean() != Lean.NONE && first.reach() == Lean.NONE)) {
             return Lean.NONE;
+        } else if (call.name().equals("abs")) {
+            return first.reach() == Lean.NONE ? Lean.NONE : Lean.RISING;
         }
         List<Read> reaching = operands.stream()
                 .map(operand -> new Read(

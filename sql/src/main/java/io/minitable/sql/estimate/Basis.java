@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Sets;
 import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
@@ -103,8 +104,32 @@ record Basis(Scalar value, Set<Scalar> conditions, double factor, double offset)
 
     /** Whether they are different aggregates, of which one has all the other's rows. */
     boolean isNestedWith(Basis other) {
-        return isOtherThan(other)
-                && (conditions.containsAll(other.conditions) || other.conditions.containsAll(conditions));
+        return isOtherThan(other) && (isWithin(other) || other.isWithin(this));
+    }
+
+    private boolean isWithin(Basis other) {
+        return other.conditions.stream().allMatch(wider -> conditions.stream().anyMatch(own -> implies(own, wider)));
+    }
+
+    /** As far as numbers show it: {@code status = 200} and {@code status < 400} both imply {@code status < 600}. */
+    private static boolean implies(Scalar condition, Scalar wider) {
+        return condition.equals(wider)
+                || (Conditions.comparison(condition).orElse(null)
+                                instanceof Conditions.Comparison(Scalar operand, String operator, Number bar)
+                        && Conditions.comparison(wider).orElse(null)
+                                instanceof Conditions.Comparison(Scalar same, String test, Number limit)
+                        && operand.equals(same)
+                        && !operator.equals("<>")
+                        && (operator.equals("=") || (!test.equals("<>") && operator.charAt(0) == test.charAt(0)))
+                        && Thresholds.holds(bar.doubleValue(), test, limit.doubleValue()));
+    }
+
+    /** Whether it is a number of rows. */
+    boolean isCount() {
+        return value instanceof Aggregate total
+                && Set.of("count", "sum").contains(total.name())
+                && !total.distinct()
+                && RowAggregates.isCount(total);
     }
 
     boolean isOtherThan(Basis other) {

@@ -1,6 +1,7 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
@@ -77,10 +78,17 @@ enum Claims {
                                         .meaning()
                                         .kind()
                                         .isEstimate()));
+        // A number that a test of an extreme puts in another estimate's place says that no row lies beyond the bar.
+        Predicate<Scalar> hasReach = part -> reader.read(part).meaning().reach() != Lean.NONE;
+        boolean isVerdict = !divides
+                && parts.get(position) instanceof Call test
+                && Conditions.mirrored(test.name()).isPresent()
+                && test.arguments().stream().anyMatch(hasReach)
+                && estimates.stream().noneMatch(hasReach);
         Predicate<Scalar> fillsGap = result -> !estimates.isEmpty()
                 && (Scalars.isNull(result)
                         || (result instanceof Scalar.Constant(String _, var _) && !isWord(result))
-                        || (isAmount(result.type()) && (divides || !estimates.contains(result))));
+                        || (isAmount(result.type()) && !isVerdict && (divides || !estimates.contains(result))));
         return of(!fillsGap.test(parts.get(position + 1)), !fillsGap.test(parts.getLast()));
     }
 

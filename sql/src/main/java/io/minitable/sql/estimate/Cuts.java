@@ -12,6 +12,7 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -145,10 +146,39 @@ record Cuts(Scaling scaling, Lineage input) {
             }
             return tested;
         }
-        return barIn(condition, reader)
+        Scalar numeric = inSeconds(condition);
+        return barIn(numeric, reader)
+                .or(() -> leadIn(numeric, reader))
                 .map(test -> new Rivals(reader.input(), reader.nested().scaling())
                         .testedPassing(groups, test.estimate, test.bar.scalar(), test.isFloor() != isNegated, given))
                 .orElse(groups);
+    }
+
+    /** A comparison of intervals, as one of numbers. */
+    private static Scalar inSeconds(Scalar condition) {
+        return condition instanceof Call call
+                        && ORDERINGS.contains(call.name())
+                        && call.arguments().stream()
+                                .allMatch(side -> side.type().is(PgType.INTERVAL))
+                ? call.map(side -> Scalars.call("extract", Constant.text("epoch"), side))
+                : condition;
+    }
+
+    /** A comparison of two estimates of one group, as a bar of zero on the share by which the first leads. */
+    private static Optional<Test> leadIn(Scalar condition, ScalarReader reader) {
+        if (!(condition instanceof Call call && ORDERINGS.contains(call.name()) && Trees.isMovable(call))) {
+            return Optional.empty();
+        }
+        List<Read> sides = call.arguments().stream().map(reader::read).toList();
+        Scalar lead = AddedAggregates.real(
+                "({0} - {1}) / nullif(abs({0}) + abs({1}), 0)",
+                sides.getFirst().scalar(), sides.getLast().scalar());
+        return Optional.of(new Test(
+                        new Read(lead, Meaning.STATISTIC), call.name(), new Read(Numbers.real(0), Meaning.EXACT)))
+                .filter(_ -> sides.stream()
+                        .allMatch(side -> !Test.isBar(side, reader.nested().scaling())
+                                && side.meaning().reach() == Lean.NONE
+                                && Numbers.isNumber(side.scalar().type())));
     }
 
     private static Optional<Test> barIn(Scalar condition, ScalarReader reader) {

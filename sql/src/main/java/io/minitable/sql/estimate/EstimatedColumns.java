@@ -76,6 +76,9 @@ final class EstimatedColumns {
                     }
                 }
             }
+            case Relation.Filter _, Relation.Join _, Relation.Sort _
+            when usesEstimates(operator) -> // On the source, the estimate from outside may pick other rows.
+                Trees.operators(operator).forEach(picked -> estimates.addAll(picked.columns()));
             default -> {}
         }
     }

@@ -97,6 +97,11 @@ final class LoneKeys {
         return new Scalar.Raw("CAST({0} <= 1 AS INTEGER)", List.of(keys), SqlType.INTEGER);
     }
 
+    /** 1 if the least and the greatest of some keys' hashes are of one key, and otherwise 2. */
+    static Scalar between(Scalar least, Scalar greatest) {
+        return new Scalar.Raw("CASE WHEN {0} = {1} THEN 1 ELSE 2 END", List.of(least, greatest), SqlType.INTEGER);
+    }
+
     /** The totals of such groups may still be added up. */
     static Relation untested(Relation groups) {
         return Probe.at(groups)

@@ -52,7 +52,8 @@ record RepeatedRows(Scaling scaling) {
         return identified(rows).orElseThrow(Refusal.AGGREGATE_OF_SELECTION::error);
     }
 
-    private Optional<Marked> identified(Relation relation) {
+    /** The same, if the key can be traced. */
+    Optional<Marked> identified(Relation relation) {
         if (scaling.lineageOf(relation).filter(known -> !known.shape().isRows()).isPresent()) {
             return Optional.empty();
         }

@@ -58,12 +58,9 @@ final class RowAggregates {
     Scalar sampledKeys() {
         RepeatedRows.Marked marked = new RepeatedRows(scaling).withKey(rows);
         rows = marked.rows();
-        return new Scalar.Raw(
-                "CASE WHEN {0} = {1} THEN 1 ELSE 2 END",
-                List.of(
-                        aggregates.add(Scalars.aggregate("min", marked.column())),
-                        aggregates.add(Scalars.aggregate("max", marked.column()))),
-                SqlType.INTEGER);
+        return LoneKeys.between(
+                aggregates.add(Scalars.aggregate("min", marked.column())),
+                aggregates.add(Scalars.aggregate("max", marked.column())));
     }
 
     /** Refuses an aggregate, as it was written, that these rows cannot be scaled for. */

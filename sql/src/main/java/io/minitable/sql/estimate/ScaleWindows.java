@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -186,17 +187,34 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
                     && !isMoving(window, input.shape())
                     && !input.key().followsFrom(sharedBy(window))
                     && (!window.partition().isEmpty() || input.key().mayFollowFrom(keys))) {
-                Binding size = scaling.variables()
-                        .bind(
-                                "keys",
-                                isNarrow && frame != null && frame.unit() == Frame.Unit.RANGE
-                                        ? new Window(
-                                                Aggregates.countRows(null), window.partition(), window.order(), frame)
-                                        : new Window(Aggregates.countRows(null), keys, List.of(), null));
-                rows = LoneKeys.tested(new Windowing(rows, List.of(size)), LoneKeys.isLone(size.variable()));
+                rows = withKeysCounted(
+                        rows,
+                        function -> isNarrow && frame != null && frame.unit() == Frame.Unit.RANGE
+                                ? new Window(function, window.partition(), window.order(), frame)
+                                : new Window(function, keys, List.of(), null));
             }
         }
         return rows;
+    }
+
+    /** The copies that a join makes of a row are still one key. */
+    private Relation withKeysCounted(Relation rows, Function<Aggregate, Window> over) {
+        Optional<RepeatedRows.Marked> copies =
+                reader.input().key().isUnique() ? Optional.empty() : new RepeatedRows(scaling).identified(rows);
+        if (copies.isEmpty()) {
+            Binding size = scaling.variables().bind("keys", over.apply(Aggregates.countRows(null)));
+            return LoneKeys.tested(new Windowing(rows, List.of(size)), LoneKeys.isLone(size.variable()));
+        }
+        List<Binding> ends = Stream.of("min", "max")
+                .map(end -> scaling.variables()
+                        .bind(
+                                end,
+                                over.apply(Scalars.aggregate(end, copies.get().column()))))
+                .toList();
+        return LoneKeys.tested(
+                new Windowing(copies.get().rows(), ends),
+                LoneKeys.isLone(LoneKeys.between(
+                        ends.getFirst().variable(), ends.getLast().variable())));
     }
 
     private boolean aggregatesPartition(Window window) {

@@ -21,6 +21,12 @@ record Ties(ScalarReader reader, Claims claims) {
     /** Bounds the size of the checks of one test, which has one for each pair. */
     private static final int MOST_ESTIMATES = 8;
 
+    /** Fewer rows tie with anything, and have a notice of their own. */
+    private static final int FEWEST_ROWS = 30;
+
+    /** A total that varies by this much hardly ever comes to one given number. */
+    private static final int WIDE = 1_000;
+
     /** Conditions under which a tie decides the test. */
     Stream<Scalar> turning(Scalar test, List<Read> operands) {
         if (!test.type().equals(SqlType.BOOLEAN)
@@ -40,30 +46,77 @@ record Ties(ScalarReader reader, Claims claims) {
                 .boxed()
                 .flatMap(i -> estimates.stream()
                         .limit(i)
-                        .flatMap(other -> tie(estimates.get(i), other).stream())
-                        .map(isTied -> turned(test, estimates.get(i), isTied)));
+                        .flatMap(other -> Stream.of(
+                                tie(estimates.get(i), other).map(isTied -> turned(test, estimates.get(i), isTied)),
+                                turnedAtMean(test, estimates.get(i), other),
+                                turnedAtMean(test, other, estimates.get(i))))
+                        .flatMap(Optional::stream));
+    }
+
+    /** A sum beside the count of its rows is their average, which the test may hold against any bar. */
+    private Optional<Scalar> turnedAtMean(Scalar test, Read sum, Read count) {
+        Basis amounts = requireNonNull(sum.meaning().basis());
+        Basis rows = requireNonNull(count.meaning().basis());
+        if (sum.meaning().kind() != Meaning.Kind.TOTAL
+                || amounts.isCount()
+                || !rows.isCount()
+                || !amounts.isNestedWith(rows)) {
+            return Optional.empty();
+        }
+        Optional<Scalar> isInDoubt = isOfWholeTable(sum, count)
+                ? Optional.of(Scalar.Constant.TRUE)
+                : isBeyondChance(AddedAggregates.real(
+                        "{0} / nullif({1}, 0)", aggregateIn(sum, amounts), aggregateIn(count, rows)));
+        return isInDoubt.map(condition -> turned(test, sum, condition));
     }
 
     /**
-     * That the two are equal, where chance hardly explains it. It does for the counts of different rows in one of many groups.
+     * That a group's rows would hardly have just this average by chance, unless they are all alike. Their total is taken to vary by
+     * the average times the root of their number, so ratings of 1 to 5 do tie by chance.
+     */
+    Optional<Scalar> isBeyondChance(Scalar mean) {
+        return support()
+                .map(rows -> Witnesses.truth(
+                        "{0} >= " + FEWEST_ROWS + " AND abs({1}) * sqrt(CAST({0} AS DOUBLE)) >= " + WIDE, rows, mean));
+    }
+
+    private Optional<Scalar> support() {
+        return Optional.<Scalar>ofNullable(reader.input().support())
+                .filter(_ -> reader.input().shape().isGroups());
+    }
+
+    private boolean isOfWholeTable(Read left, Read right) {
+        return reader.input().shape() == Shape.COMPLETE
+                && Stream.of(left, right).map(Read::meaning).noneMatch(Meaning::isPerGroup);
+    }
+
+    /**
+     * That the two are equal, where chance hardly explains it. It does for the counts of different rows in one of many groups, but
+     * not for counts that each have all the rows of a well-filled one.
      */
     private Optional<Scalar> tie(Read left, Read right) {
         Basis one = requireNonNull(left.meaning().basis());
         Basis other = requireNonNull(right.meaning().basis());
-        boolean isOfWholeTable = reader.input().shape() == Shape.COMPLETE
-                && Stream.of(left, right).map(Read::meaning).noneMatch(Meaning::isPerGroup);
         boolean isNested = one.isNestedWith(other);
-        if (!isNested && !(one.isOtherThan(other) && (isOfWholeTable || one.hasRowsOf(other)))) {
-            return Optional.empty();
-        }
-        return Optional.of(Witnesses.truth(
+        Scalar areEqual = Witnesses.truth(
                 "abs({0} - {1}) <= {2} * abs({1})" + (isNested ? "" : " AND {1} <> 0"),
                 aggregateIn(left, one),
                 aggregateIn(right, other),
-                Numbers.real(Basis.LAST_DIGITS)));
+                Numbers.real(Basis.LAST_DIGITS));
+        if (isNested || (one.isOtherThan(other) && (isOfWholeTable(left, right) || one.hasRowsOf(other)))) {
+            return Optional.of(areEqual);
+        }
+        return support()
+                .filter(_ -> one.isOtherThan(other) && one.isCount() && other.isCount())
+                .map(rows -> Witnesses.truth(
+                        "({0}) AND {1} >= " + FEWEST_ROWS + " AND abs({2} / {3} - {1}) < 0.5",
+                        areEqual,
+                        rows,
+                        aggregateIn(left, one),
+                        Numbers.real(reader.nested().scaling().oneRow().onSample())));
     }
 
-    private static Scalar aggregateIn(Read estimate, Basis basis) {
+    static Scalar aggregateIn(Read estimate, Basis basis) {
         return AddedAggregates.real(
                 "({0} - {1}) / {2}", estimate.scalar(), Numbers.real(basis.offset()), Numbers.real(basis.factor()));
     }

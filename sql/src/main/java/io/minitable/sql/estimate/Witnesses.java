@@ -17,6 +17,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -90,8 +91,26 @@ record Witnesses(ScalarReader reader, Claims claims) {
                         .flatMap(candidate -> compared(first, "=", candidate));
             case "is distinct from" -> compared(first, "<>", operands.getLast());
             case String name when Conditions.mirrored(name).isPresent() -> compared(first, name, operands.getLast());
-            default -> Stream.empty();
+            default -> matchesExtreme(call, operands) ? Stream.of(claimed(call)) : Stream.empty();
         };
+    }
+
+    /** Whether an extreme is matched with a pattern or a list, which the next value beyond it may or may not match. */
+    private static boolean matchesExtreme(Call test, List<Read> operands) {
+        return test.type().equals(SqlType.BOOLEAN)
+                && operands.size() > 1
+                && isExtreme(operands.getFirst())
+                && operands.stream()
+                        .skip(1)
+                        .allMatch(other -> Trees.variables(other.scalar()).isEmpty());
+    }
+
+    private static boolean isExtreme(Read value) {
+        return value.meaning().reach() != Lean.NONE && !value.scalar().type().equals(SqlType.BOOLEAN);
+    }
+
+    private Scalar claimed(Scalar test) {
+        return truth("({0}) IS " + claims.asTruth(), test);
     }
 
     /** A group that an outer join did not find may only be unsampled. */
@@ -110,31 +129,51 @@ record Witnesses(ScalarReader reader, Claims claims) {
         }
         boolean holdsAtTie = Thresholds.holds(0, operator, 0);
         if (!(right.scalar() instanceof Constant)) {
-            return claims.includes(holdsAtTie) ? tied(left, operator, right) : Stream.empty();
+            return Stream.of(
+                            claims.includes(holdsAtTie) ? tied(left, operator, right) : Stream.<Scalar>empty(),
+                            shortOfEstimate(left, operator, right),
+                            shortOfEstimate(right, Conditions.mirrored(operator).orElseThrow(), left))
+                    .flatMap(lacks -> lacks);
         }
         Basis basis = left.meaning().basis();
         // Any other value in one more row would move an average off the bar.
-        boolean isTieInDoubt = basis != null
+        boolean isMeanAtBar = basis != null
                 && basis.value() instanceof Aggregate mean
                 && mean.name().equals("avg")
                 && !Thresholds.isIndicator(mean.arguments().getFirst())
-                && claims.includes(holdsAtTie)
-                && ((claims == Claims.BOTH && reader.input().shape() == Shape.COMPLETE) || isEquality(operator));
-        return Stream.concat(
-                numberIn(right).flatMap(bar -> atEdge(left, operator, bar)),
-                isTieInDoubt ? Stream.of(equal(left, right, 0)) : Stream.empty());
+                && claims.includes(holdsAtTie);
+        Optional<Scalar> isTied = Optional.empty();
+        if (basis != null && isMeanAtBar) {
+            isTied = (claims == Claims.BOTH && reader.input().shape() == Shape.COMPLETE) || isEquality(operator)
+                    ? Optional.of(equal(left, right, 0))
+                    : new Ties(reader, claims)
+                            .isBeyondChance(Ties.aggregateIn(left, basis))
+                            .filter(_ -> Numbers.isNumber(left.scalar().type()))
+                            .map(isRare -> Scalars.and(List.of(equal(left, right, 0), isRare)));
+        }
+        return Stream.concat(numberIn(right).flatMap(bar -> atEdge(left, operator, bar)), isTied.stream());
     }
 
     /** Whether a maximum or the like is asked about a bar. Where rows are compared with it, it is their bar instead. */
     private boolean isBarFor(Read bar, Read extreme, String operator) {
         Scaling scaling = reader.nested().scaling();
-        return extreme.meaning().reach() != Lean.NONE
-                && !extreme.scalar().type().equals(SqlType.BOOLEAN)
+        return isExtreme(extreme)
                 && !bar.meaning().kind().isEstimate()
                 && (Trees.variables(bar.scalar()).isEmpty()
                         || (reader.input().shape().isGroups()
                                 && !isEquality(operator)
                                 && !scaling.isUniform(extreme.scalar())));
+    }
+
+    /** An estimate is a bar too, unless the extreme is the same for all the rows or groups, and so is theirs. */
+    private Stream<Scalar> shortOfEstimate(Read extreme, String operator, Read bar) {
+        Scaling scaling = reader.nested().scaling();
+        boolean isTheirs = scaling.isUniform(extreme.scalar())
+                && !scaling.isUniform(bar.scalar())
+                && !reader.input().key().isUniqueOn(List.of());
+        return isExtreme(extreme) && bar.meaning().kind().isEstimate() && !isEquality(operator) && !isTheirs
+                ? shortOfBar(extreme, operator, bar)
+                : Stream.empty();
     }
 
     /** Such a test asks whether some row lies beyond the bar, and only a sampled one can tell. */

@@ -8,7 +8,6 @@ import io.minitable.core.SqlState;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.estimate.ColumnTail;
 import io.minitable.sql.estimate.Findings;
-import io.minitable.sql.estimate.KeySurvey;
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.estimate.Survey;
@@ -136,7 +135,7 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
                             Plan.of(survey.query(query.variables()), query.variables(), _ -> new Origin.Sample(rate));
                     boolean areLone = false;
                     try {
-                        areLone = KeySurvey.findsLoneRows(runner.apply(plan).getFirst(), share, thinnest);
+                        areLone = survey.refutes(runner.apply(plan).getFirst(), share, thinnest);
                     } catch (MinitableException failure) {
                         // The rows that the query leaves out may have values that are too long.
                         if (!failure.is(SqlState.LIMIT_EXCEEDED)) {

@@ -85,6 +85,8 @@ class MisleadingEstimatesTest extends OnNumbers {
             strings = {
                 "avg(copy % 997) > 560",
                 "avg(copy % 997) < 440",
+                "440 * count(*) > sum(copy % 997)",
+                "avg(copy % 997 * interval '1 second') > interval '560 seconds'",
                 "avg((copy % 997 < 300)::int) > 0.4",
                 "avg(copy % 997) > 560 AND minitable_sample_rows() >= 15",
                 "avg(copy % 997) > 560 OR avg(copy % 997) < 10",
@@ -95,7 +97,6 @@ class MisleadingEstimatesTest extends OnNumbers {
     }
 
     @Test
-    @KnownBug(value = "luck at a bar is not judged where both sides are totals", failsWith = "Expecting code to raise")
     void norDoTheirSums() {
         equalAveragesDoNotPassABarByLuck("sum(copy % 997) > 560 * count(*)");
     }
@@ -109,7 +110,6 @@ class MisleadingEstimatesTest extends OnNumbers {
     }
 
     @Test
-    @KnownBug(value = "the survey of keys leaves out the query's filters", failsWith = "unique under a filter")
     void aColumnThatAFilterMakesUnique() {
         assertNearOrRefused(
                 "unique under a filter",
@@ -222,9 +222,6 @@ class MisleadingEstimatesTest extends OnNumbers {
     }
 
     @Test
-    @KnownBug(
-            value = "values that occur once are scaled beside several frequent ones",
-            failsWith = "a value that occurs once")
     void theTailOfAListOfFrequentAndUniqueValues() {
         String top =
                 "SELECT count(*) n, CASE WHEN copy % 20 < 5 THEN -(copy % 20) ELSE copy END FROM numbers GROUP BY 2 ORDER BY 2 DESC LIMIT 3";
@@ -238,7 +235,6 @@ class MisleadingEstimatesTest extends OnNumbers {
     }
 
     @Test
-    @KnownBug(value = "a window's check of lone keys counts copies of a row", failsWith = "window of copies")
     void aWindowOfAUniqueColumnWhoseRowsAreRepeated() {
         assertNearOrRefused(
                 "window of copies",
@@ -248,9 +244,19 @@ class MisleadingEstimatesTest extends OnNumbers {
     }
 
     @Test
-    @KnownBug(
-            value = "a row that an estimate picks in a lateral side is its own bound",
-            failsWith = "bound of a picked row")
+    void aWindowOfManyRepeatedRowsIsAnswered() {
+        String sql = "SELECT count(*) OVER (PARTITION BY copy % 5), id FROM numbers, generate_series(1, 3) LIMIT 5";
+        assertThat(first(sql, "10%")).isCloseTo(first(sql, null), withinPercentage(15));
+    }
+
+    @Test
+    void unequalSumsPassAMultipleOfTheirCounts() {
+        String sql = "SELECT copy / 200 FROM numbers GROUP BY 1 HAVING sum(copy + copy % 997) > 30000 * count(*)";
+        assertThat(tables.run(sql, "10%", 2).size())
+                .isCloseTo(tables.run(sql, null, 1).size(), withinPercentage(10));
+    }
+
+    @Test
     void aRowThatALateralSidePicksByAnEstimate() {
         String sql = "SELECT minitable_low(k), minitable_high(k) FROM (SELECT count(*) n FROM numbers) t,"
                 + " LATERAL (SELECT k FROM (VALUES (1000), (40000), (90000)) s(k) WHERE k >= n ORDER BY k LIMIT 1) p";

@@ -224,22 +224,77 @@ class RareRowsTest extends OnNumbers {
                 .hasSizeGreaterThan(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "max(status) / avg(status) > 2",
+                "max(status) - avg(status) < 100",
+                "2 * avg(status) >= max(status)",
+                "max(status) > 2 * min(status)",
+                "max(status) > 2 * (SELECT avg(status) FROM requests)",
+                "abs(max(status) - 200) < 5",
+                "abs(min(-status)) > 400",
+                "max(status::text) LIKE '5%'",
+                "max(status)::text ~ '^2'",
+                "max(status) = ANY ('{500,503}')",
+                "CASE WHEN max(status) >= 500 THEN count(*) ELSE 0 END",
+                "avg(status) > 200",
+                "sum(status) > 200 * count(*)",
+                "count(*) * 200 - sum(status) < 0",
+                "sum(status)::float8 / count(*) <= 200",
+                "count(*) FILTER (WHERE status = 200 AND copy > 5000) < count(*) FILTER (WHERE status >= 200 AND copy > 5000)",
+                "sum((status IN (200, 204))::int) < count(*) FILTER (WHERE status <> 404)"
+            })
+    void noFormOfATestSaysThatAllIsFine(String test) {
+        for (String groups : List.of("", " GROUP BY half")) {
+            assertRefused(onRequests("SELECT " + test + " FROM requests" + groups), "10%");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "max(copy) > 1.5 * avg(copy)",
+                "max(copy) - avg(copy) > 100",
+                "max(copy) >= min(copy) + 10",
+                "abs(max(copy) - 200) > 5",
+                "count(*)::float8 / (max(copy) - min(copy)) > 0.1",
+                "avg(copy) > 0.1 * (SELECT max(copy) FROM numbers)",
+                "max(half::text) LIKE '1%'",
+                "CASE WHEN max(copy) > 0 THEN avg(copy) / max(copy) ELSE 0 END IS NULL",
+                "avg(status) > 201",
+                "sum(status) > 199 * count(*)",
+                "sum(copy) > 100 * count(*)",
+                "count(*) FILTER (WHERE copy < 400) < count(*) FILTER (WHERE copy < 6000)"
+            })
+    void butOneThatTheSampleDecidesIsAnswered(String test) {
+        aDecisionThatNoneWouldTurnIsAnswered("SELECT " + test + " FROM requests GROUP BY half ORDER BY half");
+        aDecisionThatNoneWouldTurnIsAnswered("SELECT half FROM requests GROUP BY 1 HAVING " + test + " ORDER BY 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "avg(copy % 7) >= 3",
+                "sum(copy % 7) >= 3 * count(*)",
+                "count(*) FILTER (WHERE copy % 7 < 3) > count(*) FILTER (WHERE copy % 7 > 3)"
+            })
+    void smallNumbersMayTieByChance(String test) {
+        assertThat(tables.run("SELECT " + test + " FROM numbers GROUP BY copy % 100", "10%", 2))
+                .hasSize(100);
+    }
+
     @Test
-    @KnownBug(value = "an extreme is believed where its bar is an estimate", failsWith = "Expecting code to raise")
     void aMaximumAgainstAnAverage() {
         assertRefused(onRequests("SELECT max(status) > 2 * avg(status) FROM requests GROUP BY half"), "10%");
     }
 
     @Test
-    @KnownBug(value = "a sum that ties with a multiple of a count is believed", failsWith = "Expecting code to raise")
     void aSumAgainstAMultipleOfTheCount() {
         assertRefused(onRequests("SELECT sum(status) > 200 * count(*) FROM requests GROUP BY half"), "10%");
     }
 
     @Test
-    @KnownBug(
-            value = "a group's tie of counts with unrelated filters is believed",
-            failsWith = "Expecting code to raise")
     void aTieOfTwoFilteredCountsInEachGroup() {
         assertRefused(
                 onRequests(
