@@ -33,7 +33,7 @@ That refuses more. `HAVING max(ts) < …` was answered for well-filled groups, a
 where the query does not show that. Two counts of the whole table tie by chance about once in 35 times at 100 sampled rows each, by the normal approximation. No panel of `bench/` is newly refused.
 
 **Left.** A group's `bool_or` or `max` that is shown as it is has the sample's value, with its notice, as the manual says. In a listing of groups, a tie of two counts is believed unless one's conditions are among the other's, since
-such counts often tie by chance (`aTieOfTwoFilteredCountsInEachGroup` is expected to fail). [More is left](checks-of-samples-third-pass.md).
+such counts often tie by chance. The [fourth pass](checks-of-samples-fourth-pass.md) narrowed that, and says what is left.
 
 **Test.** In `GeneratedPanelsTest`, all 45 seeds of `aSampleNeverSaysThatThereAreNoErrors` and all 10 cases of `norDoesItSaySoInOtherWords` failed before.
 `guardsAndTestsThatFoundTheirRowsAreAnswered` holds the other side. In `RareRowsTest`, 33 of the 35 cases of `aTieSaysNothingThroughArithmetic` and `aDecisionThatAnUnsampledRowWouldTurnIsRefused` failed before the later rules.

@@ -27,7 +27,7 @@ excused if a cut from the top (a `LIMIT`, a rank or a floor) keeps only groups o
 
 **Left.** Beside several frequent values, those that occur once are still scaled (`theTailOfAListOfFrequentAndUniqueValues` is expected to fail). Counting lone groups in place of lone rows refuses that too. It was tried, and refused `top_paths` of `bench/corpus`
 at every rate, which took that corpus from 1.90% to 2.79% at 1%. At 600,000 rows that panel's first four rows are fair, and its last six are 100 for a true 1.
-A window's check counts rows, so copies of a row hide from it (`aWindowOfAUniqueColumnWhoseRowsAreRepeated`). [More is left](checks-of-samples-third-pass.md).
+The [fourth pass](checks-of-samples-fourth-pass.md) tried a narrower rule with the same result, and says what else is left.
 
 **Test.** `GroupsOfOneKeyTest`. Its 20 exact and refused cases failed before. So did `aGroupByAUniqueColumn` and `aFewGroupsOfAUniqueColumn` in `MisleadingEstimatesTest`, and
 `RareRowsTest.theLargestGroupOfAnExpressionOfTheKeyIsAnswered`. `butNotBesideAGroupOfOneKey` holds the other side. One case of `otherGroupsAreScaled` asked that a nearly unique time be scaled, which is this fault. It now groups by values that repeat.

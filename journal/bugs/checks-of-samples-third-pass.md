@@ -17,9 +17,9 @@
 Each of these tests had cases that failed before its fix. `theSurveyOfKeysShipsEachValueOnceFromEachShard` limits the survey's traffic.
 
 **Cost.** A series over time with another key and a thin group now pays for a survey, and is refused if that key hardly repeats in the sample. The survey also ships groups with a NULL key. Neither was timed.
-A fair cut by rank or `WITH TIES` beside many lone keys is refused again (`andSoIsTheFirstByRank` is expected to fail).
+A fair cut by rank or `WITH TIES` beside many lone keys was refused again.
 
-**Left.** No fix was tried for these. The tests in brackets are expected to fail.
+**Left at the time.** The [fourth pass](checks-of-samples-fourth-pass.md) mended that and the cases whose tests are in brackets, and says what is left now.
 
 - An extreme is believed against an estimate (`aMaximumAgainstAnAverage`) or another table's column, and through `abs`, `LIKE` or a `CASE` that gives a count. So are `max(ts) < c` for the span that holds `c`, and `max(x) = 1` for any plain column.
 - `sum(status) > 200 * count(*)` is believed at a tie (`aSumAgainstAMultipleOfTheCount`).

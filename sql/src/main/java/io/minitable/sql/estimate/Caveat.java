@@ -3,7 +3,7 @@ package io.minitable.sql.estimate;
 /** What an analyst must know to read a sample's answer rightly. Each is sent as a notice. */
 public enum Caveat {
     EXTREMES("MIN and MAX are the sample's: the table's may be more extreme"),
-    AT_EXTREME("the rows that equal a MIN or MAX are those at the sample's, which may not be the table's"),
+    AT_EXTREME("the rows that a MIN, a MAX or one row picks are those at the sample's, which may not be the table's"),
     EVERY("bool_and and bool_or see only the sampled rows: an exception may lie outside the sample"),
     LIST("the list has only the sampled rows' values: rare ones may be missing"),
     RARE_GROUPS(

@@ -103,11 +103,26 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
                 ? groups.relation()
                 : conditions.stream()
                         .filter(condition -> Cuts.sizeOfLeaders(condition, reader)
-                                .filter(size -> LoneKeys.isCountOfKeys(size, support, scaling))
+                                .filter(size ->
+                                        LoneKeys.isCountOfKeys(size, support, scaling) || testsRankByKeys(condition))
                                 .isPresent())
                         .findFirst()
                         .map(cut -> LoneKeys.excusedUnless(groups.relation(), cut, support))
                         .orElse(groups.relation());
+    }
+
+    private boolean testsRankByKeys(Scalar condition) {
+        return Conditions.comparison(condition)
+                .map(test -> definitionIn(reader.input().relation(), Conditions.unwidened(test.operand())))
+                .filter(scaling::isRankByKeys)
+                .isPresent();
+    }
+
+    /** The expression that the projections at the top only give a name to. */
+    private static Scalar definitionIn(Relation rows, Scalar value) {
+        return value instanceof Variable && rows instanceof Relation.Project project
+                ? definitionIn(project.input(), Trees.substitute(value, Trees.definitions(project.bindings())))
+                : value;
     }
 
     /** Whether half of a group's sampled rows may fail the condition, as they do a floor on their number. That would hide their noise. */

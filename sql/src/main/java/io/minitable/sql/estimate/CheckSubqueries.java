@@ -123,6 +123,10 @@ record CheckSubqueries(ScalarReader reader) {
         if (isCorrelated && reader.input().shape() != Shape.COMPLETE) {
             throw Refusal.JOIN.error();
         }
+        if (reader.input().shape().isRows()) {
+            // The row that gives the value is sampled for certain, as that of a maximum is.
+            scaling().note(Caveat.AT_EXTREME);
+        }
         return new Read(
                 scaling().found(rewritten(subquery, inner)),
                 isCorrelated ? value.or(Meaning.of(Kind.POSITIONAL)) : value);

@@ -36,9 +36,6 @@ public record KeySurvey(Scan scan, List<Scalar> keys, List<Scalar> conditions, b
     /** Among many groups of a few rows, some have two sampled by luck, and lead a top list. */
     private static final long LONE_ROWS = 2;
 
-    /** So many lone rows are more than a few rare values beside the frequent ones. */
-    private static final long MANY_ROWS = 100;
-
     /** Those for the keys that are made of one sampled table's columns. Other keys only make the groups smaller. */
     static List<KeySurvey> of(Relation rows, List<Scalar> keys, boolean isCopied, Scaling scaling) {
         RowPath path = RowPath.of(rows, scaling);
@@ -114,10 +111,7 @@ public record KeySurvey(Scan scan, List<Scalar> keys, List<Scalar> conditions, b
         return isCopied || (conditions.isEmpty() ? thinnest.orElse(0) <= LONE_ROWS : thinnest.orElse(0) == 1);
     }
 
-    /**
-     * One row: the number of rows with a value, of those with their own, of those with the commonest, of all, and of those with a
-     * value that few have. NULL is no value.
-     */
+    /** One row: the number of rows with a value, of those with their own, of those with the commonest, and of all. NULL is no value. */
     public Relation query(Variables variables) {
         Scalar hasValue = Scalars.and(keys.stream()
                 .map(key -> Scalars.call("not", Scalars.call("is null", key)))
@@ -138,16 +132,12 @@ public record KeySurvey(Scan scan, List<Scalar> keys, List<Scalar> conditions, b
                         variables.bind("rows", Aggregates.call("sum", null, SqlType.BIGINT, size.variable())),
                         variables.bind("lone", Aggregates.countRows(isLone)),
                         variables.bind("commonest", Scalars.aggregate("max", size.variable())),
-                        variables.bind("surveyed", Aggregates.call("sum", null, SqlType.BIGINT, all.variable())),
-                        variables.bind(
-                                "rare",
-                                Aggregates.call(
-                                        "sum", ThinGroups.isThin(size.variable()), SqlType.BIGINT, size.variable()))));
+                        variables.bind("surveyed", Aggregates.call("sum", null, SqlType.BIGINT, all.variable()))));
     }
 
     /**
      * Whether the groups were wrongly scaled. If the answer shows a lone one, it is enough that nearly all rows are alone, apart
-     * from one value that may stand for none, or from all frequent ones if many rows remain. Otherwise all must be.
+     * from one value that may stand for none. Otherwise all must be.
      *
      * @param share of the query's sample which was surveyed. A row finds its twin that much more rarely.
      */
@@ -160,8 +150,7 @@ public record KeySurvey(Scan scan, List<Scalar> keys, List<Scalar> conditions, b
         double others = Math.max(lone, counts[0] - counts[2]);
         // A few rows beside the commonest value are only rare, and in a tiny sample all values may differ.
         double rows = others < ThinGroups.ROWS ? counts[3] : others;
-        return (lone >= ThinGroups.ROWS && areMost(lone, rows, share))
-                || (lone * share >= MANY_ROWS && areMost(lone, counts[4], share));
+        return lone >= ThinGroups.ROWS && LoneKeys.areMost(rows - (rows - lone) / share, rows);
     }
 
     /** The same, for this survey. A narrow filter thins out any groups, so among the rows that it passes no value may repeat. */
@@ -176,9 +165,5 @@ public record KeySurvey(Scan scan, List<Scalar> keys, List<Scalar> conditions, b
         return Stream.of(row)
                 .mapToDouble(count -> count instanceof Number number ? number.doubleValue() : 0)
                 .toArray();
-    }
-
-    private static boolean areMost(double lone, double rows, double share) {
-        return LoneKeys.areMost(rows - (rows - lone) / share, rows);
     }
 }

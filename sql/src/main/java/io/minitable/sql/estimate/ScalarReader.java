@@ -1,6 +1,7 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -106,7 +107,8 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
                 return new Read(nested.scaling().witnessed(call, true), Meaning.STATISTIC);
             }
         }
-        if (rewritten instanceof Call call && comparesWithExtreme(call, operands)) {
+        if (rewritten instanceof Call call
+                && (comparesWithExtreme(call, operands) || picksNearExtreme(call, operands))) {
             nested.scaling().note(Caveat.AT_EXTREME);
         }
         var cuts = new Cuts(nested.scaling(), input);
@@ -151,6 +153,22 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
                 && operands.stream()
                         .anyMatch(operand ->
                                 !operand.meaning().kind().isEstimate() && !(operand.scalar() instanceof Constant));
+    }
+
+    /** The same for the rows beyond a bar that moves with the extreme, as in {@code id > max(id) - 10}. */
+    private boolean picksNearExtreme(Call call, List<Read> operands) {
+        if (!input.shape().isRows() || !Set.of("<", "<=", ">", ">=").contains(call.name())) {
+            return false;
+        }
+        List<Read> ascending = call.name().startsWith("<") ? operands : operands.reversed();
+        return isBar(ascending.getFirst(), Lean.RISING, ascending.getLast())
+                || isBar(ascending.getLast(), Lean.FALLING, ascending.getFirst());
+    }
+
+    private static boolean isBar(Read bar, Lean reach, Read value) {
+        return bar.meaning().reach() == reach
+                && !value.meaning().kind().isEstimate()
+                && !Trees.variables(value.scalar()).isEmpty();
     }
 
     private Meaning.Kind kindOf(Call call, Meaning.Kind highest, List<Read> operands) {

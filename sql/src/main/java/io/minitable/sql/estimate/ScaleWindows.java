@@ -328,11 +328,15 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
                 .filter(key -> !window.partition().contains(key.value()))
                 .limit(1)
                 .anyMatch(key -> reader.read(key.value()).meaning().favoursThinGroups(key.descending()));
-        return support == null || !isFromTheTop
-                ? new ScalarReader.Read(computed, Meaning.of(isContest ? Kind.CONTEST : Kind.ORDINAL))
-                : new ScalarReader.Read(
-                        Variant.unlessThin(computed, ThinGroups.isThin(support), Scalars.integer(LAST_RANK)),
-                        Meaning.of(Kind.RANK));
+        if (support == null || !isFromTheTop) {
+            return new ScalarReader.Read(computed, Meaning.of(isContest ? Kind.CONTEST : Kind.ORDINAL));
+        }
+        Scalar rank = Variant.unlessThin(computed, ThinGroups.isThin(support), Scalars.integer(LAST_RANK));
+        Meaning size = reader.read(window.order().getFirst().value()).meaning();
+        if (window.partition().isEmpty() && LoneKeys.isCountOfKeys(size, support, scaling)) {
+            scaling.noteRankByKeys(rank);
+        }
+        return new ScalarReader.Read(rank, Meaning.of(Kind.RANK));
     }
 
     private void notePosition(String function, Shape shape) {

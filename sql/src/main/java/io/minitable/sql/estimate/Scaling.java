@@ -42,6 +42,7 @@ final class Scaling {
     private final Set<Set<Scan>> sampledTogether = new HashSet<>();
     private final Set<Scalar> estimatedPicks = new HashSet<>();
     private final Set<Variable> uniform = new HashSet<>();
+    private final Set<Scalar> ranksByKeys = new HashSet<>();
     private boolean addsTotals;
 
     /** Totals are left as floating-point numbers, whatever their type, unless this {@code rounds}. */
@@ -168,6 +169,15 @@ final class Scaling {
 
     boolean isPickedByEstimate(Relation rows) {
         return !estimatedPicks.isEmpty() && Trees.containsScalar(rows, estimatedPicks::contains);
+    }
+
+    /** Notes a rank of all the groups from the top, by a count in which one key has at most one row. */
+    void noteRankByKeys(Scalar rank) {
+        ranksByKeys.add(rank);
+    }
+
+    boolean isRankByKeys(Scalar value) {
+        return ranksByKeys.contains(value);
     }
 
     void noteUniform(Variable column) {

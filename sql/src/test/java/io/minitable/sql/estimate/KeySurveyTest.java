@@ -10,7 +10,7 @@ class KeySurveyTest {
     @ParameterizedTest
     @CsvSource({"1, false", "3, false", "12, true", "500, true"})
     void valuesThatAllDifferAreUniqueOnlyIfThereAreEnough(long rows, boolean areUnique) {
-        Object[] survey = {rows, rows, 1L, rows, rows};
+        Object[] survey = {rows, rows, 1L, rows};
 
         assertThat(KeySurvey.findsLoneRows(survey, 1, OptionalLong.of(1))).isEqualTo(areUnique);
     }

@@ -119,6 +119,13 @@ class MisleadingEstimatesTest extends OnNumbers {
     }
 
     @Test
+    @KnownBug(value = "a few lone rows look like thin groups", failsWith = "few and unique")
+    void aFewRowsThatAFilterMakesUnique() {
+        assertNearOrRefused(
+                "few and unique", "SELECT count(*), copy % 100 FROM numbers WHERE copy < 100 GROUP BY 2", "10%", 0);
+    }
+
+    @Test
     void theSurveyOfKeysShipsEachValueOnceFromEachShard() {
         tables.run("SELECT copy % 50, count(*) FROM numbers WHERE copy < 500 GROUP BY 1", "1%", 2);
         assertThat(tables.rowsOfKeySurveys()).isBetween(50L, 100L);
@@ -222,6 +229,9 @@ class MisleadingEstimatesTest extends OnNumbers {
     }
 
     @Test
+    @KnownBug(
+            value = "values that occur once are scaled beside several frequent ones",
+            failsWith = "a value that occurs once")
     void theTailOfAListOfFrequentAndUniqueValues() {
         String top =
                 "SELECT count(*) n, CASE WHEN copy % 20 < 5 THEN -(copy % 20) ELSE copy END FROM numbers GROUP BY 2 ORDER BY 2 DESC LIMIT 3";
@@ -243,9 +253,15 @@ class MisleadingEstimatesTest extends OnNumbers {
                 0);
     }
 
-    @Test
-    void aWindowOfManyRepeatedRowsIsAnswered() {
-        String sql = "SELECT count(*) OVER (PARTITION BY copy % 5), id FROM numbers, generate_series(1, 3) LIMIT 5";
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id FROM numbers, generate_series(1, 3)",
+                "sum(id) OVER (PARTITION BY copy % 7) FROM numbers, unnest(ARRAY[1, copy])",
+                "sum(copy) OVER (PARTITION BY copy % 7) FROM (SELECT copy FROM numbers UNION ALL SELECT id FROM numbers) t"
+            })
+    void aWindowOfManyRepeatedRowsIsAnswered(String rest) {
+        String sql = "SELECT count(*) OVER (PARTITION BY copy % 5), " + rest + " LIMIT 5";
         assertThat(first(sql, "10%")).isCloseTo(first(sql, null), withinPercentage(15));
     }
 

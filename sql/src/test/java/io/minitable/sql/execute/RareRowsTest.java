@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.sql.estimate.Caveat;
+import io.minitable.sql.estimate.Estimates;
 import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -58,11 +60,43 @@ class RareRowsTest extends OnNumbers {
     }
 
     @Test
-    @KnownBug(value = "groups that are not shown have a cut by rank refused", failsWith = "a well-filled top group")
     void andSoIsTheFirstByRank() {
         String sql =
                 "SELECT n FROM (SELECT count(*) n, rank() OVER (ORDER BY count(*) DESC) r FROM numbers GROUP BY greatest(id, 20000)) t WHERE r <= 1";
         assertThatCode(() -> first(sql, "10%")).as("a well-filled top group").doesNotThrowAnyException();
+    }
+
+    @Test
+    void andTheFirstWithItsTies() {
+        String sql =
+                "SELECT count(*) FROM numbers GROUP BY greatest(id, 20000) ORDER BY 1 DESC FETCH FIRST ROW WITH TIES";
+        assertThat(first(sql, "10%")).isCloseTo(first(sql, null), withinPercentage(10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ORDER BY count(*) DESC) r FROM numbers GROUP BY 1) t WHERE r <= 2",
+                "ORDER BY sum(id) DESC) r FROM numbers GROUP BY 1) t WHERE r <= 1",
+                "ORDER BY count(*) DESC) r FROM numbers, generate_series(1, 2) GROUP BY 1) t WHERE r <= 1"
+            })
+    void butNotARankThatOneKeyMayTake(String rest) {
+        assertRefused("SELECT k, n FROM (SELECT greatest(id, 20000) k, count(*) n, rank() OVER (" + rest, "10%");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "copy = (SELECT copy FROM numbers ORDER BY copy DESC LIMIT 1)",
+                "copy <= (SELECT copy FROM numbers ORDER BY copy LIMIT 1)",
+                "copy = (SELECT copy FROM numbers LIMIT 1)",
+                "id > (SELECT max(id) - 10 FROM numbers)",
+                "(SELECT min(copy) FROM numbers) + 10 > copy"
+            })
+    void rowsThatASampledRowPicksAreJudgedAsThoseAtAMaximum(String condition) {
+        Estimates estimates = tables.prepare("SELECT count(*) FROM numbers WHERE " + condition, "1%")
+                .estimates();
+        assertThat(estimates.caveats()).contains(Caveat.AT_EXTREME);
     }
 
     @ParameterizedTest
@@ -282,6 +316,18 @@ class RareRowsTest extends OnNumbers {
     void smallNumbersMayTieByChance(String test) {
         assertThat(tables.run("SELECT " + test + " FROM numbers GROUP BY copy % 100", "10%", 2))
                 .hasSize(100);
+    }
+
+    @Test
+    @KnownBug(value = "an extreme is believed through an unknown function", failsWith = "Expecting code to raise")
+    void anExtremeThroughAnyFunction() {
+        assertRefused(onRequests("SELECT left(max(status)::text, 1) = '5' FROM requests GROUP BY half"), "10%");
+    }
+
+    @Test
+    @KnownBug(value = "a group's tie of small numbers is taken for chance", failsWith = "Expecting code to raise")
+    void aTieOfSmallNumbersInEachGroup() {
+        assertRefused(onRequests("SELECT avg(status / 100) > 2 FROM requests GROUP BY half"), "10%");
     }
 
     @Test
