@@ -110,7 +110,8 @@ final class SalvageCommand implements Callable<Integer> {
             ends.forEach(end -> System.err.println(describe(end)));
             List<String> flaws = new ArrayList<>();
             if (store.isRebuilt()) {
-                flaws.add("the list of its files is damaged, so all were read, and rows may be missing, outdated or deleted");
+                flaws.add(
+                        "the list of its files is damaged, so all were read, and rows may be missing, outdated or deleted");
             }
             if (holes > 0) {
                 flaws.add("the rows in " + holes + " damaged places are missing from the output");

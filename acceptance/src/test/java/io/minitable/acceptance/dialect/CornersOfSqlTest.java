@@ -66,7 +66,9 @@ class CornersOfSqlTest extends BesidePostgres {
     @Test
     void anIntervalAsTheSessionsZoneIsRefused() throws SQLException {
         try (Pair pair = connect()) {
-            assertThat(Answer.of(pair.actual(), "SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE").state()).isEqualTo("0A000");
+            assertThat(Answer.of(pair.actual(), "SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE")
+                            .state())
+                    .isEqualTo("0A000");
         }
     }
 

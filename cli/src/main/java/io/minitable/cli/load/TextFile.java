@@ -1,7 +1,7 @@
 package io.minitable.cli.load;
 
-import java.io.BufferedInputStream;
 import io.minitable.core.MinitableException;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;

@@ -34,7 +34,8 @@ final class ControlParser {
             return new SetTransaction(modes(), false);
         } else if (tokens.accept("time", "zone")) {
             if (tokens.at("interval")) {
-                throw Errors.unsupported("SET TIME ZONE INTERVAL", "Give the hours east of Greenwich: SET TIME ZONE 5.5.");
+                throw Errors.unsupported(
+                        "SET TIME ZONE INTERVAL", "Give the hours east of Greenwich: SET TIME ZONE 5.5.");
             }
             return new SetSetting("timezone", tokens.accept("local") ? null : value(), local);
         } else if (tokens.accept("names")) {
