@@ -108,3 +108,4 @@ specification that it was built to. None of them is in this repository.
 - [What TLS costs](tls-cost.md)
 - [The write path against the first release, on quiet cores](write-path-against-the-release.md)
 - [What the fixes since the second release cost](cost-of-the-fixes.md)
+- [The promises that are weaker than the second release's](weaker-promises.md)

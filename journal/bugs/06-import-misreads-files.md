@@ -25,7 +25,7 @@ A second independent tester (a model) then had 999 of 1,001 rows joined. A quote
 Commas in such values no longer count, and it is enough that most lines between are rows: two of them, or one with its numbers. At first that refused addresses and indented JSON in files of two columns, so a line does not count if its only comma is at its end.
 
 **What is left.** Stray quotes join rows if the table has no numbers to judge by, and the later lines are rows only by commas with a space after them, or most are no rows. That is how a quoted letter looks, and the file is valid CSV.
-A last row such as `Total Recall` and a title such as `Report,,` stop the import and name their option, as the manual says: they cannot be told from `Total bytes` and from a row with only a key. A gzipped file with zeros after its end is refused.
+A last row such as `Total Recall` and a title such as `Report,,` stop the import and name their option, as the manual says: they cannot be told from `Total bytes` and from a row with only a key.
 A row above the header is still skipped if only one of its values is filled, and that has a space or a blank line below it. It is
 byte for byte what a spreadsheet writes for a title, so nothing can tell them apart.
 

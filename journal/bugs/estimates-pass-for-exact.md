@@ -10,6 +10,6 @@
 
 **Cost.** None that is known.
 
-**Left.** A lateral side that only picks a small table's rows by an estimate gives their exact values, which are their own bounds (`aRowThatALateralSidePicksByAnEstimate` is expected to fail).
+A lateral side that only picks a small table's rows by an estimate was [mended later](checks-of-samples-fourth-pass.md).
 
 **Test.** In `DerivedEstimatesTest`, two refused cases and three with open bounds failed before.
