@@ -26,9 +26,10 @@ Most voters of later members that include the node now count too. `TwoHistoriesT
 **Beyond 64 terms.** Voters that have all just started look exactly like two old disks beside a good one, for any bound on the terms, and took the lost history's snapshot.
 Letting the majority win in doubt would lose writes to one old disk beside one server that was long down. But a tablet's time is replicated and never falls, and the history that went on is the later one.
 So reports now give the applied index and its time, and two replicas have parted if the one with more entries has the earlier time. That trusts no clock: a wrong one can only hide a parting.
+The controllers' time is their clock's ceiling, which every command of every release can only raise. Without it, a staged run lost a table that had been made after the restore.
 A replica that has not joined takes no offer of a snapshot while it is still applying its own log, which can delay one by 200 ms.
 
 **Left.** Entries that were written before this fix have no marks, and a restore of every voter with its memory and its date changes none. Beyond 64 terms, voters that have all just started still take a lost history whose clock was ahead of theirs.
-So do the controllers, whose state gives no time. Their clock's ceiling might serve, but a ceiling that ever fell would part sound controllers, and that was not ruled out.
+Each restart of all the controllers can put the clock up to 4 s ahead, so many quick ones suffice. Nothing tells that history from the true one beside two old disks.
 
-**Test.** `TwoHistoriesTest`, and `RestoredMemoryTest` for the jump. `LongLostHistoryTest` has what is left as a known bug.
+**Test.** `TwoHistoriesTest`, `LostControllerHistoryTest`, and `RestoredMemoryTest` for the jump. `LongLostHistoryTest` has what is left as a known bug.

@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** All voters have gone back and on. Then all start together, one from the history that was lost. Their machines keep no time. */
+/** All voters have gone back and on. Then all start together, one from the history that was lost. Their machines keep no time, which tells as little as a lost clock that was ahead. */
 class LongLostHistoryTest {
     private final TestGroups groups = new TestGroups(2, 3);
     private final TestNode stranger = groups.nodes.getFirst();

@@ -340,6 +340,12 @@ public final class ControlGroup {
             }
         }
 
+        /** No release has let the ceiling fall. */
+        @Override
+        public long time() {
+            return state.clock().getCeilingMicros();
+        }
+
         @Override
         public ByteString save() {
             return state.save().toByteString();

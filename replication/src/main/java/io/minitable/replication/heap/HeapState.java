@@ -8,6 +8,11 @@ public interface HeapState<R> {
     /** Applies a committed command, once. */
     R apply(long index, ByteString command);
 
+    /** See {@link io.minitable.replication.StateMachine#appliedTime}. */
+    default long time() {
+        return 0;
+    }
+
     /** The whole state. */
     ByteString save();
 

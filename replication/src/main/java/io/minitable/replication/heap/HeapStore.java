@@ -175,11 +175,15 @@ public final class HeapStore<R> implements StateStore<R> {
         private long appliedTerm;
         private long savedIndex;
 
+        /** Kept here, since a later machine may restore the same state object. */
+        private long appliedTime;
+
         Machine(HeapState<R> state, HeapCheckpoint origin) {
             this.state = state;
             this.founders = origin.hasFounders() ? origin.getFounders() : null;
             this.appliedIndex = origin.getAppliedIndex();
             this.appliedTerm = origin.getAppliedTerm();
+            this.appliedTime = state.time();
             this.savedIndex = appliedIndex;
         }
 
@@ -191,6 +195,11 @@ public final class HeapStore<R> implements StateStore<R> {
         @Override
         public long appliedTerm() {
             return appliedTerm;
+        }
+
+        @Override
+        public long appliedTime() {
+            return appliedTime;
         }
 
         @Override
@@ -206,7 +215,9 @@ public final class HeapStore<R> implements StateStore<R> {
         @Override
         public R apply(long index, ByteString command) {
             appliedIndex = index;
-            return state.apply(index, command);
+            R result = state.apply(index, command);
+            appliedTime = state.time();
+            return result;
         }
 
         @Override
