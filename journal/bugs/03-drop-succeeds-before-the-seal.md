@@ -14,6 +14,4 @@ asks for this, and replay as they did.
 
 **Cost.** After a `DROP TABLE` that failed with `40003`, the name stays in use until the tablet is back or forced.
 
-**What is left.** `recover_table` may take such a name, since it is the way out of a disaster. It still waits for the gateways. A restore [no longer may](restore-took-an-unsealed-name.md).
-
 **Test.** `SealingTest`.

@@ -7,5 +7,6 @@
 **Cause.** The check of names did not know the last step of a restore.
 
 **Fix and cost.** It checks that step's tables and views too. The refusal comes after the rows are loaded. A table that has lost its replicas is now forced with `accept_empty`, dropped and then restored.
+Review found the same gap in `recover_table`, which now refuses such a name too. It takes any other.
 
-**Test.** `SealingTest.soDoesARestore`.
+**Test.** `SealingTest.soDoesARestore`, and `LongAfterARestoreTest.itDoesNotTakeTheNameOfATableThatIsStillBeingDropped`.

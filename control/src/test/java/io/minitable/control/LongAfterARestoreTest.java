@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.control.VirtualCluster.Node;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeRole;
+import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +48,21 @@ class LongAfterARestoreTest {
         restored.await(restored.client.dropTable("payroll"));
         restored.runUntil(() -> replicasOf(payroll) == 0);
         assertThat(kept()).isEmpty();
+    }
+
+    @Test
+    void itDoesNotTakeTheNameOfATableThatIsStillBeingDropped() {
+        lost.createTable("payroll", 1);
+        long payroll = lost.table("payroll").getId();
+        returnFromTheLostHistory(true);
+        restored.world.network().hold(packet -> packet.method().equals(TabletAdminMethods.SEAL));
+        restored.assertRefused(restored.client.dropTable("docs"), SqlState.OUTCOME_UNKNOWN);
+
+        restored.assertRefused(restored.client.recoverTable(payroll, "docs"), SqlState.NOT_IN_PREREQUISITE_STATE);
+
+        restored.world.network().release();
+        restored.await(restored.client.recoverTable(payroll, "docs"));
+        assertThat(restored.table("docs").getId()).isEqualTo(payroll);
     }
 
     @Test

@@ -145,8 +145,15 @@ final class CatalogOperations {
         if (isInUse(name)) {
             return;
         }
+        requireSealed(requestId, name);
+        refuseFor(spread.strandedBefore(spread.lastChangeOfMeaning()));
+    }
+
+    /** No tablet of a table that was dropped under the name may still take writes. */
+    void requireSealed(long requestId, String name) {
         term.directory()
                 .retiredAs(name)
+                .filter(_ -> !isInUse(name))
                 .flatMap(term.directory()::oldestUnsealed)
                 .ifPresent(old -> {
                     if (term.nowNanos() - arrivalNanos.of(requestId, term::nowNanos) < SEAL_PATIENCE.toNanos()) {
@@ -156,7 +163,6 @@ final class CatalogOperations {
                             "\"" + name + "\" is still being dropped: " + waits.describeUnsealed(old),
                             CatalogWaits.UNSEALED_HINT);
                 });
-        refuseFor(spread.strandedBefore(spread.lastChangeOfMeaning()));
     }
 
     /** A gateway that was cut off a moment ago still counts as up, so those that matter have to be heard once more. */

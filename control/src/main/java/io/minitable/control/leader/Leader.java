@@ -345,9 +345,12 @@ public final class Leader {
             case DRAIN_NODE -> drains.drain(requestId, request.getDrainNode(), request.getBegun());
             case UNDRAIN_NODE -> drains.undrain(requestId, request.getUndrainNode());
             case FORCE_TABLET -> forcedRecovery.begin(requestId, request.getForceTablet());
-            case RECOVER_TABLE ->
-                kept.recover(requestId, request.getRecoverTable(), time.nowMicros())
+            case RECOVER_TABLE -> {
+                catalogOperations.requireSealed(
+                        requestId, request.getRecoverTable().getName());
+                yield kept.recover(requestId, request.getRecoverTable(), time.nowMicros())
                         .thenApply(notice -> () -> catalogOperations.awaitGateways(requestId, notice));
+            }
             case DISCARD_TABLE -> kept.discard(requestId, request.getDiscardTable());
             case SPLIT_SHARD, MERGE_SHARDS, WITHDRAW, OPERATION_NOT_SET ->
                 throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown operation");
