@@ -14,6 +14,9 @@
 `salvage` now has RocksDB rebuild the manifest, in a temporary folder of links (`RebuiltManifest`). The Java binding lacks `RepairDB`, but its library exports the C interface. It does so for a folder that was kept for a cut
 manifest, and for one that does not open.
 
+**A gap in that,** found by an independent tester (a model): with only the last 10 bytes cut, `salvage` gave 32,000 of 40,000 rows. The record of a compaction comes after the noted length, and an open without checks
+succeeds though the compaction's inputs are gone. The manifest is now also rebuilt if it names missing files while others are present.
+
 **Left.** Mending does not use a rebuilt manifest, and `salvage` exits with an error after its rows. Only the manifest knew which files were obsolete, which flushes were whole, and how new an ingested file is.
 So such a tablet needs an operator, like one whose copies are all damaged in the same rows.
 

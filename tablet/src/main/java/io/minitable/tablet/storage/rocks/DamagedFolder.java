@@ -1,5 +1,8 @@
 package io.minitable.tablet.storage.rocks;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
 import io.minitable.core.DurableFiles;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.GroupEntry;
@@ -17,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -24,6 +28,7 @@ import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
 import org.rocksdb.SstFileReader;
@@ -40,6 +45,15 @@ record DamagedFolder(
     @Override
     public boolean isRebuilt() {
         return rebuilt != null;
+    }
+
+    /** Whether it names files that are gone, and not others that are there. So it is when the record of a compaction is cut off. */
+    boolean hasOutdatedManifest() {
+        Set<String> named = database.call(RocksDB::getLiveFilesMetaData).stream()
+                .map(file -> String.valueOf(Path.of(file.fileName()).getFileName()))
+                .collect(toSet());
+        Set<String> present = Set.of(requireNonNull(folder.toFile().list((_, name) -> name.endsWith(".sst"))));
+        return !present.containsAll(named) && !named.containsAll(present);
     }
 
     @Override

@@ -66,7 +66,11 @@ public final class DamagedStores {
     public static DamagedStore open(Path folder) {
         if (Files.notExists(folder.resolve(CUT_MARK))) {
             try {
-                return openAsListed(folder);
+                DamagedFolder listed = openAsListed(folder);
+                if (!listed.hasOutdatedManifest()) {
+                    return listed;
+                }
+                listed.close();
             } catch (StoreException e) {
                 if (e.kind() != StoreException.Kind.CORRUPT) {
                     throw e;
@@ -84,7 +88,7 @@ public final class DamagedStores {
         }
     }
 
-    private static DamagedStore openAsListed(Path folder) {
+    private static DamagedFolder openAsListed(Path folder) {
         return new DamagedFolder(folder, database(folder, true), null);
     }
 

@@ -88,6 +88,24 @@ class CutManifestTest {
     }
 
     @Test
+    void soAreTheyIfOnlyACompactionIsCutOffThatNoMarkCovers() throws IOException {
+        Path directory = folder.resolve("store");
+        byte[] shorter;
+        try (RocksStore store = new RocksStore(directory, SMALL)) {
+            List.of(EARLY, LATE, EARLY).forEach(key -> writeAndFlush(store, key));
+            shorter = Files.readAllBytes(manifest(directory));
+            store.reclaim(Span.from(Space.ROWS, new byte[0]));
+        }
+        Files.write(manifest(directory), shorter);
+        DamagedStores.setAside(directory);
+
+        try (DamagedStore store = DamagedStores.open(folder.resolve("store.corrupt"))) {
+            assertThat(Stream.of(EARLY, LATE).map(key -> store.get(Space.ROWS, key)))
+                    .containsExactly(EARLY, LATE);
+        }
+    }
+
+    @Test
     void aSoundStoreLeavesNothingAside() {
         for (int start = 0; start < 3; start++) {
             try (RocksStore store = new RocksStore(folder.resolve("store"), SMALL)) {
