@@ -55,6 +55,22 @@ class DrainsTest {
     }
 
     @Test
+    void theReplicasOfARoleThatItNoLongerHasHoldNothingUp() {
+        cluster.createTable("docs", 1);
+        String holder = VirtualCluster.replicas(cluster.tablets().getFirst()).getFirst();
+        cluster.node(holder).crash();
+        cluster.node(holder).role = NodeRole.GATEWAY;
+        cluster.node(holder).restart();
+        cluster.runSeconds(2);
+
+        cluster.await(client.drainNode(holder));
+
+        assertThat(VirtualCluster.replicas(cluster.tablets().getFirst()))
+                .hasSize(3)
+                .doesNotContain(holder);
+    }
+
+    @Test
     void aFileThatIsSetAsideHoldsADrainUpUntilItIsRemoved() throws IOException {
         var _ = startKeeper();
 

@@ -46,8 +46,8 @@ final class VirtualCluster {
 
     /** A node's disk, and the process that now runs on it. */
     final class Node {
-        final NodeRole role;
         private final NodeRole[] otherRoles;
+        NodeRole role;
         NodeMemory.OnHeap memory = new NodeMemory.OnHeap();
         MemoryDisk disk = new MemoryDisk();
         Duration dateError = Duration.ZERO;

@@ -29,6 +29,10 @@ final class Belongings {
 
     /** Those that their tablet has left or that a force has given up. Either may be the last copy of some rows. */
     int countFormerReplicas(NodeRecord node) {
+        if (!NodeRegistry.hasRole(node, NodeRole.TABLET)) {
+            // What it last reported stays on its disk, as on a node that is down.
+            return 0;
+        }
         long nodeId = NodeRegistry.refOf(node).getId();
         return (int) tablets.replicasIfUp(nodeId).stream()
                 .filter(replica -> term.directory()
