@@ -14,6 +14,9 @@ stops the lost writes, but not the old view or the dropped user.
 **Fix.** The catalog dismisses the node, which ends its part in leases for every gateway that has that version. The node is counted until that version has spread.
 A node whose address was taken is still assumed to have stopped, and so is a silent gateway that the operator drains.
 
+**A fault of the fix,** found by an independent tester (a model). A drained server was dismissed only once it was `gone`. If a node with a gateway died before that, the two looked like a cut-off quorum, and DDL failed until it was back.
+A drained server is now dismissed as soon as it is empty, and its own gateway keeps its lease.
+
 **Cost.** A new command of the controllers, and a catalog version for each dismissal. DDL just after a gateway is replaced from another address takes 3 s more.
 If a gateway and two servers are all lost before that has spread, DDL waits until the gateway is drained, as `name@address` if it was replaced.
 

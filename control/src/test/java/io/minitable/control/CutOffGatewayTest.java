@@ -271,6 +271,41 @@ class CutOffGatewayTest {
     }
 
     @Test
+    void oneThatWasDrainedWhileAllCouldHearMakesUpNoQuorumAndHoldsNothingUp() {
+        cluster.await(client.drainNode("t5"));
+        cluster.runSeconds(2);
+        cutOff("far", "t4", "t5");
+
+        cluster.await(client.dropRole("ada"));
+
+        assertThat(mayBeginStatements()).isFalse();
+    }
+
+    @Test
+    void itCountsAgainOnceItIsUndrained() {
+        cluster.await(client.drainNode("t5"));
+        cluster.runSeconds(2);
+        cluster.await(client.undrainNode("t5"));
+        cluster.runSeconds(2);
+        cutOff("far", "t4", "t5");
+
+        cluster.assertRefused(client.dropRole("ada"), SqlState.OUTCOME_UNKNOWN);
+        assertThat(mayBeginStatements()).isTrue();
+    }
+
+    @Test
+    void theGatewayOfADrainedServerGoesOnServing() {
+        Node both = cluster.start("both", NodeRole.TABLET, NodeRole.GATEWAY);
+        cluster.runSeconds(2);
+        cluster.await(client.drainNode("both"));
+
+        for (int tenth = 0; tenth < 100; tenth++) {
+            cluster.world.runFor(Duration.ofMillis(100));
+            assertThat(both.agent.catalogVouchedFor()).isDone();
+        }
+    }
+
+    @Test
     void aServerThatHasBeenForgottenDoesNotMakeUpItsQuorum() {
         cluster.await(client.drainNode("t5"));
         cutOff("far", "t5");

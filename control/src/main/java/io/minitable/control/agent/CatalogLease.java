@@ -1,6 +1,7 @@
 package io.minitable.control.agent;
 
 import io.minitable.protocol.CatalogWitnesses;
+import io.minitable.protocol.Dismissal;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.methods.ControlMethods;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A server that has restarted without the controllers may be on an old disk, and lack what it had. It counts only beside a whole
  * quorum of others, until one of those has shown that it hides nothing.
  *
- * <p>The controllers stop counting a node that the catalog has dismissed. So such a gateway has no lease, and such a server no say.
+ * <p>The controllers stop counting a node that the catalog has dismissed. So such a server has no say, and a replaced gateway no lease.
  */
 public final class CatalogLease {
     /** Counted from before the read. */
@@ -77,7 +78,12 @@ public final class CatalogLease {
     /** Completes once the lease holds. Any thread may ask. */
     CompletableFuture<Void> held() {
         CompletableFuture<Void> next = renewal;
-        return isYoungerThan(start, LENGTH) && !isDismissed(environment.self().getId()) ? Futures.done() : next;
+        return isYoungerThan(start, LENGTH) && mayHold() ? Futures.done() : next;
+    }
+
+    private boolean mayHold() {
+        return catalog.current().dismissalOf(environment.self().getId()).stream()
+                .allMatch(Dismissal::getDrained);
     }
 
     private boolean isDismissed(long nodeId) {
@@ -160,9 +166,7 @@ public final class CatalogLease {
 
     private void extend(Moment from) {
         Moment before = start;
-        if (isYoungerThan(from, LENGTH)
-                && !isDismissed(environment.self().getId())
-                && (before == null || from.nanos - before.nanos >= 0)) {
+        if (isYoungerThan(from, LENGTH) && mayHold() && (before == null || from.nanos - before.nanos >= 0)) {
             start = from;
             CompletableFuture<Void> awaited = renewal;
             renewal = new CompletableFuture<>();

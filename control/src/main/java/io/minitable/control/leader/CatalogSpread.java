@@ -71,7 +71,7 @@ final class CatalogSpread {
     }
 
     /**
-     * Whether a node that was replaced, or was drained and is gone, can be forgotten. It may only be cut off, and hold a lease or
+     * Whether a node that was replaced or drained can be forgotten once it is gone. It may only be cut off, and hold a lease or
      * renew one. So it is first dismissed in the catalog, and counts until no gateway can go on without that version.
      */
     boolean letGo(NodeRecord record) {
@@ -170,6 +170,7 @@ final class CatalogSpread {
     List<NodeRef> present(NodeRole role, LongPredicate isAmong) {
         return term.state().nodes().withRole(role).stream()
                 .filter(nodes::mayShareInLeases)
+                .filter(record -> role != NodeRole.TABLET || !nodes.isDismissedEverywhere(record))
                 .map(NodeTracker::uniqueRefOf)
                 .filter(node -> isAmong.test(node.getId()))
                 .toList();

@@ -9,6 +9,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.CutLink;
+import io.minitable.protocol.Dismissal;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeDescription;
@@ -62,10 +63,12 @@ final class NodeTracker {
                 .node(description.getNode().getId())
                 .filter(known -> !known.getReplaced()
                         && !known.getStopped()
-                        && term.state()
+                        && term
+                                .state()
                                 .catalog()
                                 .dismissalOf(description.getNode().getId())
-                                .isEmpty()
+                                .stream()
+                                .allMatch(Dismissal::getDrained)
                         && known.getDescription().equals(description))
                 .isPresent();
     }
@@ -286,14 +289,15 @@ final class NodeTracker {
 
     /** One that was replaced from another address may only be cut off, so it counts until its dismissal has spread. */
     boolean mayShareInLeases(NodeRecord record) {
-        return !record.getReplaced()
-                || (!term.state().nodes().hasEnded(record)
-                        && term.state()
-                                .catalog()
-                                .dismissalOf(NodeRegistry.refOf(record).getId())
-                                .filter(dismissal ->
-                                        dismissal.getVersion() <= term.state().spreadVersion())
-                                .isEmpty());
+        return !record.getReplaced() || (!term.state().nodes().hasEnded(record) && !isDismissedEverywhere(record));
+    }
+
+    boolean isDismissedEverywhere(NodeRecord record) {
+        return term.state()
+                .catalog()
+                .dismissalOf(NodeRegistry.refOf(record).getId())
+                .filter(dismissal -> dismissal.getVersion() <= term.state().spreadVersion())
+                .isPresent();
     }
 
     /** A replaced node goes by its name and its address, since another has the name. */

@@ -97,7 +97,10 @@ final class Rounds {
             Server server = nodes.server(record);
             int replicas = census.replicasOn(server.id());
             boolean departed = record.getReplaced() || (server.draining() && server.liveness() == Server.Liveness.GONE);
-            if (departed && spread.letGo(record) && replicas == 0) {
+            // A drained server is dismissed while all still hear, so that its shutdown counts as no failure.
+            boolean isEmptied = server.draining() && replicas == 0;
+            boolean isLetGo = (departed || isEmptied) && spread.letGo(record);
+            if (departed && isLetGo && replicas == 0) {
                 nodes.forget(server.id());
                 tablets.forget(server.id());
             } else if (!record.getReplaced()) {

@@ -110,10 +110,13 @@ final class CatalogStore implements CatalogEditor {
         edit(next -> next.setTouches(next.getTouches() + 1));
     }
 
-    void dismiss(long nodeId) {
+    void dismiss(long nodeId, boolean drained) {
         if (catalog.dismissalOf(nodeId).isEmpty()) {
             CatalogState.Builder next = catalog.state().toBuilder();
-            next.addDismissalsBuilder().setNodeId(nodeId).setVersion(nextVersion());
+            next.addDismissalsBuilder()
+                    .setNodeId(nodeId)
+                    .setVersion(nextVersion())
+                    .setDrained(drained);
             publish(next.getDismissalsCount() > MAX_DISMISSALS ? next.removeDismissals(0) : next);
         }
     }

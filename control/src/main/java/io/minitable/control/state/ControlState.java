@@ -220,11 +220,10 @@ public final class ControlState {
                 nodes.register(command.getRegisterNode());
                 catalog.readmit(command.getRegisterNode().getNode().getId());
             }
-            case DISMISS_NODE_ID -> catalog.dismiss(command.getDismissNodeId());
-            case SET_DRAINING ->
-                nodes.setDraining(
-                        command.getSetDraining().getNodeId(),
-                        command.getSetDraining().getDraining());
+            case DISMISS_NODE_ID ->
+                nodes.node(command.getDismissNodeId())
+                        .ifPresent(node -> catalog.dismiss(command.getDismissNodeId(), node.getDraining()));
+            case SET_DRAINING -> setDraining(command.getSetDraining());
             case LIST_SET_ASIDE ->
                 nodes.listSetAside(
                         command.getListSetAside().getNodeId(),
@@ -258,6 +257,13 @@ public final class ControlState {
                 throw SqlState.QUERY_CANCELED.error("the command was withdrawn");
             }
             case COMMAND_NOT_SET -> throw new IllegalStateException("a command of a later version of Minitable");
+        }
+    }
+
+    private void setDraining(ControlCommand.SetDraining command) {
+        nodes.setDraining(command.getNodeId(), command.getDraining());
+        if (!command.getDraining()) {
+            catalog.readmit(command.getNodeId());
         }
     }
 
