@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,33 +88,12 @@ record Absence(List<Edge> edges, Lean reach) {
     }
 
     /** Of a call, as far as it follows from its operands'. */
-    static @Nullable Absence follow(Call call, List<Read> operands) {
+    static @Nullable Absence follow(Call call, List<Read> operands, Predicate<Read> isSameForAll) {
         Absence edges = edgesOf(call, operands);
-        Lean reach = reachOf(call, operands);
+        Lean reach = Reach.follow(call, operands, isSameForAll);
         return edges == null && reach == Lean.NONE
                 ? null
                 : Objects.requireNonNullElse(edges, ONLY_NULL).reaching(reach);
-    }
-
-    /**
-     * A test has none, since it is judged where it stands. Other estimates stand still while one row moves an extreme, but one that
-     * is divided by an extreme, as a count is by its span of time, is an estimate like any other.
-     */
-    private static Lean reachOf(Call call, List<Read> operands) {
-        Meaning first = operands.getFirst().meaning();
-        if ((call.type().equals(SqlType.BOOLEAN) && !call.name().equals("coalesce"))
-                || (call.name().equals("/") && first.lean() != Lean.NONE && first.reach() == Lean.NONE)) {
-            return Lean.NONE;
-        } else if (call.name().equals("abs")) {
-            return first.reach() == Lean.NONE ? Lean.NONE : Lean.RISING;
-        }
-        List<Read> reaching = operands.stream()
-                .map(operand -> new Read(
-                        operand.scalar(),
-                        operand.meaning().with(operand.meaning().reach())))
-                .toList();
-        Lean reach = Lean.follow(call, Meaning.Kind.STATISTIC, reaching, _ -> false);
-        return reach == Lean.CHANCE ? Lean.NONE : reach;
     }
 
     private static @Nullable Absence edgesOf(Call call, List<Read> operands) {

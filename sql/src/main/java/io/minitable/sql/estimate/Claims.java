@@ -18,6 +18,8 @@ enum Claims {
     /** It picks rows or groups. Those that it leaves out may be missing from any sample. */
     IF_TRUE,
     IF_FALSE,
+    /** It picks among rows of which none can be missing by chance, so it says something of those that it leaves out too. */
+    PICKED_OR_NOT,
     /** It is shown, or something that is made of it. */
     BOTH;
 
@@ -36,12 +38,16 @@ enum Claims {
     }
 
     boolean includes(boolean outcome) {
-        return this == BOTH || this == (outcome ? IF_TRUE : IF_FALSE);
+        return hasBoth() || this == (outcome ? IF_TRUE : IF_FALSE);
+    }
+
+    boolean hasBoth() {
+        return this == BOTH || this == PICKED_OR_NOT;
     }
 
     /** What follows {@code IS} in a test of whether an outcome is one of these. */
     String asTruth() {
-        return this == BOTH ? "NOT NULL" : String.valueOf(includes(true));
+        return hasBoth() ? "NOT NULL" : String.valueOf(includes(true));
     }
 
     /** Those of an operand, given that these are the expression's. */

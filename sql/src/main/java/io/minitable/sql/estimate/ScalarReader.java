@@ -47,7 +47,7 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
         boolean decidesAlone = meaning.kind().isEstimate()
                 && (nested.scaling().isUniform(condition)
                         || (input.shape() == Shape.COMPLETE && !meaning.isPerGroup()));
-        Read read = readAnswer(condition, decidesAlone ? Claims.BOTH : Claims.IF_TRUE);
+        Read read = readAnswer(condition, decidesAlone ? Claims.PICKED_OR_NOT : Claims.IF_TRUE);
         if (input.shape().isRows() && read.meaning().kind().isEstimate()) {
             nested.scaling().noteEstimatedPick(read.scalar());
         }
@@ -135,7 +135,7 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
 
     private Meaning meaningOf(Call call, Meaning.Kind kind, List<Read> operands, Cuts cuts) {
         return new Meaning(kind, cuts.isLowFloor(call, operands) ? null : Thresholds.follow(call, operands))
-                .with(Absence.follow(call, operands))
+                .with(Absence.follow(call, operands, this::isGrand))
                 .with(Lean.follow(call, kind, operands, this::isGrand))
                 .basedOn(Basis.follow(call, operands));
     }

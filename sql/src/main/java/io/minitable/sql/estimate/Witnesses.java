@@ -15,6 +15,7 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -131,6 +132,8 @@ record Witnesses(ScalarReader reader, Claims claims) {
         if (!(right.scalar() instanceof Constant)) {
             return Stream.of(
                             claims.includes(holdsAtTie) ? tied(left, operator, right) : Stream.<Scalar>empty(),
+                            shortOfLimit(left, operator, right),
+                            shortOfLimit(right, Conditions.mirrored(operator).orElseThrow(), left),
                             shortOfEstimate(left, operator, right),
                             shortOfEstimate(right, Conditions.mirrored(operator).orElseThrow(), left))
                     .flatMap(lacks -> lacks);
@@ -144,7 +147,7 @@ record Witnesses(ScalarReader reader, Claims claims) {
                 && claims.includes(holdsAtTie);
         Optional<Scalar> isTied = Optional.empty();
         if (basis != null && isMeanAtBar) {
-            isTied = (claims == Claims.BOTH && reader.input().shape() == Shape.COMPLETE) || isEquality(operator)
+            isTied = (claims.hasBoth() && reader.input().shape() == Shape.COMPLETE) || isEquality(operator)
                     ? Optional.of(equal(left, right, 0))
                     : new Ties(reader, claims)
                             .isBeyondChance(Ties.aggregateIn(left, basis))
@@ -165,6 +168,28 @@ record Witnesses(ScalarReader reader, Claims claims) {
                                 && !scaling.isUniform(extreme.scalar())));
     }
 
+    /**
+     * A small table's column is a bar too. But an extreme that is the same for all its rows may be the end of a calendar, of a
+     * series or of a stretch back from it. So such a time is not judged, and nor are the rows that a condition leaves out.
+     */
+    private Stream<Scalar> shortOfLimit(Read extreme, String operator, Read limit) {
+        if (reader.input().shape() != Shape.COMPLETE
+                || !isExtreme(extreme)
+                || limit.meaning().kind().isEstimate()
+                || isEquality(operator)) {
+            return Stream.empty();
+        } else if (extreme.meaning().isPerGroup()) {
+            return shortOfBar(extreme, operator, limit);
+        }
+        SqlType type = extreme.scalar().type();
+        Basis basis = extreme.meaning().basis();
+        boolean isAmount = type.is(PgType.INTERVAL) || (Numbers.isNumber(type) && basis != null && basis.offset() == 0);
+        return isAmount
+                ? new Witnesses(reader, claims == Claims.PICKED_OR_NOT ? Claims.IF_TRUE : claims)
+                        .shortOfBar(extreme, operator, limit)
+                : Stream.empty();
+    }
+
     /** An estimate is a bar too, unless the extreme is the same for all the rows or groups, and so is theirs. */
     private Stream<Scalar> shortOfEstimate(Read extreme, String operator, Read bar) {
         Scaling scaling = reader.nested().scaling();
@@ -182,7 +207,9 @@ record Witnesses(ScalarReader reader, Claims claims) {
         String beyond = rises ? ">" : "<";
         Function<String, Scalar> test =
                 asked -> new Call(asked, List.of(extreme.scalar(), bar.scalar()), SqlType.BOOLEAN);
-        if (!isEquality(operator)) {
+        if (extreme.meaning().reach() == Lean.CHANCE) {
+            return Stream.of(claimed(test.apply(operator)));
+        } else if (!isEquality(operator)) {
             return unproved(test.apply(operator), operator.startsWith(beyond));
         }
         boolean isAtEnd = isAtEnd(extreme, bar, rises ? 1 : -1);

@@ -318,10 +318,89 @@ class RareRowsTest extends OnNumbers {
                 .hasSize(100);
     }
 
-    @Test
-    @KnownBug(value = "an extreme is believed through an unknown function", failsWith = "Expecting code to raise")
-    void anExtremeThroughAnyFunction() {
-        assertRefused(onRequests("SELECT left(max(status)::text, 1) = '5' FROM requests GROUP BY half"), "10%");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "left(max(status)::text, 1) = '5'",
+                "left(max(status::text), 1) = '5'",
+                "max(status) % 200 > 0",
+                "max(status) % 200 + 1 = 1",
+                "div(max(status), 100) >= 5",
+                "width_bucket(max(status), 0, 600, 6) < 4",
+                "max(status) || '' LIKE '5%'",
+                "to_char(max(status), 'FM999') IN ('500', '503')",
+                "age(timestamp '2026-03-01', max(#FAILED)) > '7 days'",
+                "extract(day FROM timestamp '2026-03-01' - max(#FAILED)) > 7",
+                "extract(month FROM max(#FAILED)) = 1",
+                "avg(status) / max(status) > 0.5"
+            })
+    void anExtremeThroughAnyFunction(String test) {
+        noFormOfATestSaysThatAllIsFine(
+                test.replace("#FAILED", "timestamp '2026-01-01' + (status - 200) * interval '270 minutes'"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "age(timestamp '2026-01-30', max(#TIME)) < '7 days'",
+                "age(max(#TIME)::timestamptz) < '100 years'",
+                "date_part('day', timestamp '2026-01-30' - max(#TIME)) < 7",
+                "extract(epoch FROM max(#TIME) - min(#TIME)) > 3600",
+                "extract(year FROM max(#TIME)::timestamptz) >= 2026",
+                "to_char(max(#TIME), 'YYYY-MM-DD') >= '2026-01-20'",
+                "to_timestamp(max(copy)) > '1970-01-01 01:00Z'",
+                "date_bin('1 day', max(#TIME), '2026-01-01') > '2026-01-20'",
+                "max(#TIME)::timestamptz AT TIME ZONE 'Europe/Paris' > '2026-01-20'",
+                "make_interval(secs => max(copy)) > '1 hour'",
+                "width_bucket(max(copy), 0, 50000, 5) > 2",
+                "left(max(half::text), 1) >= '0'",
+                "length(max('host ' || copy)) < 20",
+                "(max(copy) - min(copy))::float8 / max(copy) > 0.5",
+                "count(*) / extract(epoch FROM age(max(#TIME), min(#TIME))) > 0.0001",
+                "count(DISTINCT copy % 5000)::float8 / max(copy) > 0.001",
+                "avg(copy) / (SELECT max(copy) FROM numbers) > 0.1",
+                "max(copy) % 7 IS NOT NULL"
+            })
+    void butOneThatKeepsItsOrderOrDividesATotalIsAnswered(String test) {
+        butOneThatTheSampleDecidesIsAnswered(test);
+    }
+
+    private static final String LIMITS = " (VALUES (0, 100), (1, 400)) l (part, most)";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT max(status) FROM requests) > most FROM" + LIMITS,
+                "SELECT CASE WHEN most < worst THEN 'breach' ELSE 'fine' END FROM (SELECT max(status) worst FROM requests) t,"
+                        + LIMITS,
+                "SELECT part FROM" + LIMITS + " WHERE most > (SELECT max(status) FROM requests)",
+                "SELECT part FROM (SELECT max(status) worst FROM requests) t JOIN" + LIMITS + " ON worst * 1.5 <= most",
+                "SELECT (SELECT max(status) FROM requests WHERE half = part) > most FROM" + LIMITS,
+                "SELECT worst > most FROM" + LIMITS
+                        + " LEFT JOIN (SELECT half, max(status) worst FROM requests GROUP BY 1) t ON half = part"
+            })
+    void anExtremeAgainstAnotherTablesColumn(String sql) {
+        assertRefused(onRequests(sql), "10%");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT max(copy) FROM numbers) > most FROM" + LIMITS,
+                "SELECT (SELECT max(copy) FROM requests WHERE half = part) > most FROM" + LIMITS,
+                "SELECT n FROM generate_series(5000, 95000, 10000) n WHERE n <= (SELECT max(copy) FROM numbers)",
+                "SELECT n FROM generate_series(5000, 95000, 10000) n WHERE n > (SELECT max(copy) - 10000 FROM numbers)",
+                "SELECT n FROM generate_series(-5000, 95000, 10000) n JOIN (SELECT min(copy) a, max(copy) b FROM numbers) t ON n BETWEEN a AND b",
+                "SELECT d FROM #CALENDAR WHERE d <= (SELECT max(#TIME) FROM numbers)",
+                "SELECT d FROM #CALENDAR, (SELECT max(#TIME) m FROM numbers) t WHERE d BETWEEN m - interval '7 days' AND m",
+                "SELECT d, d > (SELECT max(#TIME) FROM numbers) FROM #CALENDAR",
+                "SELECT d FROM #CALENDAR WHERE extract(month FROM d) <= (SELECT extract(month FROM max(#TIME)) FROM numbers)",
+                "SELECT d FROM #CALENDAR WHERE to_char(d, 'Mon') = (SELECT to_char(max(#TIME), 'Mon') FROM numbers)"
+            })
+    void butACalendarOrASeriesMayEndAtOne(String sql) {
+        aDecisionThatNoneWouldTurnIsAnswered(
+                sql.replace("#CALENDAR", "generate_series(timestamp '2026-01-01', '2026-02-10', '1 day') d")
+                        + " ORDER BY 1");
     }
 
     @Test
