@@ -37,11 +37,6 @@ record CheckSubqueries(ScalarReader reader) {
         if (!inner.readsSample()) {
             return new Read(rewritten(subquery, inner), value);
         }
-        if (subquery.kind() == SubqueryKind.ANY
-                && inner.meanings().values().stream()
-                        .anyMatch(meaning -> meaning.kind().isExtreme())) {
-            scaling().note(Caveat.AT_EXTREME);
-        }
         boolean isCorrelated = isCorrelated(subquery);
         if (isCorrelated
                 && input.shape().isRows()
@@ -53,13 +48,16 @@ record CheckSubqueries(ScalarReader reader) {
         return switch (subquery.kind()) {
             case SCALAR -> scalar(subquery, inner, value, isCorrelated);
             case ARRAY -> array(subquery, inner, isCorrelated);
-            case ANY, EXISTS ->
-                new Read(
-                        search(
-                                subquery,
-                                claims.includes(false) ? withLeadersKnown(subquery, inner) : inner,
-                                isCorrelated),
-                        value);
+            case ANY, EXISTS -> {
+                Scalar test = search(
+                        subquery, claims.includes(false) ? withLeadersKnown(subquery, inner) : inner, isCorrelated);
+                if (subquery.kind() == SubqueryKind.ANY
+                        && inner.meanings().values().stream()
+                                .anyMatch(meaning -> meaning.kind().isExtreme())) {
+                    scaling().notePick(test);
+                }
+                yield new Read(test, value);
+            }
         };
     }
 
@@ -123,13 +121,12 @@ record CheckSubqueries(ScalarReader reader) {
         if (isCorrelated && reader.input().shape() != Shape.COMPLETE) {
             throw Refusal.JOIN.error();
         }
+        Scalar found = scaling().found(rewritten(subquery, inner));
         if (reader.input().shape().isRows()) {
             // The row that gives the value is sampled for certain, as that of a maximum is.
-            scaling().note(Caveat.AT_EXTREME);
+            scaling().notePick(found);
         }
-        return new Read(
-                scaling().found(rewritten(subquery, inner)),
-                isCorrelated ? value.or(Meaning.of(Kind.POSITIONAL)) : value);
+        return new Read(found, isCorrelated ? value.or(Meaning.of(Kind.POSITIONAL)) : value);
     }
 
     /** An exact row is outside the top groups only if well-filled groups take all their places. */

@@ -78,7 +78,8 @@ public record Estimates(
             result = new Estimator(scaling, isSampled, List.of()).visit(query);
             result = result.with(rounded(result.relation(), variables));
         }
-        Relation relation = DeferChecks.apply(Probe.pruned(listed(result, query.columns(), scaling)));
+        Relation relation =
+                DeferChecks.apply(Probe.pruned(new AlikeRows(scaling).apply(listed(result, query.columns(), scaling))));
         Set<Scan> split = Probe.allIn(relation).stream()
                 .filter(Probe::comparesHalves)
                 .flatMap(probe -> Trees.scans(probe.rows()).stream())

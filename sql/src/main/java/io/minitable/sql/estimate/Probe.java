@@ -72,6 +72,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         STATISTICS_STAND_OUT(Variant.FIRST_HALF, Variant.SECOND_HALF),
         /** Groups that are made of the sampled key do not nearly all have one sampled key. */
         SEVERAL_KEYS,
+        /** A total of the rows that an extreme or one row picks rests on several of them. */
+        SEVERAL_PICKED,
         /** There are groups. */
         NOT_EMPTY,
         /** The same, under a test of stability. */
@@ -217,6 +219,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case TOTALS_STAND_OUT_IF_TESTED, STATISTICS_STAND_OUT_IF_TESTED, STATISTICS_STAND_OUT ->
                 "the groups that are picked stand out by more than noise";
             case SEVERAL_KEYS -> "the groups hold several keys";
+            case SEVERAL_PICKED -> "several sampled rows are picked";
             case PLACES_FILLED -> "well-filled groups take all the top places";
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> "some group is sampled";
             case ENOUGH_KEYS, ENOUGH_KEYS_OF_GROUPS -> "enough of the keys are sampled";
@@ -263,6 +266,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                 yield Optional.of(Refusal.CLOSE_RIVALS).filter(_ -> Rivals.areClose(whole, halves));
             }
             case SEVERAL_KEYS -> Optional.of(Refusal.LONE_KEYS).filter(_ -> LoneKeys.mislead(whole));
+            case SEVERAL_PICKED -> Optional.of(Refusal.AT_EXTREME).filter(_ -> FewPicks.mislead(whole));
             case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->
                 Optional.of(Refusal.NO_WITNESS).filter(_ -> whole.total(0) == 0);

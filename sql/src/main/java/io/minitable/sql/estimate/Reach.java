@@ -22,7 +22,8 @@ final class Reach {
     private static final Set<String> RISING = Set.of(
             "to_timestamp",
             "make_interval",
-            "date_bin", "timezone",
+            "date_bin",
+            "timezone",
             "round seconds",
             "justify_days",
             "justify_hours",
@@ -88,7 +89,7 @@ final class Reach {
     /** The length of a group's name is asked for to lay it out. */
     private static boolean measuresText(Call call, List<Read> operands) {
         return isText(operands.getFirst().scalar())
- && operands.getFirst().meaning().reach() != Lean.NONE
+                && operands.getFirst().meaning().reach() != Lean.NONE
                 && operands.getFirst().meaning().lean() == Lean.NONE
                 && !isText(call);
     }

@@ -35,6 +35,12 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
             if (nested.scaling().isUniform(read.scalar())) {
                 nested.scaling().noteUniform(binding.variable());
             }
+            if (input.shape().isRows()
+                    && FewPicks.picksIn(read.scalar(), nested.scaling())
+                            .findAny()
+                            .isPresent()) {
+                nested.scaling().notePick(binding.variable());
+            }
             rewritten.add(new Binding(binding.variable(), read.scalar()));
         }
         return rewritten;
@@ -88,6 +94,10 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
             return new Read(rewritten, Meaning.EXACT);
         }
         Read read = combined(rewritten, kind, operands);
+        if (rewritten instanceof Call call
+                && (comparesWithExtreme(call, operands) || picksNearExtreme(call, operands))) {
+            nested.scaling().notePick(read.scalar());
+        }
         return new Read(new Witnesses(this, claims).require(rewritten, operands, read.scalar()), read.meaning());
     }
 
@@ -106,10 +116,6 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
             if (call.type().equals(SqlType.BOOLEAN) && operands.size() > 1 && input.shape() == Shape.COMPLETE) {
                 return new Read(nested.scaling().witnessed(call, true), Meaning.STATISTIC);
             }
-        }
-        if (rewritten instanceof Call call
-                && (comparesWithExtreme(call, operands) || picksNearExtreme(call, operands))) {
-            nested.scaling().note(Caveat.AT_EXTREME);
         }
         var cuts = new Cuts(nested.scaling(), input);
         Meaning meaning = switch (rewritten) {

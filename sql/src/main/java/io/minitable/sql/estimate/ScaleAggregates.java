@@ -42,6 +42,7 @@ final class ScaleAggregates {
     private final GroupAggregates ofGroups;
     private final Lineage input;
     private final Aggregates aggregates;
+    private final FewPicks picks;
     private final Map<Variable, Meaning> meanings = new HashMap<>();
 
     /** The results that a probe would compare, and whether each is a total. */
@@ -58,6 +59,7 @@ final class ScaleAggregates {
         this.ofGroups = new GroupAggregates(reader);
         this.input = reader.input();
         this.aggregates = new Aggregates(scaling.variables());
+        this.picks = new FewPicks(scaling, aggregates);
     }
 
     Lineage apply(Aggregation aggregation) {
@@ -87,6 +89,7 @@ final class ScaleAggregates {
                     result.meaning().perGroup(result.meaning().isPerGroup() && !keys.isEmpty()));
             results.add(new Binding(binding.variable(), result.scalar()));
         }
+        results.addAll(picks.counts());
         boolean isCountable = !isExact && input.shape() != Shape.SELECTION;
         boolean mayHoldOneKey = isCountable && !scaling.rate().isWhole() && !keys.isEmpty() && mayScaleOneKey(keys);
         Variable sampledKeys =
@@ -113,11 +116,12 @@ final class ScaleAggregates {
         if (mergesRows && input.shape().isGroups() && hasLoneKeysTest()) {
             relation = LoneKeys.untested(relation);
         }
+        relation = picks.tested(relation);
         if (mayHoldOneKey && support != null) {
             relation = LoneKeys.tested(relation, LoneKeys.isLone(sampledKeys == null ? support : sampledKeys));
-            relation = sampledKeys == null
-                    ? relation
-                    : new Project(relation, Binding.passThrough(Trees.append(aggregation.columns(), support)));
+        }
+        if (support != null && (sampledKeys != null || !picks.counts().isEmpty())) {
+            relation = new Project(relation, Binding.passThrough(Trees.append(aggregation.columns(), support)));
         }
         if (isExact) {
             RowKey key = isByKey ? new RowKey(input.key().projected(keys).parts(), true, true) : keyOf(aggregation);
@@ -226,6 +230,9 @@ final class ScaleAggregates {
         Read result;
         if (isOfRows) {
             RowAggregates.check(written, reader);
+            if (TOTALS.contains(written.name()) && !scaling.rate().isWhole()) {
+                picks.add(aggregate);
+            }
             result = written.side() != Side.ESTIMATE && restsOnEstimates(operands)
                     ? openSide(written)
                     : ofRows.estimate(aggregate);

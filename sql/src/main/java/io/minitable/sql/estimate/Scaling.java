@@ -43,6 +43,7 @@ final class Scaling {
     private final Set<Scalar> estimatedPicks = new HashSet<>();
     private final Set<Variable> uniform = new HashSet<>();
     private final Set<Scalar> ranksByKeys = new HashSet<>();
+    private final Set<Scalar> picks = new HashSet<>();
     private boolean addsTotals;
 
     /** Totals are left as floating-point numbers, whatever their type, unless this {@code rounds}. */
@@ -169,6 +170,16 @@ final class Scaling {
 
     boolean isPickedByEstimate(Relation rows) {
         return !estimatedPicks.isEmpty() && Trees.containsScalar(rows, estimatedPicks::contains);
+    }
+
+    /** Notes a test or a bar that some sampled row is sure to pass, or a column that is made of such a test. */
+    void notePick(Scalar pick) {
+        caveats.add(Caveat.AT_EXTREME);
+        picks.add(pick);
+    }
+
+    boolean isPick(Scalar value) {
+        return !picks.isEmpty() && picks.contains(value);
     }
 
     /** Notes a rank of all the groups from the top, by a count in which one key has at most one row. */

@@ -22,7 +22,7 @@ record Ties(ScalarReader reader, Claims claims) {
     private static final int MOST_ESTIMATES = 8;
 
     /** Fewer rows tie with anything, and have a notice of their own. */
-    private static final int FEWEST_ROWS = 30;
+    static final int FEWEST_ROWS = 30;
 
     /** A total that varies by this much hardly ever comes to one given number. */
     private static final int WIDE = 1_000;
@@ -65,19 +65,24 @@ record Ties(ScalarReader reader, Claims claims) {
         }
         Optional<Scalar> isInDoubt = isOfWholeTable(sum, count)
                 ? Optional.of(Scalar.Constant.TRUE)
-                : isBeyondChance(AddedAggregates.real(
-                        "{0} / nullif({1}, 0)", aggregateIn(sum, amounts), aggregateIn(count, rows)));
+                : isBeyondChance(
+                        sum,
+                        AddedAggregates.real(
+                                "{0} / nullif({1}, 0)", aggregateIn(sum, amounts), aggregateIn(count, rows)));
         return isInDoubt.map(condition -> turned(test, sum, condition));
     }
 
     /**
-     * That a group's rows would hardly have just this average by chance, unless they are all alike. Their total is taken to vary by
+     * That a group's rows are all alike, or would hardly have just this average by chance. For that their total is taken to vary by
      * the average times the root of their number, so ratings of 1 to 5 do tie by chance.
      */
-    Optional<Scalar> isBeyondChance(Scalar mean) {
+    Optional<Scalar> isBeyondChance(Read amount, Scalar mean) {
         return support()
                 .map(rows -> Witnesses.truth(
-                        "{0} >= " + FEWEST_ROWS + " AND abs({1}) * sqrt(CAST({0} AS DOUBLE)) >= " + WIDE, rows, mean));
+                        "{0} >= " + FEWEST_ROWS + " AND (abs({1}) * sqrt(CAST({0} AS DOUBLE)) >= " + WIDE + " OR {2})",
+                        rows,
+                        mean,
+                        AlikeRows.behind(amount.scalar())));
     }
 
     private Optional<Scalar> support() {

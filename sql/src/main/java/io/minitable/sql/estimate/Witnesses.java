@@ -150,9 +150,9 @@ record Witnesses(ScalarReader reader, Claims claims) {
             isTied = (claims.hasBoth() && reader.input().shape() == Shape.COMPLETE) || isEquality(operator)
                     ? Optional.of(equal(left, right, 0))
                     : new Ties(reader, claims)
-                            .isBeyondChance(Ties.aggregateIn(left, basis))
+                            .isBeyondChance(left, Ties.aggregateIn(left, basis))
                             .filter(_ -> Numbers.isNumber(left.scalar().type()))
-                            .map(isRare -> Scalars.and(List.of(equal(left, right, 0), isRare)));
+                            .map(isRare -> Scalars.and(List.of(equal(left, right, Basis.LAST_DIGITS), isRare)));
         }
         return Stream.concat(numberIn(right).flatMap(bar -> atEdge(left, operator, bar)), isTied.stream());
     }

@@ -1,6 +1,7 @@
 package io.minitable.sql.execute;
 
 import io.minitable.sql.estimate.Caveat;
+import io.minitable.sql.estimate.FewPicks;
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.evaluate.Rows;
 import io.minitable.sql.fetch.Cancellation;
@@ -24,9 +25,6 @@ final class Answer implements QueryResult {
 
     /** With fewer sampled rows than this, even a count is uncertain by more than a third. */
     private static final long FEW_ROWS = 30;
-
-    /** Some sampled row always equals the sample's extreme. Only several show that many of the source's rows do. */
-    private static final long FEW_AT_EXTREME = 5;
 
     /** If so many groups have one sampled row each, the source's have one too, or far fewer than a row stands for. */
     private static final int MANY_LONE_ROWS = 20;
@@ -87,7 +85,7 @@ final class Answer implements QueryResult {
         Set<Caveat> caveats = query.estimates().caveats();
         if (caveats.contains(Caveat.AT_EXTREME)
                 && query.estimates().hasSupport()
-                && supports().sum() < FEW_AT_EXTREME) {
+                && supports().sum() < FewPicks.ROWS) {
             throw Refusal.AT_EXTREME.error();
         }
         if (!query.isExact()) {

@@ -10,7 +10,6 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.sql.estimate.Caveat;
 import io.minitable.sql.estimate.Estimates;
-import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -403,10 +402,70 @@ class RareRowsTest extends OnNumbers {
                         + " ORDER BY 1");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT avg(status / 100) > 2 FROM requests GROUP BY half",
+                "SELECT sum(status / 100) > 2 * count(*) FROM requests GROUP BY half",
+                "SELECT avg(status / 1000.0) FILTER (WHERE copy < 5000) * 10 > 2 FROM requests GROUP BY half",
+                "SELECT half FROM requests GROUP BY 1 HAVING avg(status / 100) <= 2",
+                "SELECT half, avg(status / 100) > 2 FROM requests GROUP BY ROLLUP (half)",
+                "SELECT CASE WHEN a > 2 THEN 'errors' ELSE 'fine' END FROM (SELECT avg(status / 100) a FROM requests GROUP BY half ORDER BY count(*) DESC LIMIT 2) t",
+                "SELECT part FROM (SELECT half, avg(status / 100) a FROM requests GROUP BY 1) t JOIN" + LIMITS
+                        + " ON half = part AND a <= 2"
+            })
+    void aTieOfSmallNumbersInEachGroup(String sql) {
+        assertRefused(onRequests(sql), "10%");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "avg(status / 100) > 3",
+                "sum(status / 100) > 1.5 * count(*)",
+                "avg(half + 2) >= 3",
+                "avg(status / 100) < 3 AND avg(copy % 7) > 1 AND avg(status / 100) > 1"
+            })
+    void butAlikeRowsOffTheBarOrFixedByTheirGroupAreAnswered(String test) {
+        butOneThatTheSampleDecidesIsAnswered(test);
+    }
+
     @Test
-    @KnownBug(value = "a group's tie of small numbers is taken for chance", failsWith = "Expecting code to raise")
-    void aTieOfSmallNumbersInEachGroup() {
-        assertRefused(onRequests("SELECT avg(status / 100) > 2 FROM requests GROUP BY half"), "10%");
+    void andSoAreThoseOfThinGroups() {
+        assertThat(tables.run(onRequests("SELECT avg(status / 100) > 2 FROM requests GROUP BY copy / 100"), "10%", 2))
+                .hasSizeGreaterThan(390);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) FROM numbers",
+                "count(*) FILTER (WHERE copy IN (SELECT min(copy) FROM numbers)) FROM numbers",
+                "count(*) FILTER (WHERE id > (SELECT max(id) - 10 FROM numbers)) FROM numbers GROUP BY copy % 2",
+                "count(CASE WHEN copy = (SELECT copy FROM numbers ORDER BY copy DESC LIMIT 1) THEN id END) FROM numbers",
+                "sum(CASE WHEN copy = m THEN copy ELSE 0 END), count(*) FROM numbers, (SELECT max(copy) m FROM numbers) t",
+                "sum(latest) FROM (SELECT (copy = (SELECT max(copy) FROM numbers))::int latest FROM numbers) t"
+            })
+    void aTotalOfTheRowsThatOneSampledRowPicks(String rest) {
+        assertRefused("SELECT " + rest, "10%");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "count(*) FILTER (WHERE copy / 5000 = (SELECT max(copy / 5000) FROM numbers)) FROM numbers",
+                "sum(CASE WHEN id > (SELECT max(id) - 5000 FROM numbers) THEN copy ELSE 0 END) FROM numbers GROUP BY copy / 100 ORDER BY copy / 100 DESC",
+                "count(*) FILTER (WHERE NOT copy = (SELECT max(copy) FROM numbers)) FROM numbers",
+                "sum(CASE WHEN copy = (SELECT max(copy) FROM numbers) THEN 0 ELSE 1 END) FROM numbers",
+                "max(id) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) FROM numbers",
+                "sum(copy - (SELECT copy FROM numbers ORDER BY copy LIMIT 1)) FROM numbers",
+                "count(*), count(*) FILTER (WHERE copy = #FIRST AND id < (SELECT min(id) + 5000 FROM numbers)) FROM numbers",
+                "sum(CASE WHEN copy % 2 = 0 THEN 0 WHEN copy / (copy % 2) > (SELECT max(copy) - 5000 FROM numbers) THEN 1 END) FROM numbers",
+                "sum(recent) FROM (SELECT (copy > (SELECT max(copy) - 5000 FROM numbers))::int recent FROM numbers) t"
+            })
+    void butNotOneOfManySuchRowsOrOfTheOthers(String rest) {
+        String sql = onRequests("SELECT " + rest);
+        assertThat(first(sql, "10%")).isCloseTo(first(sql, null), withinPercentage(60));
     }
 
     @Test
