@@ -76,7 +76,8 @@ record AlikeRows(Scaling scaling) {
                                         && Trees.definitions(aggregation.aggregates())
                                                         .get(aggregate)
                                                 instanceof Aggregate amount
-                                        && mayVary(amount, aggregation)
+                                        && Set.of("sum", "avg").contains(amount.name())
+                                        && !Scalars.isVolatile(amount)
                                 ? compared(aggregation, amount, areAlike)
                                 : operator))
                 .flatMap(compared -> Carried.upTo(compared, List.of(areAlike)));
@@ -98,13 +99,6 @@ record AlikeRows(Scaling scaling) {
                 .findFirst()
                 .map(input -> sourceOf(below, input))
                 .orElse(below);
-    }
-
-    private boolean mayVary(Aggregate amount, Aggregation groups) {
-        return Set.of("sum", "avg").contains(amount.name())
-                && amount.children().stream().noneMatch(Scalars::isVolatile)
-                && !RowPath.of(groups.input(), scaling)
-                        .followsFrom(amount.arguments().getFirst(), groups.keys());
     }
 
     private Relation compared(Aggregation groups, Aggregate amount, Variable areAlike) {

@@ -33,8 +33,9 @@ import org.jspecify.annotations.Nullable;
  *     two subqueries of one table can be compared.
  * @param factor what the value has since been multiplied by
  * @param offset what was then added to it
+ * @param isFixed whether the keys of a group give all its rows the same value to aggregate, sampled or not
  */
-record Basis(Scalar value, Set<Scalar> conditions, double factor, double offset) {
+record Basis(Scalar value, Set<Scalar> conditions, double factor, double offset, boolean isFixed) {
     /** Sums of the same floats can differ in their last digits. */
     static final double LAST_DIGITS = 1e-12;
 
@@ -42,7 +43,11 @@ record Basis(Scalar value, Set<Scalar> conditions, double factor, double offset)
     private static final double EXTRAPOLATED = 0.25;
 
     Basis(Scalar value, Set<Scalar> conditions) {
-        this(value, conditions, 1, 0);
+        this(value, conditions, 1, 0, false);
+    }
+
+    Basis fixed(boolean replacement) {
+        return new Basis(value, conditions, factor, offset, replacement);
     }
 
     static Basis of(Aggregate aggregate, RowPath path) {
@@ -99,7 +104,7 @@ record Basis(Scalar value, Set<Scalar> conditions, double factor, double offset)
     private @Nullable Basis mapped(DoubleUnaryOperator linear) {
         double shift = linear.applyAsDouble(offset);
         double slope = linear.applyAsDouble(offset + factor) - shift;
-        return slope == 0 || !Double.isFinite(slope) ? null : new Basis(value, conditions, slope, shift);
+        return slope == 0 || !Double.isFinite(slope) ? null : new Basis(value, conditions, slope, shift, isFixed);
     }
 
     /** Whether they are different aggregates, of which one has all the other's rows. */

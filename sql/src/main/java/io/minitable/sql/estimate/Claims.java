@@ -9,7 +9,9 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The outcomes of a test that reach the analyst as statements about the source. */
 enum Claims {
@@ -84,8 +86,11 @@ enum Claims {
                                         .meaning()
                                         .kind()
                                         .isEstimate()));
-        // A number that a test of an extreme puts in another estimate's place says that no row lies beyond the bar.
         Predicate<Scalar> hasReach = part -> reader.read(part).meaning().reach() != Lean.NONE;
+        if (isClamp(parts, hasReach)) {
+            return NONE;
+        }
+        // A number that a test of an extreme puts in another estimate's place says that no row lies beyond the bar.
         boolean isVerdict = !divides
                 && parts.get(position) instanceof Call test
                 && Conditions.mirrored(test.name()).isPresent()
@@ -96,6 +101,21 @@ enum Claims {
                         || (result instanceof Scalar.Constant(String _, var _) && !isWord(result))
                         || (isAmount(result.type()) && !isVerdict && (divides || !estimates.contains(result))));
         return of(!fillsGap.test(parts.get(position + 1)), !fillsGap.test(parts.getLast()));
+    }
+
+    /** Whether the parts of a {@code CASE} spell out the {@code least} or {@code greatest} of an extreme and another value. */
+    private static boolean isClamp(List<Scalar> parts, Predicate<Scalar> hasReach) {
+        return parts.size() == 3
+                && parts.getFirst() instanceof Call test
+                && Set.of("<", "<=", ">", ">=").contains(test.name())
+                && test.arguments().stream().anyMatch(hasReach)
+                && uncast(test.arguments()).equals(uncast(ZeroTests.resultsOf(parts)));
+    }
+
+    private static Set<Scalar> uncast(List<Scalar> values) {
+        return values.stream()
+                .map(value -> value instanceof Scalar.Cast cast ? cast.value() : value)
+                .collect(Collectors.toSet());
     }
 
     private static boolean isAmount(SqlType type) {

@@ -3,8 +3,10 @@ package io.minitable.sql.estimate;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -15,12 +17,12 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Doubts the totals of one aggregation whose {@code FILTER} or argument picks rows by an extreme, or by one sampled row. Some sampled
- * row passes whatever the source has, and only several show that many of the source's do.
+ * Doubts an aggregation of the rows that an extreme or one sampled row picks, below it or in a total's {@code FILTER} or argument.
+ * Some sampled row passes whatever the source has, and only several show that many of the source's do.
  */
 public final class FewPicks {
     /** With fewer sampled rows in all, what is picked may be no more than those. */
-    public static final long ROWS = 5;
+    private static final long ROWS = 5;
 
     private final Scaling scaling;
     private final Aggregates aggregates;
@@ -36,10 +38,24 @@ public final class FewPicks {
 
     /** Takes in a total of sampled rows, whose operands are rewritten. */
     void add(Aggregate total) {
+        if (scaling.rate().isWhole()) {
+            return;
+        }
         total.children().stream()
                 .flatMap(operand -> picksIn(operand, scaling))
                 .distinct()
                 .forEach(pick -> tests.add(List.of(count(isSomething(pick)), count(addsTo(total)))));
+    }
+
+    /** Takes in the rows of the aggregation, which may all have been picked. Their extremes are only a listing of them. */
+    void addRows(Relation rows, Aggregation aggregation, Variable support) {
+        if (!scaling.rate().isWhole()
+                && scaling.caveats().contains(Caveat.AT_EXTREME)
+                && Trees.containsScalar(rows, scaling::isPick)
+                && aggregation.aggregates().stream()
+                        .anyMatch(result -> !RowAggregates.EXTREMES.contains(((Aggregate) result.value()).name()))) {
+            tests.add(List.of(support, support));
+        }
     }
 
     /** The innermost tests with a part that picks, and the columns that were made of such tests. */
@@ -94,6 +110,17 @@ public final class FewPicks {
 
     /** A total of all but the picked rows is fair, and one of none is as good as any other zero. */
     static boolean mislead(Summary whole) {
-        return Stream.of(whole.total(0), whole.total(1)).allMatch(rows -> rows > 0 && rows < ROWS);
+        return Stream.of(whole.total(0), whole.total(1)).allMatch(FewPicks::areFew);
+    }
+
+    /** Whether an answer that shows so many sampled rows must be refused, where no probe has counted those that were picked. */
+    public static boolean misleadIn(Estimates query, long shownRows) {
+        return query.caveats().contains(Caveat.AT_EXTREME)
+                && areFew((double) shownRows)
+                && Probe.allIn(query.relation()).stream().noneMatch(probe -> probe.test() == Probe.Test.SEVERAL_PICKED);
+    }
+
+    private static boolean areFew(double rows) {
+        return rows > 0 && rows < ROWS;
     }
 }

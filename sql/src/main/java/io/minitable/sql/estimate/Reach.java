@@ -83,7 +83,15 @@ final class Reach {
                 && first.oneRow() == null
                 && part.isNestedWith(whole)
                 && !isSameForAll.test(operands.getLast());
-        return call.name().equals("/") && first.lean() != Lean.NONE && first.reach() == Lean.NONE && !compares;
+        return call.name().equals("/")
+                && ((first.lean() != Lean.NONE && first.reach() == Lean.NONE && !compares)
+                        || isSpanBesideCount(operands.getFirst(), operands.getLast()));
+    }
+
+    /** Whether the two are the parts of a rate, whichever way it is written: a count, and more than a multiple of one extreme. */
+    static boolean isSpanBesideCount(Read span, Read count) {
+        Basis basis = span.meaning().basis();
+        return count.meaning().oneRow() != null && (basis == null || !(basis.value() instanceof Scalar.Aggregate));
     }
 
     /** The length of a group's name is asked for to lay it out. */

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 
 /** Estimates the aggregates of one aggregation over sampled rows. */
 final class RowAggregates {
-    private static final Set<String> EXTREMES = Set.of("min", "max", "bool_and", "bool_or", "every");
+    static final Set<String> EXTREMES = Set.of("min", "max", "bool_and", "bool_or", "every");
 
     private final Scaling scaling;
     private final Lineage input;
@@ -78,7 +78,9 @@ final class RowAggregates {
     Read estimate(Aggregate written) {
         Read read = valueOf(written);
         if (written.side() == Side.ESTIMATE) {
-            return new Read(read.scalar(), read.meaning().basedOn(Basis.of(written, path)));
+            return new Read(
+                    read.scalar(),
+                    read.meaning().basedOn(Basis.of(written, path).fixed(followsFromGroup(written))));
         }
         Read estimate = valueOf(written.withSide(Side.ESTIMATE));
         return new Read(
@@ -129,11 +131,11 @@ final class RowAggregates {
                 read.meaning().with(Lean.NONE).with(isTimeOfSpan(aggregate) ? absence.reaching(Lean.NONE) : absence));
     }
 
-    /** Whether any one row of a group gives the aggregate its value, so that no missing row can change it. */
-    private boolean followsFromGroup(Aggregate extreme) {
+    /** Whether all the rows of a group give the aggregate the same value, so that no missing row can change an extreme or a mean. */
+    private boolean followsFromGroup(Aggregate aggregate) {
         return !keys.isEmpty()
                 && aggregation.groupingSets().isEmpty()
-                && extreme.children().stream().allMatch(part -> path.followsFrom(part, keys));
+                && aggregate.children().stream().allMatch(part -> path.followsFrom(part, keys));
     }
 
     /** Whether a minimum or a maximum names its group: a text, or a value of what the groups are made of, such as an hour's time. */

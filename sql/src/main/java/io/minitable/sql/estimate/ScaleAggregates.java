@@ -97,6 +97,9 @@ final class ScaleAggregates {
                         ? addSampledKeys(results, ofRows)
                         : null;
         Variable support = isCountable ? addSupport(results) : null;
+        if (support != null && input.shape().isRows()) {
+            picks.addRows(input.relation(), aggregation, support);
+        }
         if (support != null) {
             scaling.noteGrouping(
                     support,
@@ -230,7 +233,7 @@ final class ScaleAggregates {
         Read result;
         if (isOfRows) {
             RowAggregates.check(written, reader);
-            if (TOTALS.contains(written.name()) && !scaling.rate().isWhole()) {
+            if (TOTALS.contains(written.name())) {
                 picks.add(aggregate);
             }
             result = written.side() != Side.ESTIMATE && restsOnEstimates(operands)
@@ -288,6 +291,8 @@ final class ScaleAggregates {
         if (ofGroups.isSumOfTotals(written)) {
             scaling.noteSumOfTotals();
             meaning = reader.read(written.arguments().getFirst()).meaning();
+            Basis basis = meaning.basis();
+            meaning = meaning.basedOn(basis == null ? null : basis.fixed(false));
         } else if (ofGroups.carriesLabel(written)) {
             Kind kind = reader.read(written).meaning().kind();
             meaning = kind.isPlace() ? Meaning.of(Kind.ORDINAL) : Meaning.STATISTIC;

@@ -59,6 +59,7 @@ record Ties(ScalarReader reader, Claims claims) {
         Basis rows = requireNonNull(count.meaning().basis());
         if (sum.meaning().kind() != Meaning.Kind.TOTAL
                 || amounts.isCount()
+                || (amounts.isFixed() && rows.isFixed())
                 || !rows.isCount()
                 || !amounts.isNestedWith(rows)) {
             return Optional.empty();

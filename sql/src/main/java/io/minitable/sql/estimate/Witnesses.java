@@ -143,6 +143,7 @@ record Witnesses(ScalarReader reader, Claims claims) {
         boolean isMeanAtBar = basis != null
                 && basis.value() instanceof Aggregate mean
                 && mean.name().equals("avg")
+                && !basis.isFixed()
                 && !Thresholds.isIndicator(mean.arguments().getFirst())
                 && claims.includes(holdsAtTie);
         Optional<Scalar> isTied = Optional.empty();
@@ -196,7 +197,11 @@ record Witnesses(ScalarReader reader, Claims claims) {
         boolean isTheirs = scaling.isUniform(extreme.scalar())
                 && !scaling.isUniform(bar.scalar())
                 && !reader.input().key().isUniqueOn(List.of());
-        return isExtreme(extreme) && bar.meaning().kind().isEstimate() && !isEquality(operator) && !isTheirs
+        return isExtreme(extreme)
+                        && bar.meaning().kind().isEstimate()
+                        && !isEquality(operator)
+                        && !isTheirs
+                        && !Reach.isSpanBesideCount(extreme, bar)
                 ? shortOfBar(extreme, operator, bar)
                 : Stream.empty();
     }

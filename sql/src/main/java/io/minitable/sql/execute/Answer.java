@@ -1,6 +1,5 @@
 package io.minitable.sql.execute;
 
-import io.minitable.sql.estimate.Caveat;
 import io.minitable.sql.estimate.FewPicks;
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.evaluate.Rows;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +53,19 @@ final class Answer implements QueryResult {
 
     /** Until the client has a row, a query that fails can be started again. */
     void computeAhead() {
+        if (readAhead()
+                && query.estimates().listsBareTotals()
+                && ahead.size() >= MANY_LONE_ROWS
+                && supports().filter(support -> support == 1).count() == ahead.size()) {
+            throw Refusal.LONE_ROWS.error();
+        }
+        if (FewPicks.misleadIn(query.estimates(), supports().sum())) {
+            throw Refusal.AT_EXTREME.error();
+        }
+    }
+
+    /** Whether there was room for all of the first rows. */
+    private boolean readAhead() {
         long bytes = 0;
         while (ahead.size() < ROWS_AHEAD && bytes < BYTES_AHEAD) {
             var row = compute();
@@ -64,14 +75,10 @@ final class Answer implements QueryResult {
             ahead.add(row);
             bytes += Rows.heapBytesOf(row);
             if (!execution.rowsAhead().tryResize(bytes)) {
-                return;
+                return false;
             }
         }
-        if (query.estimates().listsBareTotals()
-                && ahead.size() >= MANY_LONE_ROWS
-                && supports().filter(support -> support == 1).count() == ahead.size()) {
-            throw Refusal.LONE_ROWS.error();
-        }
+        return true;
     }
 
     /** Makes this the answer of a sample, if it is still fresh enough once its first rows are there. */
@@ -82,16 +89,10 @@ final class Answer implements QueryResult {
         isMarkedStale = freshness.isStale();
         notices.addFirst(freshness.notice(query.origins().largestRate()));
         watermark = OptionalLong.of(freshness.watermark());
-        Set<Caveat> caveats = query.estimates().caveats();
-        if (caveats.contains(Caveat.AT_EXTREME)
-                && query.estimates().hasSupport()
-                && supports().sum() < FewPicks.ROWS) {
-            throw Refusal.AT_EXTREME.error();
-        }
         if (!query.isExact()) {
             noteWeakRows();
         }
-        caveats.forEach(caveat -> notices.add(new Notice(false, caveat.notice())));
+        query.estimates().caveats().forEach(caveat -> notices.add(new Notice(false, caveat.notice())));
         return freshness;
     }
 

@@ -358,6 +358,9 @@ class RareRowsTest extends OnNumbers {
                 "count(*) / extract(epoch FROM age(max(#TIME), min(#TIME))) > 0.0001",
                 "count(DISTINCT copy % 5000)::float8 / max(copy) > 0.001",
                 "avg(copy) / (SELECT max(copy) FROM numbers) > 0.1",
+                "(max(#TIME) - min(#TIME)) / count(*) < interval '1 hour'",
+                "count(*) > 100 * (max(#DAY) - min(#DAY))",
+                "CASE WHEN min(copy) < avg(copy) - 50000 THEN avg(copy) - 50000 ELSE min(copy) END IS NOT NULL",
                 "max(copy) % 7 IS NOT NULL"
             })
     void butOneThatKeepsItsOrderOrDividesATotalIsAnswered(String test) {
@@ -409,6 +412,7 @@ class RareRowsTest extends OnNumbers {
                 "SELECT sum(status / 100) > 2 * count(*) FROM requests GROUP BY half",
                 "SELECT avg(status / 1000.0) FILTER (WHERE copy < 5000) * 10 > 2 FROM requests GROUP BY half",
                 "SELECT half FROM requests GROUP BY 1 HAVING avg(status / 100) <= 2",
+                "SELECT sum(s) > 200 * sum(n) FROM (SELECT sum(status) s, count(*) n FROM requests GROUP BY status) t",
                 "SELECT half, avg(status / 100) > 2 FROM requests GROUP BY ROLLUP (half)",
                 "SELECT CASE WHEN a > 2 THEN 'errors' ELSE 'fine' END FROM (SELECT avg(status / 100) a FROM requests GROUP BY half ORDER BY count(*) DESC LIMIT 2) t",
                 "SELECT part FROM (SELECT half, avg(status / 100) a FROM requests GROUP BY 1) t JOIN" + LIMITS
@@ -424,6 +428,8 @@ class RareRowsTest extends OnNumbers {
                 "avg(status / 100) > 3",
                 "sum(status / 100) > 1.5 * count(*)",
                 "avg(half + 2) >= 3",
+                "avg(half * 300 + 200) >= 500",
+                "sum(half * 300 + 200) >= 500 * count(*)",
                 "avg(status / 100) < 3 AND avg(copy % 7) > 1 AND avg(status / 100) > 1"
             })
     void butAlikeRowsOffTheBarOrFixedByTheirGroupAreAnswered(String test) {
@@ -440,6 +446,8 @@ class RareRowsTest extends OnNumbers {
     @ValueSource(
             strings = {
                 "count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) FROM numbers",
+                "(SELECT count(*) FROM numbers WHERE id > (SELECT max(id) - 10 FROM numbers))",
+                "copy % 2 FROM numbers WHERE id > (SELECT max(id) - 10 FROM numbers) GROUP BY 1 HAVING avg(id) > 50000",
                 "count(*) FILTER (WHERE copy IN (SELECT min(copy) FROM numbers)) FROM numbers",
                 "count(*) FILTER (WHERE id > (SELECT max(id) - 10 FROM numbers)) FROM numbers GROUP BY copy % 2",
                 "count(CASE WHEN copy = (SELECT copy FROM numbers ORDER BY copy DESC LIMIT 1) THEN id END) FROM numbers",
@@ -466,6 +474,15 @@ class RareRowsTest extends OnNumbers {
     void butNotOneOfManySuchRowsOrOfTheOthers(String rest) {
         String sql = onRequests("SELECT " + rest);
         assertThat(first(sql, "10%")).isCloseTo(first(sql, null), withinPercentage(60));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WHERE a > 50000", "WHERE 1 = 0", "LIMIT 0", "WHERE k = 7", "ORDER BY k LIMIT 1"})
+    void theRowsNearAnExtremeAreCountedWhicheverAreShown(String choice) {
+        String sql =
+                "SELECT k, a FROM (SELECT CASE WHEN copy % 500 = 0 THEN -1 ELSE copy % 2 END k, avg(copy) a FROM numbers"
+                        + " WHERE id > (SELECT max(id) - 10000 FROM numbers) GROUP BY 1) t " + choice;
+        assertThat(tables.run(sql, "10%", 2)).hasSameSizeAs(tables.run(sql, null, 1));
     }
 
     @Test
