@@ -28,13 +28,9 @@ Each panel of `bench/` was asked with three analysts' filters at 10% and 1%, on 
 
 The two new ones are `biggest_movers` and `top_domains_series`, each under one analyst's filters, by the second survey of keys.
 
-**Left.**
+**Left**, beside what [the fifth pass](checks-of-samples-fifth-pass.md) took up.
 
-- An extreme is believed through a function of which nothing is known, such as `%` or `left`, as a divisor of another estimate, and against another table's column (`anExtremeThroughAnyFunction` is expected to fail).
-  Refusing all of those would also refuse `age(max(ts)) < '7 days'`, rates over a span of time, and calendars that end at `max(ts)`. That was judged on paper only.
-- A group's tie of small numbers is believed (`aTieOfSmallNumbersInEachGroup`). Ratings tie by chance (`smallNumbersMayTieByChance`), and only the group's variance, which the test does not have, tells the two apart.
 - Lone values beside several frequent ones are scaled (`theTailOfAListOfFrequentAndUniqueValues`). Setting all frequent values aside, if 100 lone rows remain, mended the test. But it refused `top_paths` of `bench/corpus` every time, which passes the limit of 2%, so it was undone.
 - Fewer lone rows than the surveys ask for are scaled (`aFewRowsThatAFilterMakesUnique`), and so are those of a series over time. They look like the thin groups of a fair panel.
-- The floor of 5 rows counts all of the answer's sampled rows, so it misses a pick in an aggregate's `FILTER`.
 - The check of luck is statistical. The third pass's 13 of 50 equal shares were not run again.
 - [Distinct counts of groups](94-biased-estimates-and-narrow-intervals.md) are as they were.

@@ -60,13 +60,19 @@ final class Reach {
         } else if (writesTimeInOrder(call)) {
             return reaches.getFirst();
         } else if (reaches.contains(Lean.CHANCE)) {
-            return Lean.CHANCE;
+            return withUnordered(call, reaches);
         } else if (call.name().equals("abs")) {
             return Lean.RISING;
         }
         return Lean.ifKnown(asKnown(call), Meaning.Kind.STATISTIC, reaching, _ -> false)
                 .map(reach -> reach == Lean.CHANCE ? Lean.NONE : reach)
                 .orElse(measuresText(call, operands) ? Lean.NONE : Lean.CHANCE);
+    }
+
+    /** What keeps no order may be the smaller digits of what does, as in {@code year * 12 + month}. */
+    private static Lean withUnordered(Call call, List<Lean> reaches) {
+        Lean first = reaches.getFirst();
+        return Set.of("+", "-").contains(call.name()) && first != Lean.NONE ? first : Lean.CHANCE;
     }
 
     /**

@@ -10,6 +10,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.sql.estimate.Caveat;
 import io.minitable.sql.estimate.Estimates;
+import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -361,6 +362,7 @@ class RareRowsTest extends OnNumbers {
                 "(max(#TIME) - min(#TIME)) / count(*) < interval '1 hour'",
                 "count(*) > 100 * (max(#DAY) - min(#DAY))",
                 "CASE WHEN min(copy) < avg(copy) - 50000 THEN avg(copy) - 50000 ELSE min(copy) END IS NOT NULL",
+                "extract(year FROM max(#TIME)) * 12 + extract(month FROM max(#TIME)) > 2026 * 12",
                 "max(copy) % 7 IS NOT NULL"
             })
     void butOneThatKeepsItsOrderOrDividesATotalIsAnswered(String test) {
@@ -483,6 +485,26 @@ class RareRowsTest extends OnNumbers {
                 "SELECT k, a FROM (SELECT CASE WHEN copy % 500 = 0 THEN -1 ELSE copy % 2 END k, avg(copy) a FROM numbers"
                         + " WHERE id > (SELECT max(id) - 10000 FROM numbers) GROUP BY 1) t " + choice;
         assertThat(tables.run(sql, "10%", 2)).hasSameSizeAs(tables.run(sql, null, 1));
+    }
+
+    @Test
+    @KnownBug(value = "two extremes that pull opposite ways are believed", failsWith = "Expecting code to raise")
+    void aDifferenceOfTwoMaxima() {
+        assertRefused(onRequests("SELECT max(status) - max(copy % 300) > 0 FROM requests GROUP BY half"), "10%");
+    }
+
+    @Test
+    @KnownBug(value = "a limit that no sampled row passes is left out", failsWith = "Expecting code to raise")
+    void theLimitsThatAMaximumPasses() {
+        assertRefused(
+                onRequests("SELECT part FROM" + LIMITS + " WHERE most < (SELECT max(status) FROM requests)"), "10%");
+    }
+
+    @Test
+    @KnownBug(value = "a window scales the one row that a maximum picks", failsWith = "Expecting code to raise")
+    void aWindowsTotalOfTheRowAtAMaximum() {
+        assertRefused(
+                "SELECT count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER () FROM numbers", "10%");
     }
 
     @Test
