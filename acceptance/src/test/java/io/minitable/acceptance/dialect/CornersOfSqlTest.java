@@ -181,6 +181,16 @@ class CornersOfSqlTest extends BesidePostgres {
 
     /** The watermark rises while the batches of rows are computed. */
     @Test
+    void base64BreaksOnlyLinesWithoutPadding() throws SQLException {
+        try (Pair pair = connect()) {
+            assertThat(
+                            pair.differences(
+                                    "SELECT encode(decode(repeat('ab', i), 'hex'), 'base64') FROM generate_series(54, 115) i ORDER BY i"))
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void aWriteReadsASystemTableOnce() throws SQLException {
         TestCluster cluster = TestCluster.shared();
         cluster.execute(

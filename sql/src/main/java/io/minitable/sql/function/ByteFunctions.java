@@ -35,7 +35,7 @@ final class ByteFunctions {
                 call -> call.fill(
                         switch (call.text(1).toLowerCase(Locale.ROOT)) {
                             case "hex" -> "lower(hex({0}))";
-                            case "base64" -> "regexp_replace(base64({0}), '.{{76}', '\\0' || chr(10), 'g')";
+                            case "base64" -> "regexp_replace(base64({0}), '.{{75}[^=]', '\\0' || chr(10), 'g')";
                             default -> throw Errors.unsupported("an encoding other than hex and base64");
                         }));
         registry.define(
