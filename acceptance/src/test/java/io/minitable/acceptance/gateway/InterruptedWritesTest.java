@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
+import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -67,6 +68,46 @@ class InterruptedWritesTest {
             cluster.restart();
         }
         assertThat(cluster.value("SELECT count(*) FROM stopped")).isEqualTo("4");
+    }
+
+    @Test
+    void writesInDoubtFollowTheirClientThroughAPooler() throws Exception {
+        requireDoubtFollows("pooled", 0);
+    }
+
+    @Test
+    @KnownBug(value = "only its own gateway knows a receipt for writes in doubt", failsWith = "the write passed")
+    void writesInDoubtFollowTheirClientToAnotherGateway() throws Exception {
+        requireDoubtFollows("spread", 1);
+    }
+
+    private static void requireDoubtFollows(String table, int gateway) throws SQLException, IOException {
+        String insert = "INSERT INTO " + table + " VALUES ";
+        cluster.execute("CREATE TABLE " + table + " (id integer PRIMARY KEY)", insert + "(0)");
+        List<LocalNode> servers = cluster.nodes(RoleName.TABLET);
+        try (Wire first = new Wire(cluster);
+                Wire second = new Wire(cluster, gateway)) {
+            assertThat(second.value("SELECT id FROM " + table)).isEqualTo("0");
+            String other = first.reported("DateStyle");
+            first.send(query("SET statement_timeout = '2s'")).readThrough('Z');
+            second.send(query("SET statement_timeout = '200ms'")).readThrough('Z');
+            servers.forEach(cluster::pause);
+            try {
+                assertThat(first.send(query(insert + "(1)")).readThrough('Z')).startsWith("40003");
+                String writer = first.reported("DateStyle");
+                PoolerTest.handOver(first, other);
+                PoolerTest.handOver(second, writer);
+                // It gives 40003 if it is sent.
+                assertThat(second.send(query(insert + "(2)")).readThrough('Z'))
+                        .as("unless the write passed the one in doubt")
+                        .isEqualTo("57014 Z");
+                assertThat(first.send(query(insert + "(3)")).readThrough('Z')).startsWith("40003");
+            } finally {
+                servers.forEach(cluster::resume);
+            }
+            second.send(query("RESET statement_timeout; DELETE FROM " + table)).readThrough('Z');
+            assertThat(second.reported("DateStyle")).isEqualTo(other);
+        }
     }
 
     private interface Attempt {

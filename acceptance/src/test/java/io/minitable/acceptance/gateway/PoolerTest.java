@@ -4,6 +4,7 @@ import static io.minitable.acceptance.gateway.Wire.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +54,56 @@ class PoolerTest {
         }
     }
 
-    private static void handOver(Wire session, String dateStyle) throws IOException {
+    @Test
+    void theLastWatermarkFollowsItsClient() throws Exception {
+        TestCluster cluster = TestCluster.shared();
+        cluster.execute("CREATE TABLE pooled (id integer PRIMARY KEY)");
+        cluster.createSamples("pooled", "100%");
+        try (Wire first = new Wire(cluster);
+                Wire second = new Wire(cluster)) {
+            String other = first.reported("DateStyle");
+            first.send(query("SELECT count(*) FROM pooled TABLESAMPLE BERNOULLI (100)"))
+                    .readThrough('Z');
+            String watermark = first.value("SHOW minitable.last_watermark");
+            String reader = first.reported("DateStyle");
+
+            handOver(second, reader);
+            assertThat(second.value("SHOW minitable.last_watermark"))
+                    .isNotEmpty()
+                    .isEqualTo(watermark);
+            handOver(first, other);
+            assertThat(first.value("SHOW minitable.last_watermark")).isEmpty();
+            // As another pooler would set it back.
+            assertThat(first.send(query("SET DateStyle TO '" + reader + "'")).readThrough('Z'))
+                    .isEqualTo("C Z");
+        }
+    }
+
+    @Test
+    void aClientsNextSessionDoesNotGoBelowItsLastWatermark() throws Exception {
+        TestCluster cluster = TestCluster.shared();
+        cluster.execute("CREATE TABLE pooled_behind (id integer PRIMARY KEY)");
+        cluster.createSamples("pooled_behind", "100%");
+        try (Wire session = new Wire(cluster)) {
+            // No table reaches this watermark, as if they were all stuck.
+            handOver(session, "ISO, MDY|100%||mark|||||9000000000000000|");
+            session.send(query("SET client_min_messages = warning")).readThrough('Z');
+            assertThat(session.send(query("SELECT count(*) FROM pooled_behind")).readThrough('Z'))
+                    .contains("N", "D");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "a pool's connect_query cannot be told from its first client's SET", failsWith = "10s")
+    void aPoolsOwnSettingsReachAClientThatStartsWithADateStyle() throws IOException {
+        try (Wire session = new Wire(TestCluster.shared())) {
+            session.send(query("SET minitable.max_staleness = '1s'")).readThrough('Z');
+            handOver(session, "ISO");
+            assertThat(session.value("SHOW minitable.max_staleness")).isEqualTo("1s");
+        }
+    }
+
+    static void handOver(Wire session, String dateStyle) throws IOException {
         if (!dateStyle.equals(session.reported("DateStyle"))) {
             assertThat(session.send(query("SET DateStyle='" + dateStyle + "';SET application_name='next';"))
                             .readThrough('Z'))

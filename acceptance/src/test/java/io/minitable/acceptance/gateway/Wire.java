@@ -34,7 +34,11 @@ final class Wire implements AutoCloseable {
     private String lastValue = "";
 
     Wire(TestCluster cluster) throws IOException {
-        socket = new Socket(InetAddress.getLoopbackAddress(), cluster.sqlPort());
+        this(cluster, 0);
+    }
+
+    Wire(TestCluster cluster, int gateway) throws IOException {
+        socket = new Socket(InetAddress.getLoopbackAddress(), cluster.sqlPort() + gateway);
         socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
         in = new DataInputStream(new FilterInputStream(socket.getInputStream()) {
             @Override

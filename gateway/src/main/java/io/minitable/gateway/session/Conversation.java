@@ -1,7 +1,9 @@
 package io.minitable.gateway.session;
 
+import com.google.common.primitives.Longs;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.PooledSettings;
 import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.RowSender;
@@ -94,7 +96,11 @@ final class Conversation {
     private void runAll(String sql) {
         prepared.remove("");
         List<Statement> statements = PooledSettings.handOver(
-                sql, Parser.parse(sql), session.settings(), message -> output.warning(new SqlState("01000"), message));
+                sql,
+                Parser.parse(sql),
+                session.settings(),
+                message -> output.warning(new SqlState("01000"), message),
+                this::takeOver);
         dispatcher.begin(StatementText.shown(sql, statements));
         if (statements.isEmpty()) {
             output.signal(Output.Signal.EMPTY_QUERY);
@@ -106,6 +112,15 @@ final class Conversation {
                 runAlone(rest.getFirst());
             }
             done += Math.max(1, together);
+        }
+    }
+
+    /** Takes on what the server keeps for a pooler's next client, whose settings are in place. */
+    private void takeOver(String receipt) {
+        session.transaction().sentWrites().exchange(receipt, services.writesInDoubt());
+        Long watermark = Longs.tryParse(session.settings().get(KnownSettings.LAST_WATERMARK));
+        if (watermark != null) {
+            session.seenWatermark().noteFromElsewhere(watermark);
         }
     }
 
@@ -248,6 +263,7 @@ final class Conversation {
             return;
         }
         dispatcher.runTimed(portal, () -> {
+            portal.finishFetch();
             List<Table.Field> columns = portal.columns();
             if (describeFirst && columns != null) {
                 output.rowDescription(columns, portal.formats());

@@ -6,6 +6,8 @@ import io.minitable.gateway.statement.Result;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.wire.Formats;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Parameters;
@@ -19,7 +21,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +31,12 @@ final class CursorCommands {
 
     private final Dispatcher dispatcher;
 
+    private final MemoryAccount memory;
     private final Portals portals;
     private final PreparedStatements prepared;
 
-    CursorCommands(Dispatcher dispatcher, Portals portals, PreparedStatements prepared) {
-
+    CursorCommands(Dispatcher dispatcher, MemoryAccount memory, Portals portals, PreparedStatements prepared) {
+        this.memory = memory;
         this.dispatcher = dispatcher;
         this.portals = portals;
         this.prepared = prepared;
@@ -95,15 +97,18 @@ final class CursorCommands {
 
     /** A count of 0 gives the current row again. */
     private Rows take(Portal cursor, long count) {
+        cursor.finishFetch();
         if (count == 0) {
             return Rows.of(cursor.current());
         }
-        AtomicLong remaining = new AtomicLong(count);
+        FetchedRows rows = new FetchedRows(rowsOf(cursor), count, memory.claim(Use.KEPT));
+        cursor.promiseTo(rows);
+        return rows;
+    }
+
+    private Rows rowsOf(Portal cursor) {
         AtomicReference<@Nullable Object @Nullable []> row = new AtomicReference<>();
         return () -> {
-            if (remaining.getAndDecrement() <= 0) {
-                return null;
-            }
             dispatcher.run(cursor, () -> row.set(cursor.next()));
             return row.get();
         };
@@ -113,7 +118,9 @@ final class CursorCommands {
         if (name == null) {
             portals.closeAll();
         } else {
-            portals.discard(portals.get(name));
+            Portal cursor = portals.get(name);
+            cursor.finishOpenFetch();
+            portals.discard(cursor);
         }
     }
 

@@ -65,7 +65,7 @@ final class Dispatcher {
         this.activity = activity;
         this.portals = portals;
         this.sessionCommands = new SessionCommands(session, portals, prepared);
-        this.cursorCommands = new CursorCommands(this, portals, prepared);
+        this.cursorCommands = new CursorCommands(this, services.memory(), portals, prepared);
     }
 
     Prepared prepare(Statement statement, List<PgType> declared, String shownText, int textLength) {

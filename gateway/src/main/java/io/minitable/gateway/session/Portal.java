@@ -3,6 +3,7 @@ package io.minitable.gateway.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Result;
@@ -27,6 +28,8 @@ final class Portal implements AutoCloseable {
     private @Nullable List<Table.Field> columns;
     private @Nullable Result result;
     private @Nullable Object @Nullable [] current;
+    private @Nullable FetchedRows lastFetch;
+    private boolean hasEnded;
     private boolean closed;
     private boolean isDeclared;
 
@@ -111,16 +114,40 @@ final class Portal implements AutoCloseable {
 
     @Nullable
     Object @Nullable [] next() {
-        if (closed) {
+        if (hasEnded) {
             return null;
+        }
+        if (closed) {
+            throw new SqlState("34000").error("the cursor was closed before these rows were read");
         }
         cancellation.check();
         @Nullable Object[] row = requireNonNull(result).rows().next();
         current = row;
         if (row == null) {
+            hasEnded = true;
             close();
         }
         return row;
+    }
+
+    /** Notes that its next rows are promised to this FETCH. */
+    void promiseTo(FetchedRows fetch) {
+        lastFetch = fetch;
+    }
+
+    /** Goes past the rows of the last FETCH, which its client may have read only in part. */
+    void finishFetch() {
+        if (lastFetch != null) {
+            lastFetch.setAside();
+            lastFetch = null;
+        }
+    }
+
+    /** Before it is closed: lets the last FETCH keep its rows, if they can still be read. */
+    void finishOpenFetch() {
+        if (lastFetch != null && lastFetch.isOpen()) {
+            finishFetch();
+        }
     }
 
     /** The row that was taken last. There is none before the first, and after the end. */

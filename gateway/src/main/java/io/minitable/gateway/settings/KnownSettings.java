@@ -132,7 +132,7 @@ public final class KnownSettings {
     }
 
     private static String dateStyle(String value) {
-        if (!value.matches("(?i)(?: *+(?:iso|mdy|us) *+,?){1,2}")) {
+        if (!value.matches("(?i)(?: *+(?:iso|mdy|us) *+,?){1,2}" + PooledSettings.SUFFIX_WITHOUT_SETTINGS)) {
             throw Setting.allowed("Only ISO, MDY is supported.");
         }
         return "ISO, MDY";

@@ -54,6 +54,7 @@ public final class SessionSettings {
     private Snapshot current = new Snapshot(Map.of(), Map.of());
     private Consumer<Snapshot> roomCheck = _ -> {};
     private boolean unreportedChanges = true;
+    private String receipt = "";
     private boolean isIsolationFixed;
     private @Nullable Parsed parsed;
 
@@ -92,7 +93,17 @@ public final class SessionSettings {
 
     /** Sets one of the values that only the server can change. */
     public void publish(String name, String value) {
-        initial.put(name, value);
+        unreportedChanges |= !value.equals(initial.put(name, value));
+    }
+
+    /** Sets the receipt for the session's writes in doubt, which a pooler keeps for its client. */
+    public void reportReceipt(String value) {
+        unreportedChanges |= !value.equals(receipt);
+        receipt = value;
+    }
+
+    String receipt() {
+        return receipt;
     }
 
     /** A null value is the initial one. */
@@ -189,7 +200,7 @@ public final class SessionSettings {
         if (unreportedChanges) {
             unreportedChanges = false;
             for (Setting setting : KnownSettings.REPORTED) {
-                String value = PooledSettings.reported(setting.name(), get(setting.name()), current.session());
+                String value = PooledSettings.reported(setting.name(), get(setting.name()), this);
                 if (!value.equals(reported.put(setting.name(), value))) {
                     report.accept(setting.name(), value);
                 }

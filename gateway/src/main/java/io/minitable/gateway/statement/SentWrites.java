@@ -26,13 +26,14 @@ public final class SentWrites {
 
     private static final Duration GRACE = Duration.ofSeconds(1);
 
-    private record Batch(Table table, List<Key> keys, List<CompletableFuture<WriteResult>> results) {
+    record Batch(Table table, List<Key> keys, List<CompletableFuture<WriteResult>> results) {
         boolean isSettled() {
             return results.stream().noneMatch(SentWrites::mayYetApply);
         }
     }
 
     private final List<Batch> batches = new ArrayList<>();
+    private String receipt = "";
 
     /** Notes writes that were just given to the client, and returns their results. */
     public List<CompletableFuture<WriteResult>> add(
@@ -42,7 +43,28 @@ public final class SentWrites {
         return results;
     }
 
-    public void forgetSettled() {
+    /** Leaves those that are unsettled with the gateway, and returns their receipt. It is empty if there are none. */
+    public String deposit(WritesInDoubt shared) {
+        if (!areSettled()) {
+            receipt = receipt.isEmpty() ? shared.newReceipt() : receipt;
+            shared.keep(receipt, batches);
+        } else if (!receipt.isEmpty()) {
+            shared.forget(receipt);
+            receipt = "";
+        }
+        return receipt;
+    }
+
+    /** Gives these up for the writes of the session's next client, which holds this receipt. */
+    public void exchange(String next, WritesInDoubt shared) {
+        if (!next.equals(receipt)) {
+            receipt = next;
+            batches.clear();
+            batches.addAll(shared.find(next));
+        }
+    }
+
+    private void forgetSettled() {
         batches.removeIf(Batch::isSettled);
     }
 

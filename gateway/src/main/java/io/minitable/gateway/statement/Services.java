@@ -21,6 +21,7 @@ public record Services(
         SpoolSpace spools,
         MemoryAccount memory,
         KeyLocks keyLocks,
+        WritesInDoubt writesInDoubt,
         OpenSessions sessions,
         SlowStatements slowStatements,
         GatewayMeters meters,

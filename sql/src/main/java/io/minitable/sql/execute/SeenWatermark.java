@@ -6,6 +6,8 @@ import java.util.Set;
 
 /** The highest watermark that one connection has been given. Its later reads do not go below that, on any table. */
 public final class SeenWatermark {
+    private static final long NO_TABLE = -1;
+
     private long highest = Long.MIN_VALUE;
     private Set<Long> tablesThere = Set.of();
 
@@ -18,6 +20,13 @@ public final class SeenWatermark {
 
     long highest() {
         return highest;
+    }
+
+    /** For a watermark that a pooler's client was given on another connection, by tables that are not known. */
+    public void noteFromElsewhere(long watermark) {
+        if (watermark > highest) {
+            note(watermark, Set.of(NO_TABLE));
+        }
     }
 
     void note(long watermark, Collection<Long> tableIds) {
