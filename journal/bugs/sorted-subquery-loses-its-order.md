@@ -30,11 +30,11 @@ source itself. Where rows are dropped on the way up, it tries four times as many
 queries for each trial, and a few times the work if the limit is never filled. It was not timed. A recursion with no condition gets its order in this way too.
 
 **Mended later.** The rows of a correlated recursion had no numbers, since DuckDB would count them only after it has parted them by outer row, with an unstable sort. Each now draws a number from a counter as it leaves the recursion. A column for the depth lost: it changes what `UNION` takes for a duplicate.
-200,000 recursions of ten rows took 3.8 s with the counter and 1.1 s before, in one run each on a busy machine.
+200,000 recursions of ten rows took 3.8 s with the counter and 1.1 s before, in one run each on a busy machine. That [was not enough](filtered-recursion-loses-its-order.md).
 A condition with `random()` stopped the trials. If each row draws for itself, they now look for four times the wanted rows and 300 more, after which the real run has too few with a chance below 10⁻⁴⁰.
 
 **Left.** The order that PostgreSQL's planner chooses is not kept: that of groups, of partitions, and of a join that is not lateral. Such a join of series gets no numbers, so that a limit still ends it.
-A trial proves nothing if rows share a random number, as through a subquery, or if too few pass, so such a query reads its source to the end. So does a cursor that has no limit.
+A trial proves nothing if rows share a random number, as through a subquery, or if too few pass, so such a query reads its source to the end (`EndlessSourcesTest`, expected to fail). So does a cursor that has no limit.
 A limit in a correlated subquery never ended its source, in any release: DuckDB makes a window of it, and a trial has no outer row to try (`EndlessSourcesTest`, expected to fail).
 
 **Tests.** `EndlessSourcesTest`. `OuterRowsTest` and `CarriedOrderTest` combine sources, steps and consumers by a seed, beside PostgreSQL. `OuterRowsTest`'s test of windows over an uncorrelated sort, and `CarriedOrderTest`'s of an endless join, passed before the fixes too.

@@ -32,6 +32,7 @@ class CancellingTermsTest extends BesidePostgres {
                 "SELECT sum((id + 1e18 + (random() * 0)::int) / 2.0 * (1 - id % 2 * 2))::int FROM fees",
                 "SELECT sum((id + 1e18) / 2.0 * (1 - id % 2 * 2)) FILTER (WHERE random() < 2)::int FROM fees",
                 "SELECT (sum(CASE WHEN random() < 2 THEN (id + 1e18) / 2.0 * (1 - id % 2 * 2) END) OVER ())::int FROM fees LIMIT 1",
+                "SELECT sum((id + 1e18 + (SELECT (random() * 0)::int + id - id)) / 2.0 * (1 - id % 2 * 2))::int FROM fees",
                 "SELECT sum(greatest((id + 1e18) / 2.0 - 5e17, 100))::int FROM fees",
                 "SELECT zone, sign(sum((SELECT (rate - 1) / 4 FROM fee_rates r WHERE r.zone = f.zone))) FROM fees f GROUP BY 1",
                 "SELECT cardinality(array_remove(array_agg(nullif(zone, 0) / 10.0), NULL)) FROM fees",
@@ -84,6 +85,10 @@ class CancellingTermsTest extends BesidePostgres {
                 "SELECT (SELECT s / 7) FROM # LIMIT 1",
                 "SELECT lag(s) OVER (ORDER BY zone) / 7 FROM # ORDER BY zone DESC LIMIT 1",
                 "WITH w AS (SELECT * FROM #) SELECT a.s / 7 FROM w a, w b LIMIT 1",
+                "SELECT stddev(price / 7 + 100000 - 99999) FROM fees",
+                "SELECT stddev(price / 7 + 100000 - 99999) / 7 FROM fees",
+                "SELECT variance(price / 7 + 100000 - 99999) / 7 FROM fees",
+                "SELECT (SELECT stddev(price / 7 + 100000 - 99999) FROM fees) / 7",
                 "SELECT exp(sum(ln(1 + (price - cost) / 1000))) - 1 FROM fees"
             })
     void arithmeticOnACutNumericShowsOnlyRightDigits(String written) throws SQLException {
@@ -95,6 +100,19 @@ class CancellingTermsTest extends BesidePostgres {
     @KnownBug(value = "a root loses the size of logarithms that cancel inside it", failsWith = "the error of")
     void aRootOfLogarithmsThatCancelShowsOnlyRightDigits() throws SQLException {
         assertOnlyRightDigits("SELECT sqrt(ln(price + 1.0001) - ln(price + 1)) FROM fees WHERE id = 200");
+    }
+
+    @Test
+    @KnownBug(value = "a sum without exact digits loses its size when it is passed on", failsWith = "the error of")
+    void arithmeticOnADistinctSumShowsOnlyRightDigits() throws SQLException {
+        assertOnlyRightDigits(
+                "SELECT (SELECT sum(DISTINCT ((id % 2 * 2 - 1) * 100000 + id) / 3.0) FROM fees WHERE id < 8) / 7");
+    }
+
+    @Test
+    @KnownBug(value = "a difference that calls random() outside a sum is not checked", failsWith = "the error of")
+    void aDifferenceOfRandomTermsShowsOnlyRightDigits() throws SQLException {
+        assertOnlyRightDigits("SELECT (id + 1e9 + (random() * 0)::int) / 8.0 / 5 - 25000000 FROM fees WHERE id = 7");
     }
 
     private static void assertOnlyRightDigits(String sql) throws SQLException {

@@ -147,8 +147,9 @@ final class LostSizes {
         boolean isSum = name.matches("sum|avg");
         boolean isSpread = Aggregates.SPREADS.contains(name);
         boolean computes = isSum || isSpread || name.matches("[-+*/%]|ln|log|sqrt|exp|power");
-        Set<Term> passed =
-                isSum || TermSizes.follows(value) ? found : without(found, computes ? Size.LOST : Size.LEFT_BEHIND);
+        Set<Term> passed = isSum || isSpread || TermSizes.follows(value)
+                ? found
+                : without(found, computes ? Size.LOST : Size.LEFT_BEHIND);
         if (computes) {
             computedWith.addAll(passed);
         }

@@ -1,6 +1,5 @@
 package io.minitable.sql.emit;
 
-import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;
@@ -70,7 +69,10 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
                                 new Placed(new Limit(found.sorted(), limit.count(), limit.offset()), found.order));
             case Recursion recursion
             when ofAnyRows && canEnd(recursion) ->
-                Optional.of(isCorrelated(recursion) ? ticked(recursion) : asTheyCome(recursion));
+                Optional.of(
+                        isCorrelated(recursion)
+                                ? new StampRounds(variables, this).apply(recursion)
+                                : asTheyCome(recursion));
             case Windowing windowing -> windowed(windowing);
             case Filter filter ->
                 placed(filter.input())
@@ -249,14 +251,6 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
 
     private Placed numbered(Relation rows) {
         return placed(rows).orElseGet(() -> asTheyCome(rows));
-    }
-
-    /** DuckDB yields the rounds of all outer rows together, and a window would part them by an unstable sort before it counts. */
-    private Placed ticked(Recursion recursion) {
-        Binding tick = variables.bind(
-                "tick",
-                new Scalar.Raw("CAST(" + JavaFunction.TICK.sql("''") + " AS BIGINT)", List.of(), SqlType.BIGINT));
-        return new Placed(Widening.with(recursion, List.of(tick)), List.of(ascending(tick.variable())));
     }
 
     private Placed asTheyCome(Relation rows) {

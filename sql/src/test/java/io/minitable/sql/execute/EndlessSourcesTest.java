@@ -90,6 +90,21 @@ class EndlessSourcesTest extends OnCrawlTables {
                 .isEqualTo("2 3");
     }
 
+    @ParameterizedTest
+    @KnownBug(
+            value = "a trial proves nothing if rows share a random number, or few pass",
+            failsWith = "division by zero")
+    @ValueSource(
+            strings = {
+                "(SELECT (random() > 2)::int) NOT IN (SELECT hits FROM events)",
+                "(random() > 2)::int IN (SELECT hits + 7 FROM events)"
+            })
+    void aLimitEndsASourceThatNoTrialCanMeasure(String rest) {
+        assertThat(firstColumn(
+                        "SELECT n FROM generate_series(1, 300000) n WHERE n + 0 / (300000 - n) + " + rest + " LIMIT 1"))
+                .isEqualTo("7");
+    }
+
     private static String firstColumn(String query) {
         return tables.run(query, null, 2).stream()
                 .map(row -> String.valueOf(row.getFirst()))

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.testing.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link LocalTables} runs a query once, so it fails where a gateway would run it again with exact digits. */
 class FirstRunsTest extends OnCrawlTables {
@@ -11,6 +13,18 @@ class FirstRunsTest extends OnCrawlTables {
     void doublesRoundAnAverageOfLogarithmsThatIsFarFromABoundary() {
         assertThat(tables.run("SELECT round(avg(ln(cost + 1.01) - ln(cost + 1)), 2) FROM docs", "100%", 2))
                 .hasToString("[[0.00]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "stddev(bytes / (cost + 1) - 1)",
+                "stddev_pop(bytes / 1000.0 - 0.2)",
+                "var_pop(bytes / (cost + 1) - 1)",
+                "stddev(cost / 7 + 200 - 0.2)"
+            })
+    void doublesGiveTheSpreadOfADifference(String spread) {
+        assertThat(tables.run("SELECT " + spread + " FROM docs", null, 2)).hasSize(1);
     }
 
     @Test

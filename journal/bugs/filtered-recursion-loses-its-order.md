@@ -1,0 +1,18 @@
+# A filtered, correlated recursion loses its order
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `(WITH RECURSIVE r (n) AS (SELECT g UNION ALL SELECT n / 2 FROM r WHERE n > 0) SELECT n FROM r WHERE n < 10 LIMIT 1)` was wrong for 36 of 100 outer rows.
+`ARRAY(…)` and `string_agg` had the same disorder. With 50 outer rows, or without the filter, all were right.
+
+**Cause.** Each row drew a number from a counter as it left the recursion. DuckDB may run a filter first, and holds back the chunks that a filter has thinned, so early rounds could draw late.
+That fits the tester's controls; the engine's plan was not read. Nothing kept the order within a round either.
+
+**Fix.** The rows draw their numbers inside the recursion, and carry them out (`StampRounds`). Where the first part or the step has an order of its own, as from `unnest`, each round is numbered in that order.
+A plain column would change what `UNION` takes for a duplicate, so the number is carried in an interval that equals zero.
+
+**Cost.** Not measured. A recursion whose rounds have an order of their own runs two or three windows in each round.
+
+**Left.** The order within a round that PostgreSQL's planner chooses, as that of a join with a table, is not kept.
+
+**Tests.** `CorrelatedRecursionTest`.
