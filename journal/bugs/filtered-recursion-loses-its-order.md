@@ -11,8 +11,11 @@ That fits the tester's controls; the engine's plan was not read. Nothing kept th
 **Fix.** The rows draw their numbers inside the recursion, and carry them out (`StampRounds`). Where the first part or the step has an order of its own, as from `unnest`, each round is numbered in that order.
 A plain column would change what `UNION` takes for a duplicate, so the number is carried in an interval that equals zero.
 
+Review found three more of the kind. A correlated step that only a set ends, as `generate_series` does, got no numbers. The groups that finish a `UNION` of rows with `jsonb` dropped the order, and now keep that of their first rows.
+And `array_agg` of an uncorrelated recursion had a round's rows out of order if its step has a set, so that is stamped too.
+
 **Cost.** Not measured. A recursion whose rounds have an order of their own runs two or three windows in each round.
 
-**Left.** The order within a round that PostgreSQL's planner chooses, as that of a join with a table, is not kept.
+**Left.** The order within a round that PostgreSQL's planner chooses, as that of a join with a table, is not kept. Nor is that of an uncorrelated recursion whose rows are only streamed to the client, where a limit must be able to end it.
 
 **Tests.** `CorrelatedRecursionTest`.

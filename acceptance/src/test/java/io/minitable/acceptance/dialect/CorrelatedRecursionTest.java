@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,6 +27,8 @@ class CorrelatedRecursionTest extends BesidePostgres {
                 "SELECT 1 UNION SELECT n * 3 % (g % 31 + 2) FROM r",
                 "SELECT unnest(ARRAY[g, 7, g / 3]) UNION ALL SELECT (SELECT n / 3) FROM r WHERE n > 0",
                 "SELECT g UNION ALL SELECT m FROM r, unnest(ARRAY[n / 9, n / 5]) m WHERE n > 0",
+                "SELECT g % 200 UNION ALL SELECT generate_series(n - 30, n / 2, -50) FROM r",
+                "SELECT g, '{}'::jsonb UNION SELECT n / 2, doc FROM (SELECT * FROM r) q (n, doc)",
                 "SELECT g UNION SELECT unnest(ARRAY[n / 3, n / 2, n / 4]) FROM r"
             })
     void theRowsComeAsInPostgres(String rounds) throws SQLException {
@@ -38,6 +41,16 @@ class CorrelatedRecursionTest extends BesidePostgres {
                             .isEmpty();
                 }
             }
+        }
+    }
+
+    @Test
+    void aRoundKeepsItsOrderWithoutAnOuterRow() throws SQLException {
+        try (Pair both = connect()) {
+            assertThat(both.differences(
+                            "WITH RECURSIVE r (n) AS (SELECT 90 UNION ALL SELECT m FROM r, unnest(ARRAY[n / 9, n / 2]) m WHERE n > 0)"
+                                    + " SELECT array_agg(n) FROM r"))
+                    .isEmpty();
         }
     }
 }

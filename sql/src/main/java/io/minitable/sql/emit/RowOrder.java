@@ -5,6 +5,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Limit;
@@ -70,9 +71,12 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
             case Recursion recursion
             when ofAnyRows && canEnd(recursion) ->
                 Optional.of(
-                        isCorrelated(recursion)
+                        isCorrelated(recursion) || placed(recursion.step()).isPresent()
                                 ? new StampRounds(variables, this).apply(recursion)
                                 : asTheyCome(recursion));
+            case Aggregation groups
+            when !groups.keys().isEmpty() && groups.groupingSets().isEmpty() && isUnionOfRounds(groups.input()) ->
+                Optional.of(byFirstRows(groups));
             case Windowing windowing -> windowed(windowing);
             case Filter filter ->
                 placed(filter.input())
@@ -132,7 +136,24 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
     /** One that tests nothing is ended by a limit above it, which a sort would never reach. */
     private static boolean canEnd(Recursion recursion) {
         return !recursion.all()
-                || Trees.contains(recursion.step(), operator -> operator instanceof Filter || operator instanceof Join);
+                || Trees.contains(recursion.step(), operator -> operator instanceof Filter || operator instanceof Join)
+                || (isCorrelated(recursion) && Trees.contains(recursion.step(), Unnest.class::isInstance));
+    }
+
+    private static boolean isUnionOfRounds(Relation rows) {
+        return rows instanceof Project project
+                ? isUnionOfRounds(project.input())
+                : rows instanceof Recursion recursion && !recursion.all();
+    }
+
+    /** Where equal values can differ in their text, as those of {@code jsonb} do, groups finish the work of a recursion's {@code UNION}. */
+    private Placed byFirstRows(Aggregation groups) {
+        Placed input = new RowOrder(variables, true).numbered(groups.input());
+        Binding first = variables.bind(
+                "number", Scalars.aggregate("min", input.order.getFirst().value()));
+        return new Placed(
+                new Aggregation(input.rows, groups.keys(), List.of(), Trees.append(groups.aggregates(), first)),
+                List.of(ascending(first.variable())));
     }
 
     private static boolean isUnionAll(Relation rows) {

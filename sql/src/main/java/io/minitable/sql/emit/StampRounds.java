@@ -19,7 +19,7 @@ import io.minitable.sql.type.SqlType;
 import java.util.List;
 
 /**
- * Numbers the rows of a correlated recursion as its rounds make them. Above it is too late: DuckDB runs the rounds of all outer rows
+ * Numbers the rows of a recursion as its rounds make them. Above a correlated one is too late: DuckDB runs the rounds of all outer rows
  * together, holds back rows that a filter has thinned, and parts them by an unstable sort before a window counts them.
  *
  * <p>A row carries its number in a <em>stamp</em>, an interval such as {@code 3 days -72 hours}. All stamps are equal, so that
