@@ -21,6 +21,7 @@ import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.Mutations;
 import io.minitable.tablet.state.Overrun;
+import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.state.WriteResult;
 import java.time.Duration;
 import java.time.Instant;
@@ -115,6 +116,10 @@ public final class WriteService {
         Replica replica = replicas.serving(request.getTabletId());
         if (replica == null || replica.tableId() != request.getTableId() || !replica.leading()) {
             return CompletableFuture.completedFuture(redirect(request));
+        }
+        if (replica.isSealed()) {
+            // Its replicas are being destroyed, which would leave an entry in doubt.
+            throw counted(Tablet.sealedError());
         }
         if (request.getFirstSentTimestamp() == 0) {
             return CompletableFuture.completedFuture(tooOld(replica));
