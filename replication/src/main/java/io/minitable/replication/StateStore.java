@@ -35,7 +35,8 @@ public interface StateStore<R> {
 
     /**
      * The last resort of a group that has no machine here, and none to be had from its members: makes one of what is left of a store
-     * that was damaged. It is durable, and the log continues it. The future does not fail.
+     * that was damaged. It is durable, and the log continues it. The future does not fail. It is also called if the group has a machine
+     * that is too old for its log. That one stays, and the store may only keep the entries.
      */
     default CompletableFuture<Optional<StateMachine<R>>> mend(long groupId, HeldEntries log, List<NodeRef> members) {
         return CompletableFuture.completedFuture(Optional.empty());

@@ -222,7 +222,7 @@ final class CatchUp<R> {
 
     /** Every member may have lost its state, each to damage in another place. A try can be long, so each pause is twice the last. */
     private void mendIfStranded() {
-        if (replica.applier().machine() != null
+        if (replica.applier().hasState()
                 || isTransferring()
                 || log.isBlank()
                 || log.damage().exists()) {
@@ -251,8 +251,7 @@ final class CatchUp<R> {
     }
 
     boolean isStranded() {
-        return replica.applier().machine() == null
-                && fresh().noneMatch(peer -> peer.snapshotIndex() >= log.baseIndex());
+        return !replica.applier().hasState() && fresh().noneMatch(peer -> peer.snapshotIndex() >= log.baseIndex());
     }
 
     private void complain() {

@@ -459,7 +459,7 @@ final class Replica<R> implements ReplicatedGroup<R> {
                         || log.damage().exists());
     }
 
-    /** Whether it has no machine, and no member offers one. */
+    /** Whether it has no machine that its log continues, and no member offers one. */
     boolean isStranded() {
         return catchUp.isStranded();
     }

@@ -9,6 +9,7 @@ import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.replication.HeldEntries;
+import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -107,7 +109,7 @@ public final class Abandonments {
         withdraw(replica, request);
     }
 
-    /** A replica whose store was damaged has its latest writes only in its log. */
+    /** A replica whose store was damaged, or is too old for its log, has its latest writes only in its log. */
     private CompletableFuture<Void> keepLog(long tabletId, HeldEntries log) {
         return replicas.keepLog(tabletId, log).exceptionallyCompose(failure -> {
             LOG.warn(
@@ -123,8 +125,17 @@ public final class Abandonments {
     }
 
     private void withdraw(Replica replica, AbandonReplicaRequest request) {
+        Optional<HeldEntries> unreached = host.group(replica.id())
+                .filter(group -> !group.status().hasState())
+                .map(ReplicatedGroup::entries)
+                .filter(log -> log.lastIndex() > log.baseIndex());
         replica.withdraw();
-        host.withdraw(replica.id(), () -> finish(replica, request));
+        host.withdraw(
+                replica.id(),
+                () -> unreached
+                        .map(log -> keepLog(replica.id(), log))
+                        .orElseGet(Futures::done)
+                        .thenCompose(_ -> finish(replica, request)));
     }
 
     private CompletableFuture<Void> finish(Replica replica, AbandonReplicaRequest request) {

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Copies the log of a replica that has no state into the damaged stores. A store lacks all that it had not flushed, and all that
+ * Copies the log of a replica that has no state, or one too old for the log, into the damaged stores. A store lacks all that it had not flushed, and all that
  * came after it, so the log may be the only copy of those writes.
  */
 final class LogKeeper {

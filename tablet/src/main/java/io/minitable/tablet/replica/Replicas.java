@@ -339,7 +339,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         return mender.mend(groupId, log, members);
     }
 
-    /** Copies the log of a replica that has no state to the damaged stores, if there are any. */
+    /** Copies the log of a replica that has no usable state to the damaged stores, if there are any. */
     CompletableFuture<Void> keepLog(long tabletId, HeldEntries log) {
         return mender.keepLog(tabletId, log);
     }

@@ -67,7 +67,7 @@ public interface Store extends StoreReader, AutoCloseable {
     /** Sets the contents aside and starts empty. Snapshots and cursors that are open fail from now on. */
     void reset();
 
-    /** Opens, for reading, those that were set aside and can be opened, the latest first. It blocks. */
+    /** Opens, for reading, those that were set aside, the latest first. Every read fails in one that cannot be opened. It blocks. */
     default List<DamagedStore> openSetAside() {
         return List.of();
     }

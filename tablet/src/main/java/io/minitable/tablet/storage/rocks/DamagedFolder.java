@@ -3,28 +3,17 @@ package io.minitable.tablet.storage.rocks;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
-import io.minitable.core.DurableFiles;
-import io.minitable.core.MinitableException;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.tablet.storage.DamagedStore;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.StoreCursor;
-import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -36,11 +25,10 @@ import org.rocksdb.SstFileReaderIterator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A damaged RocksDB, which is only read. Kept entries lie beside its files, in {@code logs/TABLET/FIRST-INDEX.gz}. */
+/** A damaged RocksDB, which is only read. */
 record DamagedFolder(
         Path folder, RocksDatabase database, @Nullable RebuiltManifest rebuilt) implements DamagedStore {
     private static final Logger LOG = LoggerFactory.getLogger(DamagedFolder.class);
-    private static final String SUFFIX = ".gz";
 
     @Override
     public boolean isRebuilt() {
@@ -99,53 +87,12 @@ record DamagedFolder(
 
     @Override
     public void keepEntries(long tabletId, List<GroupEntry> entries) {
-        ByteArrayOutputStream content = new ByteArrayOutputStream();
-        try {
-            try (OutputStream out = new GZIPOutputStream(content)) {
-                for (GroupEntry entry : entries) {
-                    entry.writeDelimitedTo(out);
-                }
-            }
-            // A folder that the operator has deleted must not come back.
-            if (DamagedStores.isOne(folder)) {
-                String name = "%019d%s".formatted(entries.getFirst().getIndex(), SUFFIX);
-                DurableFiles.replace(DurableFiles.createFolders(logOf(tabletId)).resolve(name), content.toByteArray());
-            }
-        } catch (IOException e) {
-            throw MinitableException.ofDisk("writing " + logOf(tabletId), e);
-        }
+        new KeptLogs(folder).add(tabletId, entries);
     }
 
     @Override
     public Stream<List<GroupEntry>> keptEntries(long tabletId) {
-        if (Files.notExists(logOf(tabletId))) {
-            return Stream.empty();
-        }
-        try (Stream<Path> files = Files.list(logOf(tabletId))) {
-            return files.filter(file -> file.toString().endsWith(SUFFIX)).sorted().toList().stream()
-                    .map(DamagedFolder::entriesIn);
-        } catch (IOException e) {
-            throw MinitableException.ofDisk("listing " + logOf(tabletId), e);
-        }
-    }
-
-    private static List<GroupEntry> entriesIn(Path file) {
-        try (InputStream stored = Files.newInputStream(file);
-                InputStream in = new BufferedInputStream(new GZIPInputStream(stored))) {
-            List<GroupEntry> entries = new ArrayList<>();
-            for (GroupEntry entry = GroupEntry.parseDelimitedFrom(in);
-                    entry != null;
-                    entry = GroupEntry.parseDelimitedFrom(in)) {
-                entries.add(entry);
-            }
-            return entries;
-        } catch (IOException e) {
-            throw MinitableException.ofDisk("reading " + file, e);
-        }
-    }
-
-    private Path logOf(long tabletId) {
-        return folder.resolve("logs").resolve(Long.toString(tabletId));
+        return new KeptLogs(folder).read(tabletId);
     }
 
     @Override

@@ -103,6 +103,7 @@ public final class DamagedStores {
                 opened.add(openAsListed(folder));
             } catch (StoreException e) {
                 LOG.warn("{} cannot be opened: {}", folder, e.getMessage());
+                opened.add(new UnopenedFolder(folder));
             }
         }
         return opened;
