@@ -53,6 +53,7 @@ class TabletPlacementTest {
 
         cluster.assertRefused(client.moveTablet(999, "t1", "t2"), SqlState.UNDEFINED_OBJECT);
         cluster.assertRefused(client.moveTablet(id, held.get(0), "nobody"), SqlState.UNDEFINED_OBJECT);
+        cluster.assertRefused(client.moveTablet(id, "nobody", held.get(0)), SqlState.UNDEFINED_OBJECT);
         cluster.assertRefused(client.moveTablet(id, held.get(0), held.get(1)), SqlState.INVALID_PARAMETER_VALUE);
         cluster.assertRefused(client.moveTablet(id, held.get(0), "gateway"), SqlState.INVALID_PARAMETER_VALUE);
         cluster.assertRefused(client.moveTablet(id, "gateway", spareFor(tablet)), SqlState.INVALID_PARAMETER_VALUE);

@@ -4,6 +4,7 @@ import static io.minitable.acceptance.control.LoadedCluster.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import java.nio.file.Path;
 import java.util.Map;
@@ -92,6 +93,24 @@ class OperationsTest {
 
             patiently().until(() -> cluster.value(tablets).equals("1"));
             assertThat(cluster.value("SELECT sum(id) FROM events")).isEqualTo("49955");
+        }
+    }
+
+    @Test
+    void aLightTableStaysLightWithoutControllers() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3, 1, Map.of("gateway.max_scan_tablets", "1"))) {
+            cluster.execute(
+                    "CREATE TABLE events (id bigint PRIMARY KEY)",
+                    "INSERT INTO events SELECT generate_series(1, 100)",
+                    "CALL minitable.split_tablet('events', '50')");
+            String count = "SELECT count(*) FROM events";
+            patiently().until(() -> cluster.value(count).equals("100"));
+
+            cluster.nodes(RoleName.CONTROLLER).forEach(cluster::kill);
+            // The gateway asks for the size again after two seconds.
+            Thread.sleep(2_500);
+
+            assertThat(cluster.value(count)).isEqualTo("100");
         }
     }
 

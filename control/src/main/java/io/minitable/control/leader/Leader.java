@@ -291,6 +291,12 @@ public final class Leader {
             return CompletableFuture.completedFuture(Operation.done());
         }
         if (decided.isEmpty() && beginsAtOnce(request) && !term.state().orders().isOpen(requestId)) {
+            if (request.hasMoveTablet() && term.state().orders().isMet(request)) {
+                // A mistyped source holds nothing either.
+                var _ = term.state()
+                        .nodes()
+                        .requireNamed(request.getMoveTablet().getFromNode());
+            }
             return term.log()
                     .propose(ControlCommand.newBuilder().setOpenOrder(request))
                     .thenCompose(_ -> answer(request, endNanos));

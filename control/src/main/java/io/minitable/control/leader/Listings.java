@@ -21,8 +21,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -65,12 +67,20 @@ final class Listings {
                     .map(entry ->
                             tablets.status(entry.getTablet().getTabletId()).report())
                     .toList();
-            if (reports.stream().allMatch(TabletReport::getMeasured)) {
-                response.setTableBytes(
-                        reports.stream().mapToLong(TabletReport::getBytes).sum());
-            }
+            sizeOf(reports).ifPresent(response::setTableBytes);
         }
         return response.build();
+    }
+
+    /** Tablets that are not measured count as average ones, unless they are the most. */
+    static OptionalLong sizeOf(List<TabletReport> reports) {
+        LongSummaryStatistics known = reports.stream()
+                .filter(TabletReport::getMeasured)
+                .mapToLong(TabletReport::getBytes)
+                .summaryStatistics();
+        return 2 * known.getCount() < reports.size()
+                ? OptionalLong.empty()
+                : OptionalLong.of(Math.round(known.getAverage() * reports.size()));
     }
 
     List<TabletRoute> routes(long tableId) {

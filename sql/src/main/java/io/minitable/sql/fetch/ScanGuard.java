@@ -1,11 +1,13 @@
 package io.minitable.sql.fetch;
 
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.LocateRequest;
+import io.minitable.protocol.LocateResponse;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Cluster;
@@ -19,11 +21,14 @@ import java.util.concurrent.CompletableFuture;
 final class ScanGuard {
     private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration SIZE_LIFETIME = Duration.ofSeconds(2);
+    private static final int REMEMBERED_TABLES = 10_000;
 
     private final ControllerChannel controllers;
     private final int maxTablets;
     private final long freeBytes;
     private final int maxSmallRows;
+    private final Cache<Long, Long> lastBytesByTable =
+            CacheBuilder.newBuilder().maximumSize(REMEMBERED_TABLES).build();
     private final LoadingCache<Long, CompletableFuture<Boolean>> lightByTable =
             CacheBuilder.newBuilder().expireAfterWrite(SIZE_LIFETIME).build(CacheLoader.from(this::isLight));
 
@@ -39,7 +44,7 @@ final class ScanGuard {
         return maxTablets;
     }
 
-    /** A table whose size is not known is taken for heavy. */
+    /** A table whose size is not known is taken for what it last was, or else for heavy. */
     private CompletableFuture<Boolean> isLight(long tableId) {
         LocateRequest request = LocateRequest.newBuilder()
                 .setTableId(tableId)
@@ -47,8 +52,14 @@ final class ScanGuard {
                 .build();
         return controllers
                 .call(RoutingMethods.LOCATE, request, SIZE_TIMEOUT)
-                .thenApply(response -> response.hasTableBytes() && response.getTableBytes() < freeBytes)
-                .exceptionally(_ -> false);
+                .exceptionally(_ -> LocateResponse.getDefaultInstance())
+                .thenApply(response -> {
+                    if (response.hasTableBytes()) {
+                        lastBytesByTable.put(tableId, response.getTableBytes());
+                    }
+                    Long bytes = lastBytesByTable.getIfPresent(tableId);
+                    return bytes != null && bytes < freeBytes;
+                });
     }
 
     /** It blocks for a moment if the tablets are too many, since they may hold next to nothing. */

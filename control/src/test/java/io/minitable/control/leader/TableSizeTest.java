@@ -1,0 +1,28 @@
+package io.minitable.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.protocol.TabletReport;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Tablets are not measured for a moment after each split, merge and election. */
+class TableSizeTest {
+    private static final TabletReport UNMEASURED = TabletReport.getDefaultInstance();
+
+    @Test
+    void theOthersStandInForThem() {
+        assertThat(Listings.sizeOf(List.of(measured(10), UNMEASURED, measured(30))))
+                .hasValue(60);
+    }
+
+    @Test
+    void unlessTheyAreFewer() {
+        assertThat(Listings.sizeOf(List.of(measured(10), UNMEASURED, UNMEASURED)))
+                .isEmpty();
+    }
+
+    private static TabletReport measured(long bytes) {
+        return TabletReport.newBuilder().setMeasured(true).setBytes(bytes).build();
+    }
+}
