@@ -177,7 +177,9 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
                 .max(Comparator.comparingInt(List::size))
                 .orElseThrow();
         if (windows.stream().allMatch(window -> window.partition().isEmpty()) && keys.isEmpty()) {
-            return placed(windowing.input())
+            // DuckDB gathers the branches of a union for a window side by side.
+            return new RowOrder(variables, ofAnyRows || Trees.contains(windowing, RowOrder::isUnionAll))
+                    .placed(windowing.input())
                     .map(found -> new Placed(new Windowing(found.rows, windowing.windows()), found.order));
         }
         if (!ofAnyRows) {
