@@ -25,3 +25,17 @@ its last. So after a read at an older one, as by `read_at`, the next session ord
 **Test.** `InterruptedWritesTest.writesInDoubtFollowTheirClientThroughAPooler`, and in `PoolerTest`
 `theLastWatermarkFollowsItsClient` and `aClientsNextSessionDoesNotGoBelowItsLastWatermark`.
 `InterruptedWritesTest.writesInDoubtFollowTheirClientToAnotherGateway` is expected to fail.
+
+## Three faults of that fix
+
+An independent tester (a model) found them with PgBouncer 1.18. PgBouncer drops a client whose `SET` fails, and with the watermark
+in the report nearly every hand-over sends one.
+
+- **An outage dropped clients,** where they should have got `57P03`. The `SET` waited for a current catalog. Now a `SET` of a
+  reported setting uses the catalog that the gateway has, as `ROLLBACK` does. No such setting has a ceiling, and the next statement
+  still waits for the catalog and checks its user. Test: `PoolerTest.aGatewayThatIsOutOfTouchHandsOverAndRefusesOnlyWhatFollows`.
+- **A lowered ceiling dropped clients.** Their carried values were refused as if newly chosen. Now they are stored, and capped when
+  read, like those of a direct session. Test: `PoolerTest.aHandOverIsCappedByALoweredCeiling`.
+- **A second write in doubt could keep the first one's receipt.** PgBouncer then saw no difference on the first one's session, which
+  did not wait for the second: a read found no row, and the row landed later. Now any new write ends the old receipt.
+  Test: `InterruptedWritesTest.aPooledClientsFormerSessionWaitsForItsSecondWriteInDoubt`.

@@ -110,6 +110,39 @@ class InterruptedWritesTest {
         }
     }
 
+    @Test
+    void aPooledClientsFormerSessionWaitsForItsSecondWriteInDoubt() throws Exception {
+        cluster.execute("CREATE TABLE twice (id integer PRIMARY KEY)", "INSERT INTO twice VALUES (0)");
+        String insert = "SET statement_timeout = '2s'; INSERT INTO twice VALUES ";
+        List<LocalNode> servers = cluster.nodes(RoleName.TABLET);
+        try (Wire first = new Wire(cluster);
+                Wire second = new Wire(cluster)) {
+            servers.forEach(cluster::pause);
+            try {
+                assertThat(first.send(query(insert + "(1)")).readThrough('Z')).startsWith("C 40003");
+            } finally {
+                servers.forEach(cluster::resume);
+            }
+            PoolerTest.handOver(second, first.reported("DateStyle"));
+            // It settles the first write, and no ReadyForQuery comes before the second.
+            assertThat(second.send(parse("DELETE FROM twice"), BIND, EXECUTE, FLUSH)
+                            .readThrough('C'))
+                    .isEqualTo("1 2 C");
+            servers.forEach(cluster::pause);
+            try {
+                assertThat(second.send(query(insert + "(2)")).readThrough('Z')).startsWith("C 40003");
+                assertThat(second.reported("DateStyle"))
+                        .as("a pooler sets only what differs")
+                        .isNotEqualTo(first.reported("DateStyle"));
+                PoolerTest.handOver(first, second.reported("DateStyle"));
+                // It gives 40003 if it is sent.
+                assertThat(first.send(query(insert + "(3)")).readThrough('Z')).isEqualTo("C 57014 Z");
+            } finally {
+                servers.forEach(cluster::resume);
+            }
+        }
+    }
+
     private interface Attempt {
         Object run(Sql sql) throws SQLException;
     }

@@ -2,10 +2,16 @@ package io.minitable.acceptance.gateway;
 
 import static io.minitable.acceptance.gateway.Wire.query;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.node.RoleName;
+import io.minitable.node.local.LocalNode;
 import io.minitable.testing.KnownBug;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Plays PgBouncer's part in transaction mode: it keeps each client's reported settings, and sets those that differ. */
@@ -90,6 +96,51 @@ class PoolerTest {
             session.send(query("SET client_min_messages = warning")).readThrough('Z');
             assertThat(session.send(query("SELECT count(*) FROM pooled_behind")).readThrough('Z'))
                     .contains("N", "D");
+        }
+    }
+
+    @Test
+    void aHandOverIsCappedByALoweredCeiling() throws Exception {
+        TestCluster cluster = TestCluster.shared();
+        cluster.execute("CREATE ROLE pooled_user");
+        try (Wire session = new Wire(cluster, 0, "pooled_user")) {
+            session.send(query("SET minitable.sample = '50%'; SET minitable.allow_large_scans = on"))
+                    .readThrough('Z');
+            String analyst = session.reported("DateStyle");
+            handOver(session, "ISO");
+            cluster.execute(
+                    "ALTER ROLE pooled_user SET minitable.sample = '10%'",
+                    "ALTER ROLE pooled_user SET minitable.allow_large_scans = off");
+            assertThat(session.send(query("SET minitable.sample = '50%'")).readThrough('Z'))
+                    .isEqualTo("42501 Z");
+
+            handOver(session, analyst);
+            assertThat(session.value("SHOW minitable.sample")).isEqualTo("10%");
+            assertThat(session.value("SHOW minitable.allow_large_scans")).isEqualTo("off");
+            cluster.execute("DROP ROLE pooled_user");
+            assertThat(session.send(query("SELECT 1")).readThrough('Z')).startsWith("28000");
+        }
+    }
+
+    @Test
+    void aGatewayThatIsOutOfTouchHandsOverAndRefusesOnlyWhatFollows() throws IOException {
+        try (TestCluster cluster = TestCluster.start(1, 1, Map.of());
+                Wire session = new Wire(cluster)) {
+            List<LocalNode> others = Stream.of(RoleName.CONTROLLER, RoleName.TABLET)
+                    .flatMap(role -> cluster.nodes(role).stream())
+                    .toList();
+            others.forEach(cluster::pause);
+            try {
+                await().atMost(TestCluster.PATIENCE)
+                        .until(() ->
+                                session.send(query("SELECT 1")).readThrough('Z').equals("57P03 Z"));
+                handOver(session, "ISO, MDY||||||||17|");
+                assertThat(session.send(query("SET TimeZone='Asia/Tokyo';")).readThrough('Z'))
+                        .isEqualTo("C S Z");
+                assertThat(session.send(query("SELECT 1")).readThrough('Z')).isEqualTo("57P03 Z");
+            } finally {
+                others.forEach(cluster::resume);
+            }
         }
     }
 

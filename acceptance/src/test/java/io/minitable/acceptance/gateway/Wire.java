@@ -38,6 +38,10 @@ final class Wire implements AutoCloseable {
     }
 
     Wire(TestCluster cluster, int gateway) throws IOException {
+        this(cluster, gateway, "minitable");
+    }
+
+    Wire(TestCluster cluster, int gateway, String user) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), cluster.sqlPort() + gateway);
         socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
         in = new DataInputStream(new FilterInputStream(socket.getInputStream()) {
@@ -53,7 +57,7 @@ final class Wire implements AutoCloseable {
             }
         });
         out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-        write("\0\3\0\0user\0minitable\0\0");
+        write("\0\3\0\0user\0" + user + "\0database\0minitable\0\0");
         out.flush();
         readThrough('Z');
     }

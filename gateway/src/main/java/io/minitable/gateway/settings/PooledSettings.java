@@ -38,6 +38,13 @@ public final class PooledSettings {
 
     private PooledSettings() {}
 
+    /** Whether a pooler may send this to hand a session over. It drops its client if that fails. No such setting has a ceiling. */
+    public static boolean mayHandOver(Statement statement) {
+        return statement instanceof Statement.SetSetting set
+                && KnownSettings.REPORTED.stream()
+                        .anyMatch(setting -> setting.name().equalsIgnoreCase(set.name()));
+    }
+
     /** What the client is told of a setting with this value. */
     static String reported(String name, String value, SessionSettings settings) {
         if (!name.equals(CARRIER)) {
@@ -89,7 +96,7 @@ public final class PooledSettings {
             boolean isSet = parts.size() > 1 && !parts.get(i + 1).isEmpty();
             String name = CARRIED.get(i);
             String before = settings.get(name);
-            settings.set(name, isSet ? parts.get(i + 1) : null, false);
+            settings.setCarried(name, isSet ? parts.get(i + 1) : null);
             if (!settings.get(name).equals(before)) {
                 warn.accept(
                         name + " is now \"" + settings.get(name) + "\": this spelling of SET DateStyle is how PgBouncer"

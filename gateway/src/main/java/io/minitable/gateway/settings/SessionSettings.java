@@ -109,19 +109,30 @@ public final class SessionSettings {
     /** A null value is the initial one. */
     public void set(String name, @Nullable String value, boolean local) {
         Setting setting = settable(name, Objects.requireNonNullElse(value, ""));
-        String shown = value == null ? initialValue(setting) : allowed(setting, value);
-        if (isIsolationFixed && setting.name().equals(KnownSettings.ISOLATION) && !shown.equals(get(name))) {
+        store(setting, value == null ? null : allowed(setting, value), local);
+    }
+
+    /** As {@link #set}, for a value that a pooled client chose earlier. If its ceiling is lower by now, {@link #find} caps it. */
+    void setCarried(String name, @Nullable String value) {
+        Setting setting = settable(name, Objects.requireNonNullElse(value, ""));
+        store(setting, value == null ? null : setting.checked(value), false);
+    }
+
+    private void store(Setting setting, @Nullable String value, boolean local) {
+        String name = setting.name();
+        String shown = value == null ? initialValue(setting) : value;
+        if (isIsolationFixed && name.equals(KnownSettings.ISOLATION) && !shown.equals(get(name))) {
             throw IN_TRANSACTION.error("SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
         }
         Map<String, String> session = new HashMap<>(current.session());
         Map<String, String> transaction = new HashMap<>(current.local());
-        transaction.remove(setting.name());
+        transaction.remove(name);
         if (local || isTransactionMode(setting)) {
-            transaction.put(setting.name(), shown);
+            transaction.put(name, shown);
         } else if (value == null && KnownSettings.find(name) != null) {
-            session.remove(setting.name());
+            session.remove(name);
         } else {
-            session.put(setting.name(), shown);
+            session.put(name, shown);
         }
         if (session.size() + transaction.size() > MAX_SETTINGS) {
             throw SqlState.LIMIT_EXCEEDED.error("a session can hold at most " + MAX_SETTINGS + " settings");

@@ -34,23 +34,31 @@ public final class SentWrites {
 
     private final List<Batch> batches = new ArrayList<>();
     private String receipt = "";
+    private boolean isReceiptOutdated;
 
     /** Notes writes that were just given to the client, and returns their results. */
     public List<CompletableFuture<WriteResult>> add(
             Table table, List<Write> writes, List<CompletableFuture<WriteResult>> results) {
         forgetSettled();
         batches.add(new Batch(table, writes.stream().map(Write::key).toList(), results));
+        isReceiptOutdated = true;
         return results;
     }
 
-    /** Leaves those that are unsettled with the gateway, and returns their receipt. It is empty if there are none. */
+    /**
+     * Leaves those that are unsettled with the gateway, and returns their receipt. It is empty if there are none. A receipt never
+     * comes to cover more writes, since another session that holds it would not be told.
+     */
     public String deposit(WritesInDoubt shared) {
-        if (!areSettled()) {
-            receipt = receipt.isEmpty() ? shared.newReceipt() : receipt;
-            shared.keep(receipt, batches);
-        } else if (!receipt.isEmpty()) {
+        boolean settled = areSettled();
+        if ((settled || isReceiptOutdated) && !receipt.isEmpty()) {
             shared.forget(receipt);
             receipt = "";
+        }
+        isReceiptOutdated = false;
+        if (!settled) {
+            receipt = receipt.isEmpty() ? shared.newReceipt() : receipt;
+            shared.keep(receipt, batches);
         }
         return receipt;
     }
