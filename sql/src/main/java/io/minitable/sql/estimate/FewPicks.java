@@ -7,6 +7,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -38,24 +39,49 @@ public final class FewPicks {
 
     /** Takes in a total of sampled rows, whose operands are rewritten. */
     void add(Aggregate total) {
-        if (scaling.rate().isWhole()) {
-            return;
+        for (List<Scalar> conditions : conditionsOf(total, scaling)) {
+            tests.add(conditions.stream().<Scalar>map(this::count).toList());
         }
-        total.children().stream()
+    }
+
+    /** The rows of a window, with the tests of a total that it scales. */
+    static Relation testedUnder(Aggregate total, Relation rows, Scaling scaling) {
+        Relation tested = mayAllBePicked(rows, scaling) ? probed(rows, List.of(Scalars.integer(1), Scalars.integer(1))) : rows;
+        for (List<Scalar> conditions : conditionsOf(total, scaling)) {
+            List<Binding> flags = conditions.stream()
+                    .map(condition -> scaling.variables()
+                            .bind("picked", Domains.orNull(condition)))
+                    .toList();
+            List<Binding> columns = new ArrayList<>(Binding.passThrough(rows.columns()));
+            columns.addAll(flags);
+            tested = probed(new Project(tested, columns), List.copyOf(Binding.variables(flags)));
+        }
+        return tested;
+    }
+
+    /** For each pick in a total, that a row passes it, and that it adds to the total. */
+    private static List<List<Scalar>> conditionsOf(Aggregate total, Scaling scaling) {
+        return total.children().stream()
+                .filter(_ -> !scaling.rate().isWhole())
                 .flatMap(operand -> picksIn(operand, scaling))
                 .distinct()
-                .forEach(pick -> tests.add(List.of(count(isSomething(pick)), count(addsTo(total)))));
+                .map(pick -> List.of(isSomething(pick), addsTo(total)))
+                .toList();
     }
 
     /** Takes in the rows of the aggregation, which may all have been picked. Their extremes are only a listing of them. */
     void addRows(Relation rows, Aggregation aggregation, Variable support) {
-        if (!scaling.rate().isWhole()
-                && scaling.caveats().contains(Caveat.AT_EXTREME)
-                && Trees.containsScalar(rows, scaling::isPick)
+        if (mayAllBePicked(rows, scaling)
                 && aggregation.aggregates().stream()
                         .anyMatch(result -> !RowAggregates.EXTREMES.contains(((Aggregate) result.value()).name()))) {
             tests.add(List.of(support, support));
         }
+    }
+
+    private static boolean mayAllBePicked(Relation rows, Scaling scaling) {
+        return !scaling.rate().isWhole()
+                && scaling.caveats().contains(Caveat.AT_EXTREME)
+                && Trees.containsScalar(rows, scaling::isPick);
     }
 
     /** The innermost tests with a part that picks, and the columns that were made of such tests. */
@@ -82,7 +108,7 @@ public final class FewPicks {
         if (value.type().equals(SqlType.BOOLEAN)) {
             return value;
         }
-        return Numbers.isNumber(value.type()) ? Scalars.call("<>", value, Scalars.integer(0)) : isPresent(value);
+        return Numbers.isNumber(value.type()) ? Scalars.call("<>", Numbers.asDouble(value), Numbers.real(0)) : isPresent(value);
     }
 
     private static Scalar isPresent(Scalar value) {
@@ -102,10 +128,13 @@ public final class FewPicks {
     Relation tested(Relation groups) {
         Relation tested = groups;
         for (List<Scalar> test : tests) {
-            tested = Probe.of(Probe.Test.SEVERAL_PICKED, tested, List.of(), test, List.of())
-                    .attached();
+            tested = probed(tested, test);
         }
         return tested;
+    }
+
+    private static Relation probed(Relation rows, List<Scalar> test) {
+        return Probe.of(Probe.Test.SEVERAL_PICKED, rows, List.of(), test, List.of()).attached();
     }
 
     /** A total of all but the picked rows is fair, and one of none is as good as any other zero. */

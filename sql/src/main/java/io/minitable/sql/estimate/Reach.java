@@ -3,6 +3,7 @@ package io.minitable.sql.estimate;
 import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.TimeFields;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -65,8 +66,26 @@ final class Reach {
             return Lean.RISING;
         }
         return Lean.ifKnown(asKnown(call), Meaning.Kind.STATISTIC, reaching, _ -> false)
-                .map(reach -> reach == Lean.CHANCE ? Lean.NONE : reach)
+                .map(reach -> reach == Lean.CHANCE && !comparesAmounts(call, operands, isSameForAll) ? Lean.NONE : reach)
                 .orElse(measuresText(call, operands) ? Lean.NONE : Lean.CHANCE);
+    }
+
+    /**
+     * Whether it is the difference or ratio of the extremes of two amounts, which is judged as their comparison is. The distance from
+     * a time, from the whole table's extreme, or from that of more rows of the same value tells how recent or how large a row is.
+     */
+    private static boolean comparesAmounts(Call call, List<Read> operands, Predicate<Read> isSameForAll) {
+        Basis one = operands.getFirst().meaning().basis();
+        Basis other = operands.getLast().meaning().basis();
+        return Set.of("-", "/").contains(call.name())
+                && operands.stream().allMatch(operand -> Numbers.isNumber(operand.scalar().type()) && !isSameForAll.test(operand))
+                && one != null
+                && other != null
+                && !one.isFixed()
+                && !other.isFixed()
+                && one.value() instanceof Scalar.Aggregate left
+                && other.value() instanceof Scalar.Aggregate right
+                && !left.arguments().equals(right.arguments());
     }
 
     /** What keeps no order may be the smaller digits of what does, as in {@code year * 12 + month}. */

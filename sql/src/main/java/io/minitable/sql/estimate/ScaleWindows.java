@@ -74,7 +74,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         columns.addAll(Binding.passThrough(
                 Optional.ofNullable(input.support()).stream().toList()));
         Relation rows = new Project(
-                withLoneKeysTested(withPartitionsDoubted(new Windowing(doubted(written), windows), written), windows),
+                withLoneKeysTested(withPartitionsDoubted(new Windowing(withPicksTested(doubted(written), windows), windows), written), windows),
                 columns);
         for (Binding binding : windowing.windows()) {
             rows = probed(rows, binding.variable(), (Window) binding.value());
@@ -172,6 +172,24 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
                 .toList();
     }
 
+    private boolean isScaled(Window window) {
+        Lineage input = reader.input();
+        return input.shape().isRows()
+                && !scaling.rate().isWhole()
+                && ScaleAggregates.TOTALS.contains(window.function().name())
+                && !isMoving(window, input.shape())
+                && !input.key().followsFrom(sharedBy(window));
+    }
+
+    private Relation withPicksTested(Relation rows, List<Binding> windows) {
+        Relation tested = rows;
+        for (Binding binding : windows) {
+            Window window = (Window) binding.value();
+            tested = isScaled(window) ? FewPicks.testedUnder(window.function(), tested, scaling) : tested;
+        }
+        return tested;
+    }
+
     /** A scaled window may hold only the row itself, if it has a partition, or a narrow frame that is made of the sampled key. */
     private Relation withLoneKeysTested(Relation windowed, List<Binding> windows) {
         Lineage input = reader.input();
@@ -181,12 +199,7 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
             Frame<Scalar> frame = window.frame();
             boolean isNarrow = frame != null && frame.unit() != Frame.Unit.ROWS && isBounded(frame);
             List<Scalar> keys = isNarrow ? peerKeys(window) : window.partition();
-            if (input.shape().isRows()
-                    && !scaling.rate().isWhole()
-                    && ScaleAggregates.TOTALS.contains(window.function().name())
-                    && !isMoving(window, input.shape())
-                    && !input.key().followsFrom(sharedBy(window))
-                    && (!window.partition().isEmpty() || input.key().mayFollowFrom(keys))) {
+            if (isScaled(window) && (!window.partition().isEmpty() || input.key().mayFollowFrom(keys))) {
                 rows = withKeysCounted(
                         rows,
                         function -> isNarrow && frame != null && frame.unit() == Frame.Unit.RANGE

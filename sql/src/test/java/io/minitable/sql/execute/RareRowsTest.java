@@ -487,10 +487,74 @@ class RareRowsTest extends OnNumbers {
         assertThat(tables.run(sql, "10%", 2)).hasSameSizeAs(tables.run(sql, null, 1));
     }
 
-    @Test
-    @KnownBug(value = "two extremes that pull opposite ways are believed", failsWith = "Expecting code to raise")
-    void aDifferenceOfTwoMaxima() {
-        assertRefused(onRequests("SELECT max(status) - max(copy % 300) > 0 FROM requests GROUP BY half"), "10%");
+    @ParameterizedTest
+    @ValueSource(strings = {
+"sum(power(copy::numeric - 1, 2)) FILTER (WHERE #RECENT)",
+"sum(CASE WHEN #RECENT THEN ln(copy::numeric) END)",
+"sum(CASE WHEN #RECENT THEN copy::numeric / 7 - 1 ELSE 0 END)",
+"sum(CASE WHEN #RECENT THEN ln(copy::numeric) END) OVER ()"})
+    void aPickedTotalOfLogarithmsIsAnswered(String total) {
+butNotOneOfManySuchRowsOrOfTheOthers(total.replace("#RECENT", "copy > (SELECT max(copy) - 5000 FROM numbers)") + " FROM numbers LIMIT 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+"count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER () FROM numbers",
+"count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER (ORDER BY id) FROM numbers ORDER BY id DESC LIMIT 1",
+"sum(CASE WHEN copy = m THEN copy ELSE 0 END) OVER (PARTITION BY copy % 2) FROM numbers, (SELECT max(copy) m FROM numbers) t",
+"sum(latest) OVER () FROM (SELECT (copy = (SELECT max(copy) FROM numbers))::int latest FROM numbers) t",
+"count(*) OVER () FROM numbers WHERE copy = (SELECT max(copy) FROM numbers)"})
+    void aWindowsTotalOfTheRowAtAMaximum(String rest) {
+assertRefused("SELECT " + rest, "10%");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+"count(*) FILTER (WHERE copy > (SELECT max(copy) - 5000 FROM numbers)) OVER () FROM numbers LIMIT 1",
+"DISTINCT count(*) FILTER (WHERE copy > (SELECT max(copy) - 5000 FROM numbers)) OVER (PARTITION BY copy % 2) FROM numbers",
+"sum(CASE WHEN copy > (SELECT max(copy) - 5000 FROM numbers) THEN copy ELSE 0 END) OVER (ORDER BY id) FROM numbers ORDER BY id DESC LIMIT 1",
+"sum(CASE WHEN copy = (SELECT max(copy) FROM numbers) THEN 0 ELSE 1 END) OVER () FROM numbers LIMIT 1",
+"max(id) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER () FROM numbers LIMIT 1",
+"count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER (PARTITION BY id) FROM numbers ORDER BY copy DESC LIMIT 1",
+"count(*) OVER () FROM numbers WHERE copy > (SELECT max(copy) - 5000 FROM numbers) LIMIT 1",
+"count(*) OVER (), copy = (SELECT max(copy) FROM numbers) FROM numbers LIMIT 1",
+"sum(CASE WHEN k = (SELECT max(copy % 5) FROM numbers) THEN n END) OVER () FROM (SELECT copy % 5 k, count(*) n FROM numbers GROUP BY 1) t"})
+    void butNotAWindowsOfManySuchRowsOrOneThatIsNotScaled(String rest) {
+butNotOneOfManySuchRowsOrOfTheOthers(rest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+"max(status) - max(copy % 300) > 0",
+"100.0 * max(status) / nullif(max(copy % 300), 0) < 100",
+"abs(max(status) - max(copy % 200)) < 10",
+"min(-status) - min(-(copy % 300)) > 0"})
+    void aDifferenceOfTwoMaxima(String test) {
+noFormOfATestSaysThatAllIsFine(test);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+"(SELECT max(copy) FROM numbers) - max(copy) < 1000",
+"max(copy)::float8 / (SELECT max(copy) FROM numbers) > 0.5",
+"max(#TIME) - max(#TIME) FILTER (WHERE copy % 3 = 0) < interval '1 day'",
+"max(copy) - max(copy) FILTER (WHERE copy % 3 = 0) < 1000",
+"max(copy) - min(copy % 300) > 1000",
+"min(copy)::float8 / max(copy) < 0.5",
+"max(half + 5) - max(half) > 0",
+"max(copy) - max(copy % 300) IS NOT NULL",
+"CASE WHEN max(copy) - max(copy % 300) > 0 THEN count(*) / (max(copy) - max(copy % 300)) END IS NOT NULL",
+"count(*)::float8 / (max(copy) - max(copy % 300)) > 0.1"})
+    void butOneThatIsOfTimesOrOfTheTablesOrOnlyGuardsIsAnswered(String test) {
+butOneThatTheSampleDecidesIsAnswered(test);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+"SELECT n FROM generate_series(5000, 95000, 10000) n WHERE n < (SELECT max(copy) FROM numbers)",
+"SELECT y FROM (VALUES (2024), (2025), (2026), (2027)) years (y) WHERE y < (SELECT max(2024 + copy % 3) FROM numbers)"})
+    void butTheStepsBeforeTheLastAreNoLimits(String sql) {
+butACalendarOrASeriesMayEndAtOne(sql);
     }
 
     @Test
@@ -498,13 +562,6 @@ class RareRowsTest extends OnNumbers {
     void theLimitsThatAMaximumPasses() {
         assertRefused(
                 onRequests("SELECT part FROM" + LIMITS + " WHERE most < (SELECT max(status) FROM requests)"), "10%");
-    }
-
-    @Test
-    @KnownBug(value = "a window scales the one row that a maximum picks", failsWith = "Expecting code to raise")
-    void aWindowsTotalOfTheRowAtAMaximum() {
-        assertRefused(
-                "SELECT count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER () FROM numbers", "10%");
     }
 
     @Test
