@@ -28,8 +28,4 @@ Each panel of `bench/` was asked with three analysts' filters at 10% and 1%, on 
 **What failed.** The check of a whole table's distinct count, that its bounds are at most 16 times apart, was run on each group. Refusing for any such group gave 3.3%, 6.8% and 6.5%.
 The table has the mildest rule that still stops `aGroupsDistinctCountOfRareAndFrequentValues`: only if all the counted values are in such groups. At 1% six panels are like that, with 2 to 28 groups. That passes the limit of 2%, so the test is still expected to fail.
 
-**Left.** These tests are expected to fail. Refusing their cases was judged on paper only.
-
-- Extremes that pull opposite ways are believed (`aDifferenceOfTwoMaxima`). A refusal would take in `(max(x) - min(x)) / max(x)` too.
-- A condition on a whole table's extreme may leave out a small table's row (`theLimitsThatAMaximumPasses`), since that is how a calendar with whole numbers for days ends. Nor is such an extreme judged against a column if it is a time, or after any function but a multiplication.
-- A pick in a window's `FILTER` or `CASE` is not counted (`aWindowsTotalOfTheRowAtAMaximum`).
+**Left.** Three wrong answers, which [the sixth pass](checks-of-samples-sixth-pass.md) takes up.

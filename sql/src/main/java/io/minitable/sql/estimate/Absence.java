@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * share has 0 and 1. The source may have such a row, so an estimate that is at its edge tells nothing of that.
  *
  * @param reach the way in which one such row may move it by any amount, as it may a maximum
+ * @param isOfTimes whether all the extremes that it is made of are dates or timestamps
  */
-record Absence(List<Edge> edges, Lean reach) {
+record Absence(List<Edge> edges, Lean reach, boolean isOfTimes) {
     /** A row of a sum may weigh next to nothing. */
     private static final double LITTLE = 1e-9;
 
@@ -36,7 +37,7 @@ record Absence(List<Edge> edges, Lean reach) {
     static final Absence OF_SHARE = share(1);
 
     Absence(List<Edge> edges) {
-        this(edges, Lean.NONE);
+        this(edges, Lean.NONE, false);
     }
 
     /** The value without any such row, and with one. */
@@ -58,7 +59,7 @@ record Absence(List<Edge> edges, Lean reach) {
 
     /** Of an aggregate of sampled rows that is not scaled. */
     static Absence of(Aggregate aggregate) {
-        return edgesOf(aggregate).reaching(reachOf(aggregate));
+        return new Absence(edgesOf(aggregate).edges, reachOf(aggregate), Reach.isTime(aggregate));
     }
 
     static Lean reachOf(Aggregate aggregate) {
@@ -70,7 +71,7 @@ record Absence(List<Edge> edges, Lean reach) {
     }
 
     Absence reaching(Lean way) {
-        return new Absence(edges, way);
+        return new Absence(edges, way, isOfTimes);
     }
 
     private static Absence edgesOf(Aggregate aggregate) {
@@ -91,9 +92,10 @@ record Absence(List<Edge> edges, Lean reach) {
     static @Nullable Absence follow(Call call, List<Read> operands, Predicate<Read> isSameForAll) {
         Absence edges = edgesOf(call, operands);
         Lean reach = Reach.follow(call, operands, isSameForAll);
+        boolean isOfTimes = operands.stream().map(Read::meaning).allMatch(operand -> operand.reach() == Lean.NONE || operand.isOfTimes());
         return edges == null && reach == Lean.NONE
                 ? null
-                : Objects.requireNonNullElse(edges, ONLY_NULL).reaching(reach);
+                : new Absence(Objects.requireNonNullElse(edges, ONLY_NULL).edges, reach, isOfTimes);
     }
 
     private static @Nullable Absence edgesOf(Call call, List<Read> operands) {

@@ -116,7 +116,7 @@ record CheckSubqueries(ScalarReader reader) {
                             || (inner.shape().isGroups()
                                     && placesOf(subquery.relation()).isPresent()));
             Scalar found = rewritten(subquery, inner);
-            return new Read(needsGroup ? scaling().found(found) : found, value);
+            return new Read(needsGroup ? scaling().found(found) : found, isCorrelated ? value : value.unfixed());
         }
         if (isCorrelated && reader.input().shape() != Shape.COMPLETE) {
             throw Refusal.JOIN.error();

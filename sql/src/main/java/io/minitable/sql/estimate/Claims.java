@@ -3,6 +3,7 @@ package io.minitable.sql.estimate;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
@@ -87,7 +88,7 @@ enum Claims {
                                         .kind()
                                         .isEstimate()));
         Predicate<Scalar> hasReach = part -> reader.read(part).meaning().reach() != Lean.NONE;
-        if (isClamp(parts, hasReach)) {
+        if (isClamp(parts, hasReach) || shiftsTime(parts, position, reader)) {
             return NONE;
         }
         // A number that a test of an extreme puts in another estimate's place says that no row lies beyond the bar.
@@ -110,6 +111,18 @@ enum Claims {
                 && Set.of("<", "<=", ">", ">=").contains(test.name())
                 && test.arguments().stream().anyMatch(hasReach)
                 && uncast(test.arguments()).equals(uncast(ZeroTests.resultsOf(parts)));
+    }
+
+    /** Whether a test of a first or last time only chooses among times that are made of it, such as the working day before it. */
+    private static boolean shiftsTime(List<Scalar> parts, int position, ScalarReader reader) {
+        Scalar test = parts.get(position);
+        var tested = Trees.variables(test);
+        return Trees.isMovable(test)
+                && tested.size() == 1
+                && ZeroTests.resultsOf(parts).stream()
+                        .allMatch(result -> Reach.isTime(result)
+                                && Trees.variables(result).equals(tested)
+                                && reader.read(result).meaning().isOfTimes());
     }
 
     private static Set<Scalar> uncast(List<Scalar> values) {

@@ -88,7 +88,7 @@ record Meaning(
 
     /** The meaning of a value that is sometimes this and sometimes the other. */
     Meaning or(Meaning other) {
-        return new Meaning(
+        var either = new Meaning(
                 Collections.max(List.of(kind, other.kind)),
                 oneRow == null ? other.oneRow : oneRow,
                 isPerGroup || other.isPerGroup,
@@ -96,6 +96,7 @@ record Meaning(
                 Math.max(rounding, other.rounding),
                 lean.and(other.lean),
                 basis == null ? other.basis : basis);
+        return mayVaryInGroup() || other.mayVaryInGroup() ? either.unfixed() : either;
     }
 
     Meaning with(@Nullable Absence replacement) {
@@ -126,6 +127,20 @@ record Meaning(
     /** The way in which one unsampled row may move it by any amount. */
     Lean reach() {
         return absence == null ? Lean.NONE : absence.reach();
+    }
+
+    /** Whether it has a reach, and owes that only to first or last times. */
+    boolean isOfTimes() {
+        return absence != null && absence.reach() != Lean.NONE && absence.isOfTimes();
+    }
+
+    /** The meaning where it no longer stands for one group. */
+    Meaning unfixed() {
+        return basedOn(basis == null ? null : basis.fixed(false));
+    }
+
+    private boolean mayVaryInGroup() {
+        return kind.isEstimate() && (basis == null || !basis.isFixed());
     }
 
     /** Whether thin groups would come first by chance, if groups were put in this order. */

@@ -23,6 +23,7 @@ final class Reach {
     private static final Set<String> RISING = Set.of(
             "to_timestamp",
             "make_interval",
+"make_date",
             "date_bin",
             "timezone",
             "round seconds",
@@ -90,8 +91,8 @@ final class Reach {
 
     /** What keeps no order may be the smaller digits of what does, as in {@code year * 12 + month}. */
     private static Lean withUnordered(Call call, List<Lean> reaches) {
-        Lean first = reaches.getFirst();
-        return Set.of("+", "-").contains(call.name()) && first != Lean.NONE ? first : Lean.CHANCE;
+        Lean leading = call.name().equals("+") && reaches.getFirst() == Lean.CHANCE ? reaches.getLast() : reaches.getFirst();
+        return Set.of("+", "-", "make_date").contains(call.name()) && leading != Lean.NONE ? leading : Lean.CHANCE;
     }
 
     /**
@@ -113,10 +114,10 @@ final class Reach {
                         || isSpanBesideCount(operands.getFirst(), operands.getLast()));
     }
 
-    /** Whether the two are the parts of a rate, whichever way it is written: a count, and more than a multiple of one extreme. */
+    /** Whether the two are the parts of a rate, whichever way it is written: a count, and a span of time. */
     static boolean isSpanBesideCount(Read span, Read count) {
         Basis basis = span.meaning().basis();
-        return count.meaning().oneRow() != null && (basis == null || !(basis.value() instanceof Scalar.Aggregate));
+        return count.meaning().oneRow() != null && span.meaning().isOfTimes() && (basis == null || !(basis.value() instanceof Scalar.Aggregate));
     }
 
     /** The length of a group's name is asked for to lay it out. */
@@ -130,7 +131,11 @@ final class Reach {
     private static boolean writesTimeInOrder(Call call) {
         return call.name().equals("zoned to_char")
                 && call.arguments().get(1) instanceof Constant(String layout, var _)
-                && layout.matches("(?i)YYYY(\\W?MM(\\W?DD(\\W?HH24(\\W?MI(\\W?SS)?)?)?)?)?");
+                && layout.matches("(?i)IYYY(\\W?(\"W\")?IW)?|YYYY(\\W?MM(\\W?DD((\\W|\"T\")?HH24(\\W?MI(\\W?SS(\\W?[MU]S)?(\"Z\")?)?)?)?)?)?");
+    }
+
+    static boolean isTime(Scalar value) {
+        return Set.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ).contains(value.type().kind());
     }
 
     private static boolean isText(Scalar value) {

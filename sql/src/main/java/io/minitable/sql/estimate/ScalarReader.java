@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import com.google.common.collect.Maps;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
@@ -25,6 +26,13 @@ record ScalarReader(Estimator nested, Lineage input, IdentityHashMap<Subquery, L
             Set.of("cardinality", "array_length", "array_upper", "json_array_length", "jsonb_array_length");
 
     record Read(Scalar scalar, Meaning meaning) {}
+
+    /** The reader for an aggregate, which speaks of unsampled groups too. */
+    ScalarReader acrossGroups() {
+        Map<Variable, Meaning> unfixed = Maps.transformValues(input.meanings(), Meaning::unfixed);
+        Lineage groups = input.withMeanings(unfixed);
+        return unfixed.equals(input.meanings()) ? this : new ScalarReader(nested.within(groups), groups, subqueries);
+    }
 
     /** Rewrites the bindings, and adds their meanings to the map. */
     List<Binding> readAll(List<Binding> bindings, Map<Variable, Meaning> meanings) {

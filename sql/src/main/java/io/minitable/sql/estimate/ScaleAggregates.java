@@ -208,7 +208,7 @@ final class ScaleAggregates {
         }
         // A number that is made of groups is judged by a probe, which allows for a few that lack a row.
         boolean isProbed = !input.key().isUniqueOn(List.of()) && Numbers.isNumber(written.type());
-        Read read = reader.read(written, isProbed ? Claims.NONE : Claims.BOTH);
+        Read read = reader.acrossGroups().read(written, isProbed ? Claims.NONE : Claims.BOTH);
         Meaning operands = read.meaning();
         Aggregate aggregate = (Aggregate) read.scalar();
         if (!isExact && written.name().equals("bit_xor")) {
@@ -290,9 +290,7 @@ final class ScaleAggregates {
         Meaning meaning = Meaning.STATISTIC;
         if (ofGroups.isSumOfTotals(written)) {
             scaling.noteSumOfTotals();
-            meaning = reader.read(written.arguments().getFirst()).meaning();
-            Basis basis = meaning.basis();
-            meaning = meaning.basedOn(basis == null ? null : basis.fixed(false));
+            meaning = reader.read(written.arguments().getFirst()).meaning().unfixed();
         } else if (ofGroups.carriesLabel(written)) {
             Kind kind = reader.read(written).meaning().kind();
             meaning = kind.isPlace() ? Meaning.of(Kind.ORDINAL) : Meaning.STATISTIC;

@@ -557,6 +557,63 @@ butOneThatTheSampleDecidesIsAnswered(test);
 butACalendarOrASeriesMayEndAtOne(sql);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {
+"round(max(status * 1000)) > count(*) * 15",
+"max(status * 1000) - avg(status) > count(*) * 15",
+"(max(status) - min(status)) / count(DISTINCT copy % 3) > 10"})
+    void onlyASpanOfTimeMakesARateWithACount(String test) {
+noFormOfATestSaysThatAllIsFine(test);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+"SELECT a > 200 FROM (SELECT avg(status) a FROM requests GROUP BY status UNION ALL SELECT avg(status) FROM requests) t",
+"SELECT bool_and(a <= 200) FROM (SELECT avg(status) a FROM requests GROUP BY status) t",
+"SELECT (SELECT avg(status) a FROM requests GROUP BY status ORDER BY 1 DESC LIMIT 1) > 200"})
+    void aValueIsFixedOnlyInItsOwnGroup(String sql) {
+assertRefused(onRequests(sql), "10%");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+"extract(month FROM max(#TIME)) + 12 * extract(year FROM max(#TIME)) > 2026 * 12",
+"to_char(max(#TIME), 'YYYY-MM-DD\"T\"HH24:MI:SS.MS') >= '2026-01-20'",
+"to_char(max(#TIME), 'IYYY-IW') >= '2026-02'",
+"make_date(extract(year FROM max(#TIME))::int, extract(month FROM max(#TIME))::int, 1) >= '2026-01-01'",
+"greatest(max(#DAY) - min(#DAY) + 1, 1) * 100 < count(*)",
+"extract(epoch FROM max(#TIME) - min(#TIME))::float8 / 60 / nullif(count(*), 0) < 30"})
+    void aTimeInAnyOrderlyFormIsAnswered(String test) {
+butOneThatTheSampleDecidesIsAnswered(test);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+"= CASE WHEN extract(dow FROM d) = 1 THEN d - 3 ELSE d - 1 END",
+">= CASE WHEN extract(month FROM d) >= 4 THEN make_date(extract(year FROM d)::int, 4, 1) ELSE make_date(extract(year FROM d)::int - 1, 4, 1) END"})
+    void rowsMayBePickedByADateThatIsWorkedOutFromTheLast(String test) {
+butNotOneOfManySuchRowsOrOfTheOthers("count(*) FROM numbers, (SELECT max(#DAY) d FROM numbers) t WHERE #DAY " + test);
+    }
+
+    @Test
+    @KnownBug(value = "a day that is stored beside its time is not known to fix it", failsWith = "no sampled row matches")
+    void theWeekdayOfAGroupsFirstTime() {
+        aDecisionThatNoneWouldTurnIsAnswered("SELECT extract(dow FROM min(#TIME)) IN (0, 6) FROM numbers GROUP BY id / 1440 ORDER BY id / 1440");
+    }
+
+    @Test
+    @KnownBug(value = "the distance between two latest times is believed", failsWith = "Expecting code to raise")
+    void aDifferenceOfTwoLatestTimes() {
+        assertRefused(onRequests("SELECT max(date '2026-01-01' + status) - max(date '2026-01-01' + copy % 300) > 0 FROM requests GROUP BY half"), "10%");
+    }
+
+    @Test
+    @KnownBug(value = "the rows near an extreme are counted only after the other filters", failsWith = "too few sampled rows")
+    void aThinFigureInAWideWindowBeforeAMaximum() {
+        String sql = "SELECT count(*) FILTER (WHERE copy < (SELECT min(copy) + 5000 FROM numbers)) FROM numbers WHERE copy = #FIRST OR copy > 9000";
+        assertThat(first(onRequests(sql), "10%")).isEqualTo(10);
+    }
+
     @Test
     @KnownBug(value = "a limit that no sampled row passes is left out", failsWith = "Expecting code to raise")
     void theLimitsThatAMaximumPasses() {
