@@ -92,7 +92,9 @@ record Absence(List<Edge> edges, Lean reach, boolean isOfTimes) {
     static @Nullable Absence follow(Call call, List<Read> operands, Predicate<Read> isSameForAll) {
         Absence edges = edgesOf(call, operands);
         Lean reach = Reach.follow(call, operands, isSameForAll);
-        boolean isOfTimes = operands.stream().map(Read::meaning).allMatch(operand -> operand.reach() == Lean.NONE || operand.isOfTimes());
+        boolean isOfTimes = operands.stream()
+                .map(Read::meaning)
+                .allMatch(operand -> operand.reach() == Lean.NONE || operand.isOfTimes());
         return edges == null && reach == Lean.NONE
                 ? null
                 : new Absence(Objects.requireNonNullElse(edges, ONLY_NULL).edges, reach, isOfTimes);

@@ -46,11 +46,11 @@ public final class FewPicks {
 
     /** The rows of a window, with the tests of a total that it scales. */
     static Relation testedUnder(Aggregate total, Relation rows, Scaling scaling) {
-        Relation tested = mayAllBePicked(rows, scaling) ? probed(rows, List.of(Scalars.integer(1), Scalars.integer(1))) : rows;
+        Relation tested =
+                mayAllBePicked(rows, scaling) ? probed(rows, List.of(Scalars.integer(1), Scalars.integer(1))) : rows;
         for (List<Scalar> conditions : conditionsOf(total, scaling)) {
             List<Binding> flags = conditions.stream()
-                    .map(condition -> scaling.variables()
-                            .bind("picked", Domains.orNull(condition)))
+                    .map(condition -> scaling.variables().bind("picked", Domains.orNull(condition)))
                     .toList();
             List<Binding> columns = new ArrayList<>(Binding.passThrough(rows.columns()));
             columns.addAll(flags);
@@ -108,7 +108,9 @@ public final class FewPicks {
         if (value.type().equals(SqlType.BOOLEAN)) {
             return value;
         }
-        return Numbers.isNumber(value.type()) ? Scalars.call("<>", Numbers.asDouble(value), Numbers.real(0)) : isPresent(value);
+        return Numbers.isNumber(value.type())
+                ? Scalars.call("<>", Numbers.asDouble(value), Numbers.real(0))
+                : isPresent(value);
     }
 
     private static Scalar isPresent(Scalar value) {
@@ -134,7 +136,8 @@ public final class FewPicks {
     }
 
     private static Relation probed(Relation rows, List<Scalar> test) {
-        return Probe.of(Probe.Test.SEVERAL_PICKED, rows, List.of(), test, List.of()).attached();
+        return Probe.of(Probe.Test.SEVERAL_PICKED, rows, List.of(), test, List.of())
+                .attached();
     }
 
     /** A total of all but the picked rows is fair, and one of none is as good as any other zero. */

@@ -23,7 +23,7 @@ final class Reach {
     private static final Set<String> RISING = Set.of(
             "to_timestamp",
             "make_interval",
-"make_date",
+            "make_date",
             "date_bin",
             "timezone",
             "round seconds",
@@ -67,7 +67,8 @@ final class Reach {
             return Lean.RISING;
         }
         return Lean.ifKnown(asKnown(call), Meaning.Kind.STATISTIC, reaching, _ -> false)
-                .map(reach -> reach == Lean.CHANCE && !comparesAmounts(call, operands, isSameForAll) ? Lean.NONE : reach)
+                .map(reach ->
+                        reach == Lean.CHANCE && !comparesAmounts(call, operands, isSameForAll) ? Lean.NONE : reach)
                 .orElse(measuresText(call, operands) ? Lean.NONE : Lean.CHANCE);
     }
 
@@ -79,7 +80,8 @@ final class Reach {
         Basis one = operands.getFirst().meaning().basis();
         Basis other = operands.getLast().meaning().basis();
         return Set.of("-", "/").contains(call.name())
-                && operands.stream().allMatch(operand -> Numbers.isNumber(operand.scalar().type()) && !isSameForAll.test(operand))
+                && operands.stream()
+                        .allMatch(operand -> Numbers.isNumber(operand.scalar().type()) && !isSameForAll.test(operand))
                 && one != null
                 && other != null
                 && !one.isFixed()
@@ -91,7 +93,8 @@ final class Reach {
 
     /** What keeps no order may be the smaller digits of what does, as in {@code year * 12 + month}. */
     private static Lean withUnordered(Call call, List<Lean> reaches) {
-        Lean leading = call.name().equals("+") && reaches.getFirst() == Lean.CHANCE ? reaches.getLast() : reaches.getFirst();
+        Lean leading =
+                call.name().equals("+") && reaches.getFirst() == Lean.CHANCE ? reaches.getLast() : reaches.getFirst();
         return Set.of("+", "-", "make_date").contains(call.name()) && leading != Lean.NONE ? leading : Lean.CHANCE;
     }
 
@@ -117,7 +120,9 @@ final class Reach {
     /** Whether the two are the parts of a rate, whichever way it is written: a count, and a span of time. */
     static boolean isSpanBesideCount(Read span, Read count) {
         Basis basis = span.meaning().basis();
-        return count.meaning().oneRow() != null && span.meaning().isOfTimes() && (basis == null || !(basis.value() instanceof Scalar.Aggregate));
+        return count.meaning().oneRow() != null
+                && span.meaning().isOfTimes()
+                && (basis == null || !(basis.value() instanceof Scalar.Aggregate));
     }
 
     /** The length of a group's name is asked for to lay it out. */
@@ -131,11 +136,13 @@ final class Reach {
     private static boolean writesTimeInOrder(Call call) {
         return call.name().equals("zoned to_char")
                 && call.arguments().get(1) instanceof Constant(String layout, var _)
-                && layout.matches("(?i)IYYY(\\W?(\"W\")?IW)?|YYYY(\\W?MM(\\W?DD((\\W|\"T\")?HH24(\\W?MI(\\W?SS(\\W?[MU]S)?(\"Z\")?)?)?)?)?)?");
+                && layout.matches(
+                        "(?i)IYYY(\\W?(\"W\")?IW)?|YYYY(\\W?MM(\\W?DD((\\W|\"T\")?HH24(\\W?MI(\\W?SS(\\W?[MU]S)?(\"Z\")?)?)?)?)?)?");
     }
 
     static boolean isTime(Scalar value) {
-        return Set.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ).contains(value.type().kind());
+        return Set.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ)
+                .contains(value.type().kind());
     }
 
     private static boolean isText(Scalar value) {

@@ -74,7 +74,10 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         columns.addAll(Binding.passThrough(
                 Optional.ofNullable(input.support()).stream().toList()));
         Relation rows = new Project(
-                withLoneKeysTested(withPartitionsDoubted(new Windowing(withPicksTested(doubted(written), windows), windows), written), windows),
+                withLoneKeysTested(
+                        withPartitionsDoubted(
+                                new Windowing(withPicksTested(doubted(written), windows), windows), written),
+                        windows),
                 columns);
         for (Binding binding : windowing.windows()) {
             rows = probed(rows, binding.variable(), (Window) binding.value());
@@ -199,7 +202,8 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
             Frame<Scalar> frame = window.frame();
             boolean isNarrow = frame != null && frame.unit() != Frame.Unit.ROWS && isBounded(frame);
             List<Scalar> keys = isNarrow ? peerKeys(window) : window.partition();
-            if (isScaled(window) && (!window.partition().isEmpty() || input.key().mayFollowFrom(keys))) {
+            if (isScaled(window)
+                    && (!window.partition().isEmpty() || input.key().mayFollowFrom(keys))) {
                 rows = withKeysCounted(
                         rows,
                         function -> isNarrow && frame != null && frame.unit() == Frame.Unit.RANGE

@@ -488,129 +488,160 @@ class RareRowsTest extends OnNumbers {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-"sum(power(copy::numeric - 1, 2)) FILTER (WHERE #RECENT)",
-"sum(CASE WHEN #RECENT THEN ln(copy::numeric) END)",
-"sum(CASE WHEN #RECENT THEN copy::numeric / 7 - 1 ELSE 0 END)",
-"sum(CASE WHEN #RECENT THEN ln(copy::numeric) END) OVER ()"})
+    @ValueSource(
+            strings = {
+                "sum(power(copy::numeric - 1, 2)) FILTER (WHERE #RECENT)",
+                "sum(CASE WHEN #RECENT THEN ln(copy::numeric) END)",
+                "sum(CASE WHEN #RECENT THEN copy::numeric / 7 - 1 ELSE 0 END)",
+                "sum(CASE WHEN #RECENT THEN ln(copy::numeric) END) OVER ()"
+            })
     void aPickedTotalOfLogarithmsIsAnswered(String total) {
-butNotOneOfManySuchRowsOrOfTheOthers(total.replace("#RECENT", "copy > (SELECT max(copy) - 5000 FROM numbers)") + " FROM numbers LIMIT 1");
+        butNotOneOfManySuchRowsOrOfTheOthers(
+                total.replace("#RECENT", "copy > (SELECT max(copy) - 5000 FROM numbers)") + " FROM numbers LIMIT 1");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-"count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER () FROM numbers",
-"count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER (ORDER BY id) FROM numbers ORDER BY id DESC LIMIT 1",
-"sum(CASE WHEN copy = m THEN copy ELSE 0 END) OVER (PARTITION BY copy % 2) FROM numbers, (SELECT max(copy) m FROM numbers) t",
-"sum(latest) OVER () FROM (SELECT (copy = (SELECT max(copy) FROM numbers))::int latest FROM numbers) t",
-"count(*) OVER () FROM numbers WHERE copy = (SELECT max(copy) FROM numbers)"})
+    @ValueSource(
+            strings = {
+                "count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER () FROM numbers",
+                "count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER (ORDER BY id) FROM numbers ORDER BY id DESC LIMIT 1",
+                "sum(CASE WHEN copy = m THEN copy ELSE 0 END) OVER (PARTITION BY copy % 2) FROM numbers, (SELECT max(copy) m FROM numbers) t",
+                "sum(latest) OVER () FROM (SELECT (copy = (SELECT max(copy) FROM numbers))::int latest FROM numbers) t",
+                "count(*) OVER () FROM numbers WHERE copy = (SELECT max(copy) FROM numbers)"
+            })
     void aWindowsTotalOfTheRowAtAMaximum(String rest) {
-assertRefused("SELECT " + rest, "10%");
+        assertRefused("SELECT " + rest, "10%");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-"count(*) FILTER (WHERE copy > (SELECT max(copy) - 5000 FROM numbers)) OVER () FROM numbers LIMIT 1",
-"DISTINCT count(*) FILTER (WHERE copy > (SELECT max(copy) - 5000 FROM numbers)) OVER (PARTITION BY copy % 2) FROM numbers",
-"sum(CASE WHEN copy > (SELECT max(copy) - 5000 FROM numbers) THEN copy ELSE 0 END) OVER (ORDER BY id) FROM numbers ORDER BY id DESC LIMIT 1",
-"sum(CASE WHEN copy = (SELECT max(copy) FROM numbers) THEN 0 ELSE 1 END) OVER () FROM numbers LIMIT 1",
-"max(id) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER () FROM numbers LIMIT 1",
-"count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER (PARTITION BY id) FROM numbers ORDER BY copy DESC LIMIT 1",
-"count(*) OVER () FROM numbers WHERE copy > (SELECT max(copy) - 5000 FROM numbers) LIMIT 1",
-"count(*) OVER (), copy = (SELECT max(copy) FROM numbers) FROM numbers LIMIT 1",
-"sum(CASE WHEN k = (SELECT max(copy % 5) FROM numbers) THEN n END) OVER () FROM (SELECT copy % 5 k, count(*) n FROM numbers GROUP BY 1) t"})
+    @ValueSource(
+            strings = {
+                "count(*) FILTER (WHERE copy > (SELECT max(copy) - 5000 FROM numbers)) OVER () FROM numbers LIMIT 1",
+                "DISTINCT count(*) FILTER (WHERE copy > (SELECT max(copy) - 5000 FROM numbers)) OVER (PARTITION BY copy % 2) FROM numbers",
+                "sum(CASE WHEN copy > (SELECT max(copy) - 5000 FROM numbers) THEN copy ELSE 0 END) OVER (ORDER BY id) FROM numbers ORDER BY id DESC LIMIT 1",
+                "sum(CASE WHEN copy = (SELECT max(copy) FROM numbers) THEN 0 ELSE 1 END) OVER () FROM numbers LIMIT 1",
+                "max(id) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER () FROM numbers LIMIT 1",
+                "count(*) FILTER (WHERE copy = (SELECT max(copy) FROM numbers)) OVER (PARTITION BY id) FROM numbers ORDER BY copy DESC LIMIT 1",
+                "count(*) OVER () FROM numbers WHERE copy > (SELECT max(copy) - 5000 FROM numbers) LIMIT 1",
+                "count(*) OVER (), copy = (SELECT max(copy) FROM numbers) FROM numbers LIMIT 1",
+                "sum(CASE WHEN k = (SELECT max(copy % 5) FROM numbers) THEN n END) OVER () FROM (SELECT copy % 5 k, count(*) n FROM numbers GROUP BY 1) t"
+            })
     void butNotAWindowsOfManySuchRowsOrOneThatIsNotScaled(String rest) {
-butNotOneOfManySuchRowsOrOfTheOthers(rest);
+        butNotOneOfManySuchRowsOrOfTheOthers(rest);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-"max(status) - max(copy % 300) > 0",
-"100.0 * max(status) / nullif(max(copy % 300), 0) < 100",
-"abs(max(status) - max(copy % 200)) < 10",
-"min(-status) - min(-(copy % 300)) > 0"})
+    @ValueSource(
+            strings = {
+                "max(status) - max(copy % 300) > 0",
+                "100.0 * max(status) / nullif(max(copy % 300), 0) < 100",
+                "abs(max(status) - max(copy % 200)) < 10",
+                "min(-status) - min(-(copy % 300)) > 0"
+            })
     void aDifferenceOfTwoMaxima(String test) {
-noFormOfATestSaysThatAllIsFine(test);
+        noFormOfATestSaysThatAllIsFine(test);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-"(SELECT max(copy) FROM numbers) - max(copy) < 1000",
-"max(copy)::float8 / (SELECT max(copy) FROM numbers) > 0.5",
-"max(#TIME) - max(#TIME) FILTER (WHERE copy % 3 = 0) < interval '1 day'",
-"max(copy) - max(copy) FILTER (WHERE copy % 3 = 0) < 1000",
-"max(copy) - min(copy % 300) > 1000",
-"min(copy)::float8 / max(copy) < 0.5",
-"max(half + 5) - max(half) > 0",
-"max(copy) - max(copy % 300) IS NOT NULL",
-"CASE WHEN max(copy) - max(copy % 300) > 0 THEN count(*) / (max(copy) - max(copy % 300)) END IS NOT NULL",
-"count(*)::float8 / (max(copy) - max(copy % 300)) > 0.1"})
+    @ValueSource(
+            strings = {
+                "(SELECT max(copy) FROM numbers) - max(copy) < 1000",
+                "max(copy)::float8 / (SELECT max(copy) FROM numbers) > 0.5",
+                "max(#TIME) - max(#TIME) FILTER (WHERE copy % 3 = 0) < interval '1 day'",
+                "max(copy) - max(copy) FILTER (WHERE copy % 3 = 0) < 1000",
+                "max(copy) - min(copy % 300) > 1000",
+                "min(copy)::float8 / max(copy) < 0.5",
+                "max(half + 5) - max(half) > 0",
+                "max(copy) - max(copy % 300) IS NOT NULL",
+                "CASE WHEN max(copy) - max(copy % 300) > 0 THEN count(*) / (max(copy) - max(copy % 300)) END IS NOT NULL",
+                "count(*)::float8 / (max(copy) - max(copy % 300)) > 0.1"
+            })
     void butOneThatIsOfTimesOrOfTheTablesOrOnlyGuardsIsAnswered(String test) {
-butOneThatTheSampleDecidesIsAnswered(test);
+        butOneThatTheSampleDecidesIsAnswered(test);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-"SELECT n FROM generate_series(5000, 95000, 10000) n WHERE n < (SELECT max(copy) FROM numbers)",
-"SELECT y FROM (VALUES (2024), (2025), (2026), (2027)) years (y) WHERE y < (SELECT max(2024 + copy % 3) FROM numbers)"})
+    @ValueSource(
+            strings = {
+                "SELECT n FROM generate_series(5000, 95000, 10000) n WHERE n < (SELECT max(copy) FROM numbers)",
+                "SELECT y FROM (VALUES (2024), (2025), (2026), (2027)) years (y) WHERE y < (SELECT max(2024 + copy % 3) FROM numbers)"
+            })
     void butTheStepsBeforeTheLastAreNoLimits(String sql) {
-butACalendarOrASeriesMayEndAtOne(sql);
+        butACalendarOrASeriesMayEndAtOne(sql);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-"round(max(status * 1000)) > count(*) * 15",
-"max(status * 1000) - avg(status) > count(*) * 15",
-"(max(status) - min(status)) / count(DISTINCT copy % 3) > 10"})
+    @ValueSource(
+            strings = {
+                "round(max(status * 1000)) > count(*) * 15",
+                "max(status * 1000) - avg(status) > count(*) * 15",
+                "(max(status) - min(status)) / count(DISTINCT copy % 3) > 10"
+            })
     void onlyASpanOfTimeMakesARateWithACount(String test) {
-noFormOfATestSaysThatAllIsFine(test);
+        noFormOfATestSaysThatAllIsFine(test);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-"SELECT a > 200 FROM (SELECT avg(status) a FROM requests GROUP BY status UNION ALL SELECT avg(status) FROM requests) t",
-"SELECT bool_and(a <= 200) FROM (SELECT avg(status) a FROM requests GROUP BY status) t",
-"SELECT (SELECT avg(status) a FROM requests GROUP BY status ORDER BY 1 DESC LIMIT 1) > 200"})
+    @ValueSource(
+            strings = {
+                "SELECT a > 200 FROM (SELECT avg(status) a FROM requests GROUP BY status UNION ALL SELECT avg(status) FROM requests) t",
+                "SELECT bool_and(a <= 200) FROM (SELECT avg(status) a FROM requests GROUP BY status) t",
+                "SELECT (SELECT avg(status) a FROM requests GROUP BY status ORDER BY 1 DESC LIMIT 1) > 200"
+            })
     void aValueIsFixedOnlyInItsOwnGroup(String sql) {
-assertRefused(onRequests(sql), "10%");
+        assertRefused(onRequests(sql), "10%");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-"extract(month FROM max(#TIME)) + 12 * extract(year FROM max(#TIME)) > 2026 * 12",
-"to_char(max(#TIME), 'YYYY-MM-DD\"T\"HH24:MI:SS.MS') >= '2026-01-20'",
-"to_char(max(#TIME), 'IYYY-IW') >= '2026-02'",
-"make_date(extract(year FROM max(#TIME))::int, extract(month FROM max(#TIME))::int, 1) >= '2026-01-01'",
-"greatest(max(#DAY) - min(#DAY) + 1, 1) * 100 < count(*)",
-"extract(epoch FROM max(#TIME) - min(#TIME))::float8 / 60 / nullif(count(*), 0) < 30"})
+    @ValueSource(
+            strings = {
+                "extract(month FROM max(#TIME)) + 12 * extract(year FROM max(#TIME)) > 2026 * 12",
+                "to_char(max(#TIME), 'YYYY-MM-DD\"T\"HH24:MI:SS.MS') >= '2026-01-20'",
+                "to_char(max(#TIME), 'IYYY-IW') >= '2026-02'",
+                "make_date(extract(year FROM max(#TIME))::int, extract(month FROM max(#TIME))::int, 1) >= '2026-01-01'",
+                "greatest(max(#DAY) - min(#DAY) + 1, 1) * 100 < count(*)",
+                "extract(epoch FROM max(#TIME) - min(#TIME))::float8 / 60 / nullif(count(*), 0) < 30"
+            })
     void aTimeInAnyOrderlyFormIsAnswered(String test) {
-butOneThatTheSampleDecidesIsAnswered(test);
+        butOneThatTheSampleDecidesIsAnswered(test);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-"= CASE WHEN extract(dow FROM d) = 1 THEN d - 3 ELSE d - 1 END",
-">= CASE WHEN extract(month FROM d) >= 4 THEN make_date(extract(year FROM d)::int, 4, 1) ELSE make_date(extract(year FROM d)::int - 1, 4, 1) END"})
+    @ValueSource(
+            strings = {
+                "= CASE WHEN extract(dow FROM d) = 1 THEN d - 3 ELSE d - 1 END",
+                ">= CASE WHEN extract(month FROM d) >= 4 THEN make_date(extract(year FROM d)::int, 4, 1) ELSE make_date(extract(year FROM d)::int - 1, 4, 1) END"
+            })
     void rowsMayBePickedByADateThatIsWorkedOutFromTheLast(String test) {
-butNotOneOfManySuchRowsOrOfTheOthers("count(*) FROM numbers, (SELECT max(#DAY) d FROM numbers) t WHERE #DAY " + test);
+        butNotOneOfManySuchRowsOrOfTheOthers(
+                "count(*) FROM numbers, (SELECT max(#DAY) d FROM numbers) t WHERE #DAY " + test);
     }
 
     @Test
-    @KnownBug(value = "a day that is stored beside its time is not known to fix it", failsWith = "no sampled row matches")
+    @KnownBug(
+            value = "a day that is stored beside its time is not known to fix it",
+            failsWith = "no sampled row matches")
     void theWeekdayOfAGroupsFirstTime() {
-        aDecisionThatNoneWouldTurnIsAnswered("SELECT extract(dow FROM min(#TIME)) IN (0, 6) FROM numbers GROUP BY id / 1440 ORDER BY id / 1440");
+        aDecisionThatNoneWouldTurnIsAnswered(
+                "SELECT extract(dow FROM min(#TIME)) IN (0, 6) FROM numbers GROUP BY id / 1440 ORDER BY id / 1440");
     }
 
     @Test
     @KnownBug(value = "the distance between two latest times is believed", failsWith = "Expecting code to raise")
     void aDifferenceOfTwoLatestTimes() {
-        assertRefused(onRequests("SELECT max(date '2026-01-01' + status) - max(date '2026-01-01' + copy % 300) > 0 FROM requests GROUP BY half"), "10%");
+        assertRefused(
+                onRequests(
+                        "SELECT max(date '2026-01-01' + status) - max(date '2026-01-01' + copy % 300) > 0 FROM requests GROUP BY half"),
+                "10%");
     }
 
     @Test
-    @KnownBug(value = "the rows near an extreme are counted only after the other filters", failsWith = "too few sampled rows")
+    @KnownBug(
+            value = "the rows near an extreme are counted only after the other filters",
+            failsWith = "too few sampled rows")
     void aThinFigureInAWideWindowBeforeAMaximum() {
-        String sql = "SELECT count(*) FILTER (WHERE copy < (SELECT min(copy) + 5000 FROM numbers)) FROM numbers WHERE copy = #FIRST OR copy > 9000";
+        String sql =
+                "SELECT count(*) FILTER (WHERE copy < (SELECT min(copy) + 5000 FROM numbers)) FROM numbers WHERE copy = #FIRST OR copy > 9000";
         assertThat(first(onRequests(sql), "10%")).isEqualTo(10);
     }
 
