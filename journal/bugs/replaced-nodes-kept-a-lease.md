@@ -16,6 +16,9 @@ A node whose address was taken is still assumed to have stopped, and so is a sil
 
 **A fault of the fix,** found by an independent tester (a model). A drained server was dismissed only once it was `gone`. If a node with a gateway died before that, the two looked like a cut-off quorum, and DDL failed until it was back.
 A drained server is now dismissed as soon as it is empty, and its own gateway keeps its lease.
+The next tester found two gaps in that. A server that was stopped as soon as its drain returned had not heard of its dismissal, so the drain now waits up to 5 s until it has saved it.
+And its gateway kept its lease after another node had taken the name. It now loses it when the node is replaced or forgotten.
+A test expected a server that was cut off just after its drain to go on counting. That case now must not block, and has tests that say so. The old assertions stand for one that is cut off first.
 
 **Cost.** A new command of the controllers, and a catalog version for each dismissal. DDL just after a gateway is replaced from another address takes 3 s more.
 If a gateway and two servers are all lost before that has spread, DDL waits until the gateway is drained, as `name@address` if it was replaced.

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once a change of meaning is done, no gateway begins a statement under a catalog that lacks it. */
 class CutOffGatewayTest {
@@ -261,9 +263,9 @@ class CutOffGatewayTest {
     }
 
     @Test
-    void aDrainedServerThatIsGoneStillCountsAsItsWitness() {
-        cluster.await(client.drainNode("t5"));
+    void aServerThatWasDrainedUnheardStillCountsAsItsWitness() {
         cutOff("far", "t4", "t5");
+        cluster.await(client.drainNode("t5"));
         cluster.runSeconds(120);
 
         assertThat(mayBeginStatements()).isTrue();
@@ -275,6 +277,18 @@ class CutOffGatewayTest {
         cluster.await(client.drainNode("t5"));
         cluster.runSeconds(2);
         cutOff("far", "t4", "t5");
+
+        cluster.await(client.dropRole("ada"));
+
+        assertThat(mayBeginStatements()).isFalse();
+    }
+
+    @Test
+    void norDoesOneThatIsStoppedAsSoonAsItsDrainReturns() {
+        cutOff("far", "t4");
+        cluster.runSeconds(5);
+        cluster.await(client.drainNode("t5"));
+        cluster.node("t5").crash();
 
         cluster.await(client.dropRole("ada"));
 
@@ -303,6 +317,23 @@ class CutOffGatewayTest {
             cluster.world.runFor(Duration.ofMillis(100));
             assertThat(both.agent.catalogVouchedFor()).isDone();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 120})
+    void butNotOnceAnotherHasItsName(int secondsAway) {
+        Node both = cluster.start("both", NodeRole.TABLET, NodeRole.GATEWAY);
+        cluster.runSeconds(2);
+        cluster.await(client.drainNode("both"));
+        cluster.runSeconds(2);
+        cutOff("both");
+        cluster.runSeconds(10 + secondsAway);
+        cluster.runUntil(cluster.startAt("both-new", "both", NodeRole.TABLET).agent::isHealthy);
+
+        cluster.world.network().heal();
+        cluster.runSeconds(10);
+
+        assertThat(both.agent.catalogVouchedFor()).isNotDone();
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.TabletAdminMethods;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -20,12 +21,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** The operators' commands that drain nodes. A drain succeeds only once nothing would be lost with the node. */
 final class Drains {
+    private static final Duration DISMISSAL_PATIENCE = Duration.ofSeconds(5);
+
     private final Term term;
     private final Survey survey;
     private final NodeTracker nodes;
     private final TabletTracker tablets;
     private final TabletCommands commands;
     private final Belongings belongings;
+    private final ByRequest<Long> emptiedNanos = new ByRequest<>();
     private boolean drainProposed;
 
     Drains(Term term, Survey survey, NodeTracker nodes, TabletTracker tablets, TabletCommands commands) {
@@ -71,7 +75,7 @@ final class Drains {
             if (node.getDraining()) {
                 requireMajorities(node);
                 int left = census.inServiceOn(nodeId);
-                return left > 0 ? waiting(left + " replicas are still on " + name) : finish(node);
+                return left > 0 ? waiting(left + " replicas are still on " + name) : finish(requestId, node);
             }
             if (begun || term.state().resultOf(requestId).isPresent()) {
                 throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
@@ -93,7 +97,7 @@ final class Drains {
     }
 
     /** Only an operator can clear kept data. Replicas move first, since the node may be failing. */
-    private CompletableFuture<Operation> finish(NodeRecord node) {
+    private CompletableFuture<Operation> finish(long requestId, NodeRecord node) {
         NodeRef leaving = NodeRegistry.refOf(node);
         String name = leaving.getName();
         if (belongings.mustYieldVote(node)) {
@@ -105,8 +109,23 @@ final class Drains {
         if (belongings.countFormerReplicas(node) > 0) {
             return waiting(name + " has yet to delete its former replicas, or set them aside");
         }
+        if (awaitsDismissal(requestId, node)) {
+            return waiting(name + " has yet to hear that it is dismissed");
+        }
         return hasListedAll(node)
                 .thenCompose(listed -> listed ? conclude(node) : waiting(name + " has yet to say what it keeps"));
+    }
+
+    /** A server that is stopped before it has saved its dismissal goes on counting as a silent one. A full disk may never save it. */
+    private boolean awaitsDismissal(long requestId, NodeRecord node) {
+        long nodeId = NodeRegistry.refOf(node).getId();
+        return NodeRegistry.hasRole(node, NodeRole.TABLET)
+                && term.state()
+                        .catalog()
+                        .dismissalOf(nodeId)
+                        .filter(dismissal -> dismissal.getVersion() <= nodes.savedVersion(nodeId))
+                        .isEmpty()
+                && term.nowNanos() - emptiedNanos.of(requestId, term::nowNanos) < DISMISSAL_PATIENCE.toNanos();
     }
 
     /** Rows go from a replica to a file, so they are looked for in that order. */

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.Dismissal;
 import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.RecentChanges;
 import io.minitable.protocol.Skipped;
@@ -119,6 +120,15 @@ final class CatalogStore implements CatalogEditor {
                     .setDrained(drained);
             publish(next.getDismissalsCount() > MAX_DISMISSALS ? next.removeDismissals(0) : next);
         }
+    }
+
+    /** The gateway of a drained server has served so far, but now nobody will wait for it. */
+    void dismissWholly(long nodeId) {
+        catalog.dismissalOf(nodeId)
+                .filter(Dismissal::getDrained)
+                .map(catalog.state().getDismissalsList()::indexOf)
+                .ifPresent(position ->
+                        edit(next -> next.getDismissalsBuilder(position).clearDrained()));
     }
 
     void readmit(long nodeId) {

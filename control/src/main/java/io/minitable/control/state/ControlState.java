@@ -10,6 +10,7 @@ import io.minitable.protocol.ClockState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
+import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.PluginBytes;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.rpc.Messages;
@@ -216,13 +217,11 @@ public final class ControlState {
         switch (command.getCommandCase()) {
             case TAKE_OVER -> takeOver(command.getTakeOver());
             case RAISE_CEILING_MICROS -> raiseCeiling(command.getRaiseCeilingMicros());
-            case REGISTER_NODE -> {
-                nodes.register(command.getRegisterNode());
-                catalog.readmit(command.getRegisterNode().getNode().getId());
-            }
+            case REGISTER_NODE -> register(command.getRegisterNode());
             case DISMISS_NODE_ID ->
                 nodes.node(command.getDismissNodeId())
-                        .ifPresent(node -> catalog.dismiss(command.getDismissNodeId(), node.getDraining()));
+                        .ifPresent(node ->
+                                catalog.dismiss(command.getDismissNodeId(), node.getDraining() && !node.getReplaced()));
             case SET_DRAINING -> setDraining(command.getSetDraining());
             case LIST_SET_ASIDE ->
                 nodes.listSetAside(
@@ -230,7 +229,10 @@ public final class ControlState {
                         command.getListSetAside().getFilesList());
             case RAISE_SPREAD_VERSION -> spreadVersion = Math.max(spreadVersion, command.getRaiseSpreadVersion());
             case MARK_STOPPED_NODE_ID -> nodes.markStopped(command.getMarkStoppedNodeId());
-            case FORGET_NODE_ID -> nodes.forget(command.getForgetNodeId());
+            case FORGET_NODE_ID -> {
+                nodes.forget(command.getForgetNodeId());
+                catalog.dismissWholly(command.getForgetNodeId());
+            }
             case CHANGE_CATALOG -> result.setId(changes.apply(command.getChangeCatalog()));
             case RECORD_TABLETS -> record(command.getRecordTablets().getTabletsList(), rules);
             case PLAN_SPLIT -> result.setId(directory.planSplit(command.getPlanSplit(), rules, catalog::nextId));
@@ -258,6 +260,14 @@ public final class ControlState {
             }
             case COMMAND_NOT_SET -> throw new IllegalStateException("a command of a later version of Minitable");
         }
+    }
+
+    private void register(NodeDescription node) {
+        nodes.rivalsOf(node.getNode())
+                .forEach(
+                        rival -> catalog.dismissWholly(NodeRegistry.refOf(rival).getId()));
+        nodes.register(node);
+        catalog.readmit(node.getNode().getId());
     }
 
     private void setDraining(ControlCommand.SetDraining command) {
