@@ -14,8 +14,13 @@ A plain column would change what `UNION` takes for a duplicate, so the number is
 Review found three more of the kind. A correlated step that only a set ends, as `generate_series` does, got no numbers. The groups that finish a `UNION` of rows with `jsonb` dropped the order, and now keep that of their first rows.
 And `array_agg` of an uncorrelated recursion had a round's rows out of order if its step has a set, so that is stamped too.
 
-**Cost.** Not measured. A recursion whose rounds have an order of their own runs two or three windows in each round.
+An independent tester (a model) then found that a `LIMIT` no longer ended a `UNION` with `jsonb`, as it waited for the sort of those groups. Trials now find how many of the recursion's rows are enough
+(`ShortenSources`, `UnionGroups`). No trial can do that for a recursion that calls `random()`, so its streamed groups are not sorted.
+
+**Cost.** A recursion whose rounds have an order of their own runs two or three windows in each round, which takes about 2.5 ms.
+A correlated one with a first part of two rows and 1,000 rounds went from 0.1 s to 2.8 s. Under a `LIMIT`, the first rounds of a `UNION` with `jsonb` or `char(n)` run again for each trial.
 
 **Left.** The order within a round that PostgreSQL's planner chooses, as that of a join with a table, is not kept. Nor is that of an uncorrelated recursion whose rows are only streamed to the client, where a limit must be able to end it.
+So under a `LIMIT` the rounds of an uncorrelated recursion come in order, but the rows of one round may not, now also beside `jsonb`: a limit that cuts a round can take other rows of it than PostgreSQL does.
 
-**Tests.** `CorrelatedRecursionTest`.
+**Tests.** `CorrelatedRecursionTest`, `EndlessSourcesTest`.

@@ -75,7 +75,8 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
                                 ? new StampRounds(variables, this).apply(recursion)
                                 : asTheyCome(recursion));
             case Aggregation groups
-            when !groups.keys().isEmpty() && groups.groupingSets().isEmpty() && isUnionOfRounds(groups.input()) ->
+            // No trial can tell how many rows of a random recursion a limit needs, so a sort would wait for its last.
+            when UnionGroups.areAt(groups) && (ofAnyRows || !Trees.containsScalar(groups, Scalars::isVolatile)) ->
                 Optional.of(byFirstRows(groups));
             case Windowing windowing -> windowed(windowing);
             case Filter filter ->
@@ -140,13 +141,6 @@ record RowOrder(Variables variables, boolean ofAnyRows) {
                 || (isCorrelated(recursion) && Trees.contains(recursion.step(), Unnest.class::isInstance));
     }
 
-    private static boolean isUnionOfRounds(Relation rows) {
-        return rows instanceof Project project
-                ? isUnionOfRounds(project.input())
-                : rows instanceof Recursion recursion && !recursion.all();
-    }
-
-    /** Where equal values can differ in their text, as those of {@code jsonb} do, groups finish the work of a recursion's {@code UNION}. */
     private Placed byFirstRows(Aggregation groups) {
         Placed input = new RowOrder(variables, true).numbered(groups.input());
         Binding first = variables.bind(

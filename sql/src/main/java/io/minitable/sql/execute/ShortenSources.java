@@ -2,6 +2,7 @@ package io.minitable.sql.execute;
 
 import com.google.common.math.LongMath;
 import io.minitable.core.MinitableException;
+import io.minitable.sql.emit.UnionGroups;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Frame;
@@ -168,6 +169,7 @@ record ShortenSources(ToLongFunction<Relation> counter, UnaryOperator<Relation> 
     private static boolean passesRowsOn(Relation operator) {
         return switch (operator) {
             case Project _, Filter _, Unnest _ -> true;
+            case Relation.Aggregation _ -> UnionGroups.areAt(operator);
             case Limit offset -> offset.count() == Long.MAX_VALUE;
             case Join join -> !join.kind().keepsRight() && !Trees.contains(join.right(), ShortenSources::isSource);
             case Windowing _ ->
@@ -196,6 +198,7 @@ record ShortenSources(ToLongFunction<Relation> counter, UnaryOperator<Relation> 
 
     private static boolean sorts(Relation step) {
         return step instanceof Windowing
+                || UnionGroups.areAt(step)
                 || Trees.hasScalar(step, Subquery.class::isInstance)
                 || (step instanceof Join join
                         && (!Trees.outerVariables(join.right()).isEmpty()

@@ -17,6 +17,7 @@ class EndlessSourcesTest extends OnCrawlTables {
         "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0) ",
         "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) ",
         "WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r) ",
+        "WITH RECURSIVE r (n, doc) AS (SELECT 1, '{}'::jsonb UNION SELECT n + 1, doc FROM r) ",
         "WITH r (n) AS (SELECT * FROM generate_series(1, 1000000000000)) "
     };
 
@@ -69,6 +70,40 @@ class EndlessSourcesTest extends OnCrawlTables {
                                         + " SELECT n FROM r WHERE EXISTS (SELECT FROM events WHERE site = n)) FROM generate_series(3, 9, 3) a"))
                 .as("the order of the rounds")
                 .isEqualTo("[3, 2, 1] [6, 5, 4, 3, 2, 1] [9, 8, 7, 6, 5, 4, 3, 2, 1]");
+    }
+
+    /** The recursion fails after the rows that are taken. Each of its rounds has a row twice, as 1.0 equals 1. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT n FROM r LIMIT 5                                           | 1 2 3 4 5
+            SELECT n * doc::int FROM r LIMIT 2 OFFSET 3                       | 4 5
+            SELECT n FROM r WHERE n % 4 = 0 LIMIT 2                           | 4 8
+            SELECT min(-n) FROM (TABLE r LIMIT 9) q GROUP BY n % 1, doc LIMIT 1 | -9
+            """)
+    void aLimitEndsAUnionOfRowsWithJsonb(String query, String expected) {
+        assertThat(firstColumn(
+                        "WITH RECURSIVE r (n, doc) AS (SELECT 1, '1'::jsonb UNION SELECT n + 1 + 0 / (500 - n), twin::jsonb"
+                                + " FROM r, (VALUES ('1'), ('1.0')) v (twin)) " + query))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void aLimitEndsAUnionOfRandomRowsWithJsonb() {
+        assertThat(
+                        firstColumn(
+                                "WITH RECURSIVE r (n, doc) AS (SELECT 1, '1'::jsonb"
+                                        + " UNION SELECT n + 1 + 0 / (5000 - n) + (random() > 2)::int, doc FROM r) SELECT n FROM r LIMIT 1"))
+                .isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "'1'::jsonb", "'a'::char(2)"})
+    void aLimitAboveGroupsLeavesThemWhole(String other) {
+        assertThat(
+                        firstColumn(
+                                "WITH RECURSIVE r (n, other) AS (SELECT 1, " + other
+                                        + " UNION SELECT n + 1, other FROM r WHERE n < 50) SELECT min(-n) FROM r GROUP BY n / 99, other LIMIT 1"))
+                .isEqualTo("-50");
     }
 
     /** The source fails long after the rows that are taken, which shows whether it was read on. */
