@@ -39,6 +39,14 @@ its last feature ended, probably at the 150 s that it was given. So that row has
 | in batches, in a CPU-second | 29,165 (27,992–31,508) | 29,038 (24,540–30,817) |
 | singly, in a CPU-second | 3,400 (2,808–3,515) | 3,215 (2,775–3,227) |
 
+The second command was run again with 0e185fbd as the new commit, on a noisier machine. No median left the old commit's range, which is wide.
+
+| mutations | old | 0e185fbd |
+| --- | --- | --- |
+| loaded in a second | 86,223 (75,091–109,662) | 94,955 (57,955–100,306) |
+| in batches, in a CPU-second | 26,368 (17,223–27,529) | 23,981 (23,215–24,907) |
+| singly, in a CPU-second | 2,288 (1,608–2,761) | 2,586 (1,862–2,670) |
+
 Queries on samples were not timed: `bench-panels` [did not end](bugs/panel-benchmark-never-ends.md) at 50f0e81a. Their new checks read the shards again for some shapes, as each bug's page says.
 
 ## Availability
@@ -48,6 +56,7 @@ These follow from the design of the fixes. The changelog has each one's step.
 - A change of a table, view or role takes 3 s more while a gateway is down. A gateway that reaches neither the controllers nor two tablet servers refuses statements.
 - After `40003`, a connection's next statement on that table waits until the write's fate is known.
 - `DROP TABLE` and `TRUNCATE` wait for the old tablets to be sealed, and a force for the gateways that may be cut off.
+- A tablet server's drain ends up to 5 s later. DDL fails while a gateway and two tablet servers are silent.
 - After a restart of every node, a stuck table's samples are refused until it moves.
 - A query that runs out of memory makes its neighbours start again, and fails those that have begun to send rows.
 - More sample queries are refused as misleading, and more files stop an import.

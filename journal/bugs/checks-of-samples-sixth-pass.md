@@ -25,6 +25,7 @@ Neither the query nor the sample tells a limit from a calendar.
 - That case (`theLimitsThatAMaximumPasses`). Nor is a whole table's extreme judged against a column if it is a time, or after any function but a multiplication.
 - Opposite extremes are believed if they are times, are of the same value, are a group's and the table's, or are in longer arithmetic (`aDifferenceOfTwoLatestTimes`).
   They were left out of the fix, since that is how queries ask whether a group was seen lately. Refusing them was not tried.
+- A check for gaps, `max(id) - min(id) + 1 <> count(*)`, takes the count's noise for one (`aCheckForGaps`). The tester found it, and no fix was tried.
 - One figure of one to four sampled rows in a wide window before `max(ts)` refuses its query (`aThinFigureInAWideWindowBeforeAMaximum`). The tester found this regression.
   Counting the window alone would take a second read. The check stays, since without it one row is answered as 1/f.
 - The weekday of `min(ts)` is refused in groups by a stored date (`theWeekdayOfAGroupsFirstTime`). The tester found this one too. Nothing says that the date fixes it, and the check stops wrong answers such as the month of the last failure.

@@ -21,6 +21,6 @@ An independent tester (a model) then found that a `LIMIT` no longer ended a `UNI
 A correlated one with a first part of two rows and 1,000 rounds went from 0.1 s to 2.8 s. Under a `LIMIT`, the first rounds of a `UNION` with `jsonb` or `char(n)` run again for each trial.
 
 **Left.** The order within a round that PostgreSQL's planner chooses, as that of a join with a table, is not kept. Nor is that of an uncorrelated recursion whose rows are only streamed to the client, where a limit must be able to end it.
-So under a `LIMIT` the rounds of an uncorrelated recursion come in order, but the rows of one round may not, now also beside `jsonb`: a limit that cuts a round can take other rows of it than PostgreSQL does.
+So under a `LIMIT` the rounds of an uncorrelated recursion come in order, but the rows of one round may not, now also beside `jsonb`: a limit that cuts a round can take other rows of it than PostgreSQL does (`aLimitTakesTheFirstRowsOfAnEndlessUnion`, expected to fail).
 
 **Tests.** `CorrelatedRecursionTest`, `EndlessSourcesTest`.

@@ -2,6 +2,7 @@ package io.minitable.acceptance.dialect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,18 @@ class CorrelatedRecursionTest extends BesidePostgres {
             assertThat(both.differences(
                             "WITH RECURSIVE r (n) AS (SELECT 90 UNION ALL SELECT m FROM r, unnest(ARRAY[n / 9, n / 2]) m WHERE n > 0)"
                                     + " SELECT array_agg(n) FROM r"))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "under a limit, the rows of a round are not kept in order", failsWith = "Expecting empty")
+    void aLimitTakesTheFirstRowsOfAnEndlessUnion() throws SQLException {
+        try (Pair both = connect()) {
+            assertThat(
+                            both.differences(
+                                    "WITH RECURSIVE r (n, other) AS (SELECT 1::bigint, '{}'::jsonb"
+                                            + " UNION SELECT m, other FROM r, unnest(ARRAY[n + 7, n + 2, n]) m) SELECT ARRAY(SELECT n FROM r LIMIT 40)"))
                     .isEmpty();
         }
     }

@@ -627,6 +627,12 @@ class RareRowsTest extends OnNumbers {
     }
 
     @Test
+    @KnownBug(value = "a count's noise passes for gaps in a range of keys", failsWith = "Expecting code to raise")
+    void aCheckForGaps() {
+        assertRefused(onRequests("SELECT max(copy) - min(copy) + 1 <> count(*) FROM requests"), "10%");
+    }
+
+    @Test
     @KnownBug(value = "the distance between two latest times is believed", failsWith = "Expecting code to raise")
     void aDifferenceOfTwoLatestTimes() {
         assertRefused(
