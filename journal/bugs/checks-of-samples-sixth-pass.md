@@ -11,8 +11,10 @@
 | `avg(status) > 200` was believed at a tie in a total's row, after a `UNION ALL` with groups by `status`. | The mark that a group fixes a value outlived the group. | It ends at a union with other estimates, at an aggregate, and at an uncorrelated subquery. | `aValueIsFixedOnlyInItsOwnGroup` |
 | Tests of `month + 12 * year`, `make_date` and ISO layouts of `max(ts)` were refused. | They were not known to keep order. | Now they are. | `aTimeInAnyOrderlyFormIsAnswered` |
 | So was a pick of the working day before `max(day)`, or of its fiscal year. | The test in its `CASE` was taken for a claim. | It is none if all the results are times made of the tested one. | `rowsMayBePickedByADateThatIsWorkedOutFromTheLast` |
+| That let `CASE WHEN max(day) < … THEN max(day) + 365 …` ignore an unsampled row. | Any test of the time was excused. | Only a test of its fields is. | `butAComparisonOfTheTimeItselfIsJudged` |
+| A span of `extract(epoch …)` over a count was refused. | It was not known to be a time. | Now it is. | `aSpanOfEpochSecondsMakesARate` |
 
-Each failed before its fix.
+Each failed before its fix. A further tester found the last two rows, which this pass had caused. No tester has tried their fixes.
 
 **Cost.** The gateway runs the steps below a window once more for each pick. That was not timed. A test of the difference or ratio of two amounts' maxima is refused even where both are dense.
 
@@ -26,6 +28,8 @@ Neither the query nor the sample tells a limit from a calendar.
 - Opposite extremes are believed if they are times, are of the same value, are a group's and the table's, or are in longer arithmetic (`aDifferenceOfTwoLatestTimes`).
   They were left out of the fix, since that is how queries ask whether a group was seen lately. Refusing them was not tried.
 - A check for gaps, `max(id) - min(id) + 1 <> count(*)`, takes the count's noise for one (`aCheckForGaps`). The tester found it, and no fix was tried.
+- That tester's other regressions are refusals, and no fix was tried. The checks stay, since they stop wrong answers. One is a span of whole numbers over a count (`soDoesOneOfSecondsThatAreStoredAsNumbers`).
+  Another is `d - CASE … END` (`theWorkingDayBeforeTheLastWithTheCaseInside`). Three like it have no test: a `CASE` that clamps `max(price) - max(cost)` of numerics, a `CASE` as the filter of one of two maxima, and a label on `avg(status)` by `ROLLUP (status)`.
 - One figure of one to four sampled rows in a wide window before `max(ts)` refuses its query (`aThinFigureInAWideWindowBeforeAMaximum`). The tester found this regression.
   Counting the window alone would take a second read. The check stays, since without it one row is answered as 1/f.
 - The weekday of `min(ts)` is refused in groups by a stored date (`theWeekdayOfAGroupsFirstTime`). The tester found this one too. Nothing says that the date fixes it, and the check stops wrong answers such as the month of the last failure.

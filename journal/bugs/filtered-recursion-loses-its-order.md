@@ -22,5 +22,6 @@ A correlated one with a first part of two rows and 1,000 rounds went from 0.1 s 
 
 **Left.** The order within a round that PostgreSQL's planner chooses, as that of a join with a table, is not kept. Nor is that of an uncorrelated recursion whose rows are only streamed to the client, where a limit must be able to end it.
 So under a `LIMIT` the rounds of an uncorrelated recursion come in order, but the rows of one round may not, now also beside `jsonb`: a limit that cuts a round can take other rows of it than PostgreSQL does (`aLimitTakesTheFirstRowsOfAnEndlessUnion`, expected to fail).
+A further tester found that a `LIMIT` still does not end such a `UNION` below `UNION ALL`, below a `random()` filter or on a join's right side. Trials do not pass those, and no fix was tried (`aLimitEndsItBelowAUnionAll`).
 
 **Tests.** `CorrelatedRecursionTest`, `EndlessSourcesTest`.

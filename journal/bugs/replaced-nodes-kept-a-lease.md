@@ -18,6 +18,7 @@ A node whose address was taken is still assumed to have stopped, and so is a sil
 A drained server is now dismissed as soon as it is empty, and its own gateway keeps its lease.
 The next tester found two gaps in that. A server that was stopped as soon as its drain returned had not heard of its dismissal, so the drain now waits up to 5 s until it has saved it.
 And its gateway kept its lease after another node had taken the name. It now loses it when the node is replaced or forgotten.
+A third tester found the same of a node that is only a gateway, which is now dismissed too if it is replaced. One that was drained and forgotten before that is taken to have stopped.
 A test expected a server that was cut off just after its drain to go on counting. That case now must not block, and has tests that say so. The old assertions stand for one that is cut off first.
 
 **Cost.** A new command of the controllers, and a catalog version for each dismissal. DDL just after a gateway is replaced from another address takes 3 s more.

@@ -213,6 +213,19 @@ class CutOffGatewayTest {
     }
 
     @Test
+    void norDoesOneThatWasDrainedBeforeItWasReplaced() {
+        cluster.await(client.drainNode("far"));
+        cutOff("far");
+        cluster.runSeconds(10);
+        cluster.runUntil(cluster.startAt("far-new", "far", NodeRole.GATEWAY).agent::isHealthy);
+
+        cluster.world.network().heal();
+        cluster.runSeconds(10);
+
+        assertThat(mayBeginStatements()).isFalse();
+    }
+
+    @Test
     void aChangeWaitsForTheLeaseOfOneThatWasJustReplaced() {
         VirtualCluster.CONTROLLERS.forEach(name -> cluster.world.network().cut("far", name));
         var _ = replace("far");
@@ -275,7 +288,6 @@ class CutOffGatewayTest {
     @Test
     void oneThatWasDrainedWhileAllCouldHearMakesUpNoQuorumAndHoldsNothingUp() {
         cluster.await(client.drainNode("t5"));
-        cluster.runSeconds(2);
         cutOff("far", "t4", "t5");
 
         cluster.await(client.dropRole("ada"));

@@ -76,7 +76,8 @@ final class CatalogSpread {
      */
     boolean letGo(NodeRecord record) {
         boolean sharesInLeases = NodeRegistry.hasRole(record, NodeRole.TABLET)
-                || (NodeRegistry.hasRole(record, NodeRole.GATEWAY) && !NodeRegistry.isWrittenOff(record));
+                || (NodeRegistry.hasRole(record, NodeRole.GATEWAY)
+                        && (record.getReplaced() || !NodeRegistry.isWrittenOff(record)));
         if (!sharesInLeases || term.state().nodes().hasEnded(record)) {
             return true;
         }

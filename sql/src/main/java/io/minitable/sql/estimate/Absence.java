@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * share has 0 and 1. The source may have such a row, so an estimate that is at its edge tells nothing of that.
  *
  * @param reach the way in which one such row may move it by any amount, as it may a maximum
- * @param isOfTimes whether all the extremes that it is made of are dates or timestamps
+ * @param isOfTimes whether all the extremes that it is made of are dates, timestamps or their epochs
  */
 record Absence(List<Edge> edges, Lean reach, boolean isOfTimes) {
     /** A row of a sum may weigh next to nothing. */
@@ -59,7 +59,8 @@ record Absence(List<Edge> edges, Lean reach, boolean isOfTimes) {
 
     /** Of an aggregate of sampled rows that is not scaled. */
     static Absence of(Aggregate aggregate) {
-        return new Absence(edgesOf(aggregate).edges, reachOf(aggregate), Reach.isTime(aggregate));
+        return new Absence(
+                edgesOf(aggregate).edges, reachOf(aggregate), Reach.isTime(aggregate) || Reach.isOfEpoch(aggregate));
     }
 
     static Lean reachOf(Aggregate aggregate) {

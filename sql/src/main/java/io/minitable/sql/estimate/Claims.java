@@ -113,12 +113,16 @@ enum Claims {
                 && uncast(test.arguments()).equals(uncast(ZeroTests.resultsOf(parts)));
     }
 
-    /** Whether a test of a first or last time only chooses among times that are made of it, such as the working day before it. */
+    /** Whether a test of a field of a first or last time only chooses among times that are made of it, such as the working day before it. */
     private static boolean shiftsTime(List<Scalar> parts, int position, ScalarReader reader) {
         Scalar test = parts.get(position);
         var tested = Trees.variables(test);
         return Trees.isMovable(test)
                 && tested.size() == 1
+                && !Scalars.contains(
+                        test,
+                        part -> part.type().equals(SqlType.BOOLEAN)
+                                && part.children().stream().anyMatch(Reach::isTime))
                 && ZeroTests.resultsOf(parts).stream()
                         .allMatch(result -> Reach.isTime(result)
                                 && Trees.variables(result).equals(tested)

@@ -140,6 +140,15 @@ final class Reach {
                         "(?i)IYYY(\\W?(\"W\")?IW)?|YYYY(\\W?MM(\\W?DD((\\W|\"T\")?HH24(\\W?MI(\\W?SS(\\W?[MU]S)?(\"Z\")?)?)?)?)?)?");
     }
 
+    static boolean isOfEpoch(Scalar value) {
+        return Scalars.contains(
+                value,
+                part -> part instanceof Call call
+                        && call.name().equals("extract")
+                        && call.arguments().getFirst().equals(Constant.text("epoch"))
+                        && isTime(call.arguments().getLast()));
+    }
+
     static boolean isTime(Scalar value) {
         return Set.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ)
                 .contains(value.type().kind());

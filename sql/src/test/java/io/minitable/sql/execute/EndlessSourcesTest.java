@@ -88,6 +88,15 @@ class EndlessSourcesTest extends OnCrawlTables {
     }
 
     @Test
+    @KnownBug(value = "a limit above UNION ALL does not end a recursion with jsonb", failsWith = "division by zero")
+    void aLimitEndsItBelowAUnionAll() {
+        assertThat(firstColumn(
+                        "WITH RECURSIVE r (n, doc) AS (SELECT 1, '1'::jsonb UNION SELECT n + 1 + 0 / (2000 - n), doc FROM r)"
+                                + " SELECT n FROM r UNION ALL SELECT 0 LIMIT 3"))
+                .isEqualTo("1 2 3");
+    }
+
+    @Test
     void aLimitEndsAUnionOfRandomRowsWithJsonb() {
         assertThat(
                         firstColumn(

@@ -627,6 +627,34 @@ class RareRowsTest extends OnNumbers {
     }
 
     @Test
+    void butAComparisonOfTheTimeItselfIsJudged() {
+        String last = "max(date '2026-01-01' + status)";
+        assertRefused(
+                onRequests("SELECT CASE WHEN # < '2026-09-01' THEN # + 900 ELSE # + 1 END FROM requests GROUP BY half"
+                        .replace("#", last)),
+                "10%");
+    }
+
+    @Test
+    void aSpanOfEpochSecondsMakesARate() {
+        aDecisionThatNoneWouldTurnIsAnswered(
+                "SELECT (max(extract(epoch FROM #TIME)) - min(extract(epoch FROM #TIME))) / count(*) < 1000 FROM numbers GROUP BY copy % 2");
+    }
+
+    @Test
+    @KnownBug(value = "whole numbers are not known to be times", failsWith = "no sampled row matches")
+    void soDoesOneOfSecondsThatAreStoredAsNumbers() {
+        aDecisionThatNoneWouldTurnIsAnswered(
+                "SELECT (max(copy * 60) - min(copy * 60)) / count(*) < 1000 FROM numbers GROUP BY copy % 2");
+    }
+
+    @Test
+    @KnownBug(value = "a CASE that gives a number of days is taken for a verdict", failsWith = "no sampled row matches")
+    void theWorkingDayBeforeTheLastWithTheCaseInside() {
+        rowsMayBePickedByADateThatIsWorkedOutFromTheLast("= d - CASE WHEN extract(dow FROM d) = 1 THEN 3 ELSE 1 END");
+    }
+
+    @Test
     @KnownBug(value = "a count's noise passes for gaps in a range of keys", failsWith = "Expecting code to raise")
     void aCheckForGaps() {
         assertRefused(onRequests("SELECT max(copy) - min(copy) + 1 <> count(*) FROM requests"), "10%");
