@@ -20,6 +20,8 @@
     <module>client</module>
     <module>engine</module>
     <module>sql</module>
+    <module>vector</module>
+    <module>query</module>
     <module>tablet</module>
     <module>sample</module>
     <module>control</module>
@@ -120,6 +122,16 @@
       <dependency>
         <groupId>io.minitable</groupId>
         <artifactId>minitable-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.minitable</groupId>
+        <artifactId>minitable-vector</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.minitable</groupId>
+        <artifactId>minitable-query</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

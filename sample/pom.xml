@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.minitable</groupId>
-      <artifactId>minitable-sql</artifactId>
+      <artifactId>minitable-vector</artifactId>
     </dependency>
     <dependency>
       <groupId>io.minitable</groupId>
@@ -25,10 +25,6 @@
     <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

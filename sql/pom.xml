@@ -10,12 +10,12 @@
   </parent>
 
   <artifactId>minitable-sql</artifactId>
-  <description>Parses, plans, estimates and merges SQL</description>
+  <description>Parses SQL, and plans its estimates and fragments</description>
 
   <dependencies>
     <dependency>
       <groupId>io.minitable</groupId>
-      <artifactId>minitable-client</artifactId>
+      <artifactId>minitable-rpc</artifactId>
     </dependency>
     <dependency>
       <groupId>io.minitable</groupId>

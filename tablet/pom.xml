@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>io.minitable</groupId>
-      <artifactId>minitable-sql</artifactId>
+      <artifactId>minitable-query</artifactId>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

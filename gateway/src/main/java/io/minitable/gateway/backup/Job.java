@@ -4,7 +4,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupPart;
-import io.minitable.sql.fetch.Cancellation;
+import io.minitable.query.fetch.Cancellation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

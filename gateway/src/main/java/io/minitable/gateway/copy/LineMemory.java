@@ -1,10 +1,10 @@
 package io.minitable.gateway.copy;
 
 import io.minitable.core.RowValue;
+import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
-import io.minitable.sql.fetch.Cancellation;
 
 /** Counts the buffers in which a COPY reads its lines, which grow to the longest and stay so. */
 final class LineMemory implements AutoCloseable {

@@ -4,7 +4,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.OpenSessions;
 import io.minitable.gateway.statement.StatementText;
-import io.minitable.sql.fetch.Cancellation;
+import io.minitable.query.fetch.Cancellation;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

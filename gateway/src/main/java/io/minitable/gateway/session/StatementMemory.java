@@ -2,10 +2,10 @@ package io.minitable.gateway.session;
 
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.wire.Frame;
+import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
-import io.minitable.sql.fetch.Cancellation;
 
 /** The memory for the trees and values of what a session is running. It is taken before they are made, by the length of the text. */
 final class StatementMemory {

@@ -4,7 +4,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.SqlRole;
-import io.minitable.sql.execute.ReadSettings;
+import io.minitable.query.execute.ReadSettings;
 import io.minitable.sql.value.TimeZones;
 import java.time.Duration;
 import java.time.ZoneId;

@@ -1,8 +1,8 @@
 package io.minitable.gateway.statement;
 
+import io.minitable.query.execute.QueryResult;
+import io.minitable.query.fetch.Trace;
 import io.minitable.sql.bind.BoundQuery;
-import io.minitable.sql.execute.QueryResult;
-import io.minitable.sql.fetch.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

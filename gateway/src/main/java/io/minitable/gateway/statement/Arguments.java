@@ -1,6 +1,6 @@
 package io.minitable.gateway.statement;
 
-import io.minitable.sql.execute.RowExpressions;
+import io.minitable.query.execute.RowExpressions;
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;

@@ -1,7 +1,7 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.core.Key;
-import io.minitable.sql.fetch.Cancellation;
+import io.minitable.query.fetch.Cancellation;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

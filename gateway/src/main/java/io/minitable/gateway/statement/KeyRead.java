@@ -1,9 +1,9 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.client.Row;
+import io.minitable.query.execute.RowExpressions;
+import io.minitable.query.fetch.ReplySizes;
 import io.minitable.sql.bind.BoundQuery;
-import io.minitable.sql.execute.RowExpressions;
-import io.minitable.sql.fetch.ReplySizes;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;

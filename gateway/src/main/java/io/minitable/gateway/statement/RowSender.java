@@ -2,9 +2,9 @@ package io.minitable.gateway.statement;
 
 import io.minitable.core.SqlState;
 import io.minitable.gateway.wire.Output;
+import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
-import io.minitable.sql.fetch.Cancellation;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package io.minitable.gateway.statement;
 
 import io.minitable.client.MinitableClient;
 import io.minitable.gateway.backup.Backups;
+import io.minitable.query.execute.QueryRunner;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.memory.MemoryAccount;
-import io.minitable.sql.execute.QueryRunner;
 
 /**
  * What all the sessions of a gateway share.

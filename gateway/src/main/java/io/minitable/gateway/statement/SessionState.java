@@ -6,7 +6,7 @@ import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.wire.Connection;
 import io.minitable.protocol.SqlRole;
-import io.minitable.sql.execute.SeenWatermark;
+import io.minitable.query.execute.SeenWatermark;
 import java.time.Clock;
 import java.util.List;
 import java.util.function.Supplier;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
-import io.minitable.sql.fetch.Cancellation;
+import io.minitable.query.fetch.Cancellation;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;

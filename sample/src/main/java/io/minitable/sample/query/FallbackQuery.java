@@ -6,14 +6,14 @@ import io.minitable.engine.Sql;
 import io.minitable.engine.query.PageSource;
 import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.WorkerPage;
-import io.minitable.sample.block.Block;
-import io.minitable.sample.block.BlockRows;
-import io.minitable.sample.block.ShardView;
-import io.minitable.sample.scan.ScanExecutor;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.FragmentSql;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.vector.block.Block;
+import io.minitable.vector.block.BlockRows;
+import io.minitable.vector.block.ShardView;
+import io.minitable.vector.scan.ScanExecutor;
 import java.util.List;
 
 /** Answers any fragment, by feeding the visible rows of the columns that it reads to DuckDB in a worker process. */

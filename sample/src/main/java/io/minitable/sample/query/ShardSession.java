@@ -3,7 +3,7 @@ package io.minitable.sample.query;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.QuerySession;
 import io.minitable.engine.worker.WorkerSession;
-import io.minitable.sample.derive.QueryDeriver;
+import io.minitable.vector.derive.QueryDeriver;
 import org.jspecify.annotations.Nullable;
 
 /** What one query may have running, in the executor or in DuckDB, and the means to stop it. */

@@ -2,7 +2,7 @@ package io.minitable.sample.store;
 
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRangeMap;
-import io.minitable.sample.block.BandBlocks;
+import io.minitable.vector.block.BandBlocks;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 

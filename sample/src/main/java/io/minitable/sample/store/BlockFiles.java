@@ -4,10 +4,10 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.file.StandardOpenOption.READ;
 
 import io.minitable.core.DurableFiles;
-import io.minitable.sample.block.Block;
-import io.minitable.sample.block.BlockWriter;
-import io.minitable.sample.block.ShardColumns;
 import io.minitable.sample.store.StoredBlock.Place;
+import io.minitable.vector.block.Block;
+import io.minitable.vector.block.BlockWriter;
+import io.minitable.vector.block.ShardColumns;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

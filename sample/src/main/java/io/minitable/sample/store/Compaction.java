@@ -2,9 +2,9 @@ package io.minitable.sample.store;
 
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
-import io.minitable.sample.block.Block;
-import io.minitable.sample.block.Dictionaries;
-import io.minitable.sample.block.Slice;
+import io.minitable.vector.block.Block;
+import io.minitable.vector.block.Dictionaries;
+import io.minitable.vector.block.Slice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

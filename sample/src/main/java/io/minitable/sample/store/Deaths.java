@@ -3,7 +3,7 @@ package io.minitable.sample.store;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.RowChange;
-import io.minitable.sample.block.Block;
+import io.minitable.vector.block.Block;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package io.minitable.sample.store;
 
-import io.minitable.sample.block.Bitmaps;
-import io.minitable.sample.block.CodedColumn;
-import io.minitable.sample.block.Dictionaries;
-import io.minitable.sample.block.Dictionary;
+import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.CodedColumn;
+import io.minitable.vector.block.Dictionaries;
+import io.minitable.vector.block.Dictionary;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.minitable.sample.store;
 
-import io.minitable.sample.block.Bytes;
-import io.minitable.sample.block.Memory;
+import io.minitable.vector.block.Bytes;
+import io.minitable.vector.block.Memory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.minitable.sample.store;
 
-import io.minitable.sample.block.Bitmaps;
-import io.minitable.sample.block.Block;
-import io.minitable.sample.block.Slice;
-import io.minitable.sample.block.Visibility;
+import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.Block;
+import io.minitable.vector.block.Slice;
+import io.minitable.vector.block.Visibility;
 
 /** A block as a band has it at one moment. */
 final class Part {

@@ -1,6 +1,6 @@
 package io.minitable.sample.store;
 
-import io.minitable.sample.block.Block;
+import io.minitable.vector.block.Block;
 
 /** A block with its place in a store. */
 final class StoredBlock {

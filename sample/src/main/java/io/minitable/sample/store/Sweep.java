@@ -2,8 +2,8 @@ package io.minitable.sample.store;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.sample.block.Block;
-import io.minitable.sample.block.Slice;
+import io.minitable.vector.block.Block;
+import io.minitable.vector.block.Slice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package io.minitable.sample.store;
 
-import io.minitable.sample.block.Dictionaries;
+import io.minitable.vector.block.Dictionaries;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;

@@ -1,5 +1,5 @@
 /**
- * The sample store: for each band of a shard, a list of immutable {@link io.minitable.sample.block blocks}.
+ * The sample store: for each band of a shard, a list of immutable {@link io.minitable.vector.block blocks}.
  *
  * <p>Changes wait in a queue, and then become a short block of their new versions and a <i>death</i> for each version
  * that they replace. A fold only forgets old deaths. Compaction copies rows to other blocks in the background, and no

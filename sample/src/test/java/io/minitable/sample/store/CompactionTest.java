@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.sample.block.Block;
-import io.minitable.sample.block.ShardView;
-import io.minitable.sample.block.Slice;
 import io.minitable.sample.store.ChurnedShard.Moment;
+import io.minitable.vector.block.Block;
+import io.minitable.vector.block.ShardView;
+import io.minitable.vector.block.Slice;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.minitable.sql.plan;
 
 import io.minitable.engine.RowBatches;
 import io.minitable.sql.digits.Recipe;
-import io.minitable.sql.fetch.EngineValues;
+import io.minitable.sql.emit.EngineValues;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;

@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.minitable</groupId>
+    <artifactId>minitable</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>minitable-query</artifactId>
+  <description>Runs a planned query across the cluster</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-vector</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-testing</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,195 @@
+package io.minitable.query.execute;
+
+import io.minitable.query.evaluate.Rows;
+import io.minitable.query.fetch.Cancellation;
+import io.minitable.sql.emit.EngineValues;
+import io.minitable.sql.estimate.LoneGroups;
+import io.minitable.sql.estimate.Refusal;
+import io.minitable.sql.tree.Relation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** A query's rows. The first are computed at once, so that the notices can speak of them and of the time they took. */
+final class Answer implements QueryResult {
+    private static final int ROWS_AHEAD = 1_000;
+    private static final long BYTES_AHEAD = 16 << 20;
+
+    /** With fewer sampled rows than this, even a count is uncertain by more than a third. */
+    private static final long FEW_ROWS = 30;
+
+    private static final long UNKNOWN_ROWS = Long.MAX_VALUE;
+
+    private final Execution execution;
+    private final Rows rows;
+    private final PreparedQuery query;
+    private final Cancellation cancellation;
+    private final Deque<@Nullable Object[]> ahead = new ArrayDeque<>();
+    private final List<Notice> notices = new ArrayList<>();
+    private OptionalLong watermark = OptionalLong.empty();
+    private boolean isExhausted;
+
+    /** Of a sample's answer, until its first row is sent. */
+    private @Nullable AnswerAge age;
+
+    private Map<Integer, @Nullable Object> ageColumns = Map.of();
+    private boolean isMarkedStale;
+
+    Answer(Execution execution, Relation finalQuery, PreparedQuery query, Cancellation cancellation) {
+        this.execution = execution;
+        Probes.run(finalQuery, query, execution);
+        this.rows = execution.start(PreparedQuery.unprobed(finalQuery));
+        this.query = query;
+        this.cancellation = cancellation;
+    }
+
+    /** Until the client has a row, a query that fails can be started again. */
+    void computeAhead() {
+        readAhead();
+        if (query.estimates().listsBareTotals() && showsLoneGroups()) {
+            throw Refusal.LONE_ROWS.error();
+        }
+    }
+
+    private boolean showsLoneGroups() {
+        Optional<List<Integer>> labels = query.estimates().seriesLabels();
+        Map<Object, Long> rowsByGroup = new HashMap<>();
+        for (var row : ahead) {
+            if (row[query.columns().size()] instanceof Number rows) {
+                Object group = labels.<Object>map(
+                                columns -> columns.stream().map(i -> row[i]).toList())
+                        .orElseGet(Object::new);
+                rowsByGroup.merge(group, rows.longValue(), Long::sum);
+            }
+        }
+        LoneGroups shown = LoneGroups.of(rowsByGroup.values());
+        return shown.misleadAmong(shown);
+    }
+
+    private void readAhead() {
+        long bytes = 0;
+        while (ahead.size() < ROWS_AHEAD && bytes < BYTES_AHEAD) {
+            var row = compute();
+            if (row == null) {
+                break;
+            }
+            ahead.add(row);
+            bytes += Rows.heapBytesOf(row);
+            if (!execution.rowsAhead().tryResize(bytes)) {
+                return;
+            }
+        }
+    }
+
+    /** Makes this the answer of a sample, if it is still fresh enough once its first rows are there. */
+    Freshness certify(AnswerAge answerAge) {
+        computeAhead();
+        Freshness freshness = answerAge.whenComputed();
+        age = answerAge;
+        isMarkedStale = freshness.isStale();
+        notices.addFirst(freshness.notice(query.origins().largestRate()));
+        watermark = OptionalLong.of(freshness.watermark());
+        noteWeakRows();
+        query.estimates().caveats().forEach(caveat -> notices.add(new Notice(false, caveat.notice())));
+        return freshness;
+    }
+
+    /** The columns that follow the query's own. A NULL says that the row has no estimate, and counts as any number of rows. */
+    private LongStream supportsOf(@Nullable Object[] row) {
+        return Arrays.stream(row, query.columns().size(), row.length)
+                .mapToLong(rows -> rows instanceof Number number ? number.longValue() : UNKNOWN_ROWS);
+    }
+
+    void noteWeakRows() {
+        if (query.isExact()) {
+            return;
+        }
+        long weak = ahead.stream()
+                .filter(row -> supportsOf(row).anyMatch(rows -> rows < FEW_ROWS))
+                .count();
+        if (ahead.isEmpty() && query.estimates().mayLackRows()) {
+            notices.add(new Notice(
+                    false,
+                    "the result rests on no sampled row, and the table may have rows that match; use a larger sample"));
+        } else if (weak > 0) {
+            String which = ahead.size() == 1
+                    ? "a figure of the result rests"
+                    : "%d of the %s%d rows have a figure that rests"
+                            .formatted(weak, isExhausted ? "" : "first ", ahead.size());
+            notices.add(
+                    new Notice(
+                            false,
+                            which + " on fewer than " + FEW_ROWS
+                                    + " sampled rows, and rarer groups may be missing; see minitable_sample_rows(), minitable_low() and minitable_high(), or use a larger sample"));
+        }
+    }
+
+    void warn(String message) {
+        notices.add(new Notice(true, message));
+    }
+
+    private @Nullable Object @Nullable [] compute() {
+        cancellation.check();
+        var row = isExhausted ? null : rows.next();
+        if (row == null) {
+            isExhausted = true;
+            execution.close();
+        }
+        return row;
+    }
+
+    @Override
+    public List<Notice> notices() {
+        return notices;
+    }
+
+    @Override
+    public Optional<Notice> release() {
+        if (age == null) {
+            return Optional.empty();
+        }
+        Freshness freshness = age.whenSent();
+        ageColumns = age.columnsAt(freshness);
+        age = null;
+        notices.set(0, freshness.notice(query.origins().largestRate()));
+        return Optional.of(notices.getFirst()).filter(_ -> freshness.isStale() && !isMarkedStale);
+    }
+
+    @Override
+    public OptionalLong watermark() {
+        return watermark;
+    }
+
+    @Override
+    public @Nullable Object @Nullable [] next() {
+        var _ = release();
+        if (ahead.isEmpty()) {
+            execution.rowsAhead().close();
+        }
+        var row = ahead.isEmpty() ? compute() : ahead.remove();
+        if (row == null) {
+            return null;
+        }
+        @Nullable Object[] values = new Object[query.columns().size()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = EngineValues.toSql(
+                    ageColumns.getOrDefault(i, row[i]), query.columns().get(i).type());
+        }
+        return values;
+    }
+
+    @Override
+    public void close() {
+        ahead.clear();
+        execution.rowsAhead().close();
+        execution.close();
+    }
+}

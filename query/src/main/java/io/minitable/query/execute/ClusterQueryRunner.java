@@ -1,0 +1,343 @@
+package io.minitable.query.execute;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.minitable.client.MinitableClient;
+import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.core.Settings;
+import io.minitable.core.SqlState;
+import io.minitable.query.fetch.BlockSnapshot;
+import io.minitable.query.fetch.Cancellation;
+import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.SampleFetcher;
+import io.minitable.query.fetch.SampleView;
+import io.minitable.query.fetch.SourceChanged;
+import io.minitable.query.fetch.SourceReader;
+import io.minitable.query.fetch.Spools;
+import io.minitable.query.fetch.TailFetcher;
+import io.minitable.query.gather.Rounds;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Histogram;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.WatermarkReader;
+import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.fragment.ConstantFolder;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.plan.JoinedPlan;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Table;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs queries on a cluster. A gateway has one. */
+public final class ClusterQueryRunner implements QueryRunner {
+    private static final int MAX_RUNS_FOR_AN_AGE = 3;
+
+    private final Cluster cluster;
+    private final Engines engines;
+    private final WatermarkReader watermarks;
+    private final SampleFetcher samples;
+    private final SourceReader source;
+    private final PlanReader plans;
+    private final long maxDimensionRows;
+    private final TailFetcher tailFetcher;
+    private final Admission admission;
+    private final ConstantFolder constants = new ConstantFolder();
+    private final int twoRoundRows;
+    private final Counter retries;
+    private final Timer answerAge;
+    private final Timer panelTime;
+
+    /** Starts an engine that spills to the directory. */
+    public ClusterQueryRunner(Environment environment, Cluster cluster, MinitableClient client, Path directory) {
+        Settings settings = environment.settings();
+        MeterRegistry meters = environment.meters();
+        this.cluster = cluster;
+        this.engines = new Engines(directory, environment.memory(), settings, meters);
+        this.watermarks = new WatermarkReader(environment, cluster);
+        this.twoRoundRows = settings.orZero().count("gateway.two_round_rows", Rounds.DEFAULT_FEW_ROWS);
+        Spools spools = engines.spools();
+        this.samples = new SampleFetcher(environment.rpc(), spools, meters);
+        this.source = new SourceReader(environment, cluster, client, spools);
+        this.plans = new PlanReader(engines, settings, meters);
+        this.maxDimensionRows = settings.orZero().count("gateway.dimension_rows", 3_000_000);
+        this.tailFetcher = new TailFetcher(environment, cluster.clock(), client);
+        this.admission = new Admission(settings, meters);
+        this.answerAge = Histogram.ANSWER_AGE.in(meters);
+        this.panelTime = Histogram.PANEL_TIME.in(meters);
+        this.retries = Counter.builder("minitable.gateway.sample.retries")
+                .description(
+                        "Sample queries started again because no replica of a shard answered, or they took too long in a crowd")
+                .register(meters);
+    }
+
+    /** The most that one row of a result may take. */
+    public int maxRowBytes() {
+        return engines.maxRowBytes();
+    }
+
+    @Override
+    public QueryResult open(BoundQuery bound, QueryContext context) {
+        return open(bound, context, false);
+    }
+
+    private QueryResult open(BoundQuery bound, QueryContext context, boolean testsAddends) {
+        try {
+            return open(prepare(bound, context, testsAddends), context);
+        } catch (MinitableException failure) {
+            if (failure.is(SqlState.SERIALIZATION_FAILURE) && context.snapshot() == null) {
+                // The servers that held its snapshot have restarted.
+                return open(prepare(bound, context, testsAddends), context);
+            }
+            if (testsAddends || !Numbers.isOverflow(failure)) {
+                throw failure;
+            }
+            // Perhaps a sum was infinite because one of its values is.
+            return open(bound, context, true);
+        }
+    }
+
+    private Answer open(PreparedQuery query, QueryContext context) {
+        if (query.origins().rates().isEmpty()) {
+            return engines.start(context.cancellation(), execution -> ofSource(query, execution, context));
+        }
+        return requireNonNull(panelTime.record(() -> openSamples(query, context)));
+    }
+
+    private Answer openSamples(PreparedQuery query, QueryContext context) {
+        // This may wait for tablets to be scanned, so it comes before the watermark starts to age.
+        TailFetcher.Scans tails =
+                tailFetcher.awaitScans(query.estimates().inquiry(), context.fixedWatermark(), context.cancellation());
+        var choice = new WatermarkChoice(watermarks, query.origins().rates(), context);
+        tails.awaitedWatermark().ifPresent(choice::awaitBriefly);
+        return new SampleAttempts(admission, query.origins().largestRate(), choice, context, retries)
+                .run(view -> readAtOneTime(query, tails, view, choice, context));
+    }
+
+    /** The source keeps no old versions. So if it has changed since the watermark, the samples are read again at that change. */
+    private Answer readAtOneTime(
+            PreparedQuery query,
+            TailFetcher.Scans tails,
+            SampleView view,
+            WatermarkChoice choice,
+            QueryContext context) {
+        try {
+            return readSamples(query, tails, view, context);
+        } catch (SourceChanged change) {
+            if (choice.fixed().isPresent() || change.rightWatermark().isEmpty()) {
+                throw change;
+            } else if (context.snapshot() != null) {
+                return readSamples(
+                        query,
+                        tails,
+                        choice.notBefore(view, change.rightWatermark().getAsLong()),
+                        context);
+            }
+            SourceReader.Held held = source.hold(query.possibleReads(view.watermark()), context.cancellation());
+            try (BlockSnapshot snapshot = held.snapshot()) {
+                return readSamples(
+                        query, tails, choice.notBefore(view, held.unchangedSince()), context.readingFrom(snapshot));
+            }
+        }
+    }
+
+    private Answer readSamples(PreparedQuery query, TailFetcher.Scans tails, SampleView view, QueryContext context) {
+        long allowanceMillis = AnswerAge.FIRST_ALLOWANCE_MILLIS;
+        for (int run = 1; ; run++) {
+            try {
+                return readSamples(query, tails, view, allowanceMillis, context);
+            } catch (AnswerAge.Understated failure) {
+                if (run == MAX_RUNS_FOR_AN_AGE) {
+                    throw failure;
+                }
+                allowanceMillis = failure.allowanceMillis();
+            }
+        }
+    }
+
+    private Answer readSamples(
+            PreparedQuery query, TailFetcher.Scans tails, SampleView view, long allowanceMillis, QueryContext context) {
+        return engines.start(context.cancellation(), execution -> {
+            PreparedQuery informed = Surveyor.of(view.reading())
+                    .inform(
+                            query,
+                            tails.at(view.watermark()),
+                            read -> samples.fetch(read, view, context.cancellation()),
+                            plan -> engines.start(context.cancellation(), local -> Surveyor.run(plan, local)));
+            try {
+                return ofSamples(informed, view, allowanceMillis, execution, context);
+            } catch (Rounds.NoRoom _) {
+                execution.closeFeeds();
+                return ofSamples(informed.withoutRoom(), view, allowanceMillis, execution, context);
+            }
+        });
+    }
+
+    /** A table may have got its first sample through another gateway a moment ago, so the lack of one is confirmed. */
+    private PreparedQuery prepare(BoundQuery bound, QueryContext context, boolean testsAddends) {
+        Dimensions dimensions = dimensions(context);
+        Catalog known = cluster.catalog();
+        PreparedQuery query = PreparedQuery.of(bound, context.settings(), known, dimensions, testsAddends);
+        Catalog latest =
+                query.origins().hasSmallTable() ? context.cancellation().await(cluster.refreshCatalog()) : known;
+        return latest.version() == known.version()
+                ? query
+                : PreparedQuery.of(bound, context.settings(), latest, dimensions, testsAddends);
+    }
+
+    private Dimensions dimensions(QueryContext context) {
+        Map<Table.Stored, OptionalLong> sizes = new HashMap<>();
+        return table -> sizes.computeIfAbsent(table, _ -> {
+            if (cluster.catalog().table(table.id()).stream()
+                    .noneMatch(known -> known.sampleRates().contains(Rate.WHOLE))) {
+                return OptionalLong.empty();
+            }
+            WatermarkReading reading = new WatermarkChoice(
+                            watermarks,
+                            Map.of(table, requireNonNull(context.settings().sample())),
+                            context)
+                    .current();
+            long rows = reading.approximateRows(table.id(), Rate.WHOLE);
+            return reading.isReady(table.id(), Rate.WHOLE) && rows <= maxDimensionRows
+                    ? OptionalLong.of(rows)
+                    : OptionalLong.empty();
+        });
+    }
+
+    private Answer ofSource(PreparedQuery query, Execution execution, QueryContext context) {
+        Plan plan = query.plan(null);
+        feed(execution, new JoinedPlan(plan), query, null, context);
+        var answer =
+                new Answer(execution, PreparedQuery.withAge(plan.finalQuery(), null), query, context.cancellation());
+        if (execution.usesEngine()
+                || plan.reads().stream()
+                        .anyMatch(read -> read instanceof Read.Partial partial
+                                && partial.fragment().aggregated())) {
+            answer.computeAhead();
+        }
+        return answer;
+    }
+
+    private Answer ofSamples(
+            PreparedQuery query, SampleView view, long allowanceMillis, Execution execution, QueryContext context) {
+        Relation finalQuery = Sides.feedEither(
+                        execution,
+                        query.joinedPlan(view.watermark()),
+                        () -> query.plan(view.watermark()),
+                        chosen -> feed(execution, chosen, query, view, context))
+                .finalQuery();
+        var age = new AnswerAge(
+                view, context.settings(), finalQuery, allowanceMillis, row -> rowOf(row, context.cancellation()));
+        var answer =
+                new Answer(execution, PreparedQuery.withAge(finalQuery, age.assumed()), query, context.cancellation());
+        Freshness certified = answer.certify(age);
+
+        if (context.settings().readAt().isEmpty()) {
+            remember(view.watermark(), query, answer, context);
+            answerAge.record(certified.ageMillis(), TimeUnit.MILLISECONDS);
+        }
+        return answer;
+    }
+
+    /** The one row of a query that reads no table. */
+    private @Nullable Object[] rowOf(Relation query, Cancellation cancellation) {
+        return engines.start(cancellation, local -> Surveyor.run(new Plan(List.of(), query), local))
+                .getFirst();
+    }
+
+    private void feed(
+            Execution execution,
+            JoinedPlan plan,
+            PreparedQuery query,
+            @Nullable SampleView view,
+            QueryContext context) {
+        ReadSettings settings = context.settings();
+        var options = new SourceReader.Options(
+                settings.readAt(), context.snapshot(), settings.allowLargeScans(), context.trace());
+        try (var reading = source.new Reading(plan.allReads(), options, context.cancellation())) {
+            plans.feed(
+                    execution,
+                    plan,
+                    query,
+                    reading,
+                    read -> fetch(read, view, reading, context),
+                    context.cancellation());
+            if (view != null) {
+                reading.requireAsAt(view.watermark());
+            }
+        }
+    }
+
+    private static void remember(long watermark, PreparedQuery query, Answer answer, QueryContext context) {
+        if (watermark < context.seen().highest() && context.settings().markStale()) {
+            answer.warn("this watermark is below that of an earlier read of another table, "
+                    + context.seen().highest());
+        }
+        context.seen()
+                .note(
+                        watermark,
+                        query.origins().rates().keySet().stream()
+                                .map(Table.Stored::id)
+                                .toList());
+        if (context.pin() != null) {
+            context.pin().set(watermark);
+        }
+    }
+
+    private Feed fetch(Read read, @Nullable SampleView view, SourceReader.Reading reading, QueryContext context) {
+        return switch (read) {
+            case Read.Virtual virtual -> Feed.of(virtual);
+            case Read.Rows rows -> reading.fetch(rows);
+            case Read.Partial partial when partial.rate() == null -> reading.fetch(partial);
+            case Read.Partial partial -> fetchSample(partial, requireNonNull(view), context.cancellation());
+        };
+    }
+
+    private Feed fetchSample(Read.Partial read, SampleView view, Cancellation cancellation) {
+        Fragment folded = constants.fold(read.fragment(), query -> rowOf(query, cancellation));
+        return new Rounds(twoRoundRows, engines.spools().memory(), round -> samples.fetch(round, view, cancellation))
+                .fetch(
+                        read.with(folded),
+                        view.reading().approximateRows(read.table().id(), requireNonNull(read.rate())));
+    }
+
+    @Override
+    public BlockSnapshot pin(Relation query, QueryContext context) {
+        return source.pin(query, context.settings().readAt(), context.cancellation());
+    }
+
+    @Override
+    public List<String> explain(BoundQuery bound, QueryContext context) {
+        PreparedQuery query = prepare(bound, context, false);
+        Map<Table.Stored, Rate> rates = query.origins().rates();
+        if (rates.isEmpty()) {
+            return Explanation.of(query, List.of(), List.of(), new JoinedPlan(query.plan(0L)), cluster.catalog());
+        }
+        WatermarkReading reading = new WatermarkChoice(watermarks, rates, context).current();
+        return Explanation.of(
+                query,
+                Surveyor.of(reading).reads(query).values(),
+                Surveyor.of(reading).valueReads(query).values(),
+                query.joinedPlan(0).orElseGet(() -> new JoinedPlan(query.plan(0L))),
+                reading.catalog());
+    }
+
+    @Override
+    public void close() {
+        engines.close();
+    }
+}

@@ -1,0 +1,176 @@
+package io.minitable.query.execute;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.query.fetch.Cancellation;
+import io.minitable.sql.fragment.Broadcast;
+import io.minitable.sql.plan.JoinedPlan;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.plan.Side;
+import io.minitable.sql.tree.Table;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps the sides that were made of dimension tables, and uses them again for as long as those have not changed. A gateway
+ * has one.
+ *
+ * <p>The sides of a query that read the source must be of one moment. So they are used again all together or not at all,
+ * and only if the query reads nothing else of the source.
+ */
+final class KeptSides {
+    /** About what the plans in a key take. */
+    private static final int KEY_BYTES = 32 << 10;
+
+    private static final Duration IDLE_LIMIT = Duration.ofHours(1);
+
+    private final Cache<List<JoinedPlan>, Kept> kept;
+    private final Map<List<JoinedPlan>, CompletableFuture<Boolean>> underWay = new ConcurrentHashMap<>();
+    private final Counter reused;
+    private final Counter computed;
+
+    /** Says what a table holds. While two answers are equal, so are its rows. */
+    interface Versions {
+        /** Whether the query reads the source as it is now, and not as it was at some earlier time. */
+        boolean isSourceCurrent();
+
+        /** As it is now. */
+        Object ofSource(Table.Stored table);
+
+        /** Of its sample of 100%, at the query's watermark. */
+        Object ofSample(Table.Stored table);
+    }
+
+    private record Kept(Map<Origin, Object> versions, List<Broadcast> rows) {}
+
+    private record Origin(Table.Stored table, boolean isSource) {}
+
+    KeptSides(long maxBytes, MeterRegistry meters) {
+        this.kept = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .softValues()
+                .maximumWeight(maxBytes)
+                .expireAfterAccess(IDLE_LIMIT)
+                .<List<JoinedPlan>, Kept>weigher((_, entry) -> Ints.saturatedCast(KEY_BYTES
+                        + entry.rows.stream().mapToLong(Broadcast::bytes).sum()))
+                .build();
+        this.reused = counter("reused", meters);
+        this.computed = counter("computed", meters);
+    }
+
+    private static Counter counter(String outcome, MeterRegistry meters) {
+        return Counter.builder("minitable.gateway.dimensions")
+                .tag("outcome", outcome)
+                .description("Times that a query's dimensions were found unchanged, or were read")
+                .register(meters);
+    }
+
+    /** The rows of those of the plan's sides that can be kept, by name. */
+    Map<String, Broadcast> rows(
+            JoinedPlan plan, Versions versions, Function<Side, Broadcast> computer, Cancellation cancellation) {
+        Map<Boolean, List<Side>> bySource = plan.allSides().stream()
+                .filter(Side::isOfDimensions)
+                .collect(Collectors.partitioningBy(side -> sourceReads(side.plan()) > 0));
+        List<Side> ofSource = bySource.getOrDefault(true, List.of());
+        Map<String, Broadcast> rows = new HashMap<>();
+        var query = new Query(versions, computer, cancellation, rows);
+        if (!ofSource.isEmpty()
+                && versions.isSourceCurrent()
+                && ofSource.stream().mapToLong(side -> sourceReads(side.plan())).sum() == sourceReads(plan)) {
+            query.add(ofSource);
+        }
+        bySource.getOrDefault(false, List.of()).forEach(side -> query.add(List.of(side)));
+        return rows;
+    }
+
+    private static long sourceReads(JoinedPlan plan) {
+        return plan.allReads().stream().filter(KeptSides::isOfSource).count();
+    }
+
+    private static boolean isOfSource(Read read) {
+        return read instanceof Read.Rows || (read instanceof Read.Partial partial && partial.rate() == null);
+    }
+
+    private final class Query {
+        private final Versions versions;
+        private final Function<Side, Broadcast> computer;
+        private final Cancellation cancellation;
+        private final Map<String, Broadcast> rows;
+
+        Query(
+                Versions versions,
+                Function<Side, Broadcast> computer,
+                Cancellation cancellation,
+                Map<String, Broadcast> rows) {
+            this.versions = versions;
+            this.computer = computer;
+            this.cancellation = cancellation;
+            this.rows = rows;
+        }
+
+        void add(List<Side> sides) {
+            List<Broadcast> found = find(sides.stream().map(Side::plan).toList(), sides);
+            for (int i = 0; i < sides.size(); i++) {
+                rows.put(sides.get(i).name(), found.get(i));
+            }
+        }
+
+        /** A query that finds another at the same work waits for it, once, in the hope of sharing its result. */
+        private List<Broadcast> find(List<JoinedPlan> key, List<Side> sides) {
+            var mine = new CompletableFuture<Boolean>();
+            try {
+                for (boolean hasWaited = false; ; hasWaited = true) {
+                    // An entry that is older than all the answers held just before the first of them.
+                    Kept entry = kept.getIfPresent(key);
+                    Map<Origin, Object> now = versionsOf(key);
+                    if (entry != null && entry.versions.equals(now)) {
+                        reused.increment();
+                        return entry.rows;
+                    }
+                    CompletableFuture<Boolean> other = underWay.putIfAbsent(key, mine);
+                    if (other == null || hasWaited) {
+                        return compute(key, sides, now);
+                    }
+                    boolean _ = cancellation.await(other);
+                }
+            } finally {
+                underWay.remove(key, mine);
+                mine.complete(true);
+            }
+        }
+
+        /** Rows that changed while they were read are right for this query, and not known to be for any other. */
+        private List<Broadcast> compute(List<JoinedPlan> key, List<Side> sides, Map<Origin, Object> before) {
+            computed.increment();
+            List<Broadcast> made = sides.stream().map(computer).toList();
+            if (before.keySet().stream().noneMatch(Origin::isSource)
+                    || versionsOf(key).equals(before)) {
+                kept.put(key, new Kept(before, made));
+            }
+            return made;
+        }
+
+        private Map<Origin, Object> versionsOf(List<JoinedPlan> plans) {
+            return plans.stream()
+                    .flatMap(plan -> plan.allReads().stream())
+                    .map(read -> new Origin(
+                            read instanceof Read.Rows whole ? whole.table() : ((Read.Partial) read).table(),
+                            isOfSource(read)))
+                    .distinct()
+                    .collect(Collectors.toMap(
+                            origin -> origin,
+                            origin -> origin.isSource
+                                    ? versions.ofSource(origin.table)
+                                    : versions.ofSample(origin.table)));
+        }
+    }
+}

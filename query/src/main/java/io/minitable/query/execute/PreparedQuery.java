@@ -1,0 +1,200 @@
+package io.minitable.query.execute;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.digits.ExactDigits;
+import io.minitable.sql.estimate.BoundExpressions;
+import io.minitable.sql.estimate.Estimates;
+import io.minitable.sql.estimate.Findings;
+import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.estimate.Variant;
+import io.minitable.sql.plan.BroadcastJoins;
+import io.minitable.sql.plan.JoinedPlan;
+import io.minitable.sql.plan.Origin;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.CheckFloatSums;
+import io.minitable.sql.rewrite.CommonUse;
+import io.minitable.sql.rewrite.MergeProjections;
+import io.minitable.sql.rewrite.PushFiltersDown;
+import io.minitable.sql.rewrite.SettleCommonTables;
+import io.minitable.sql.rewrite.ShareCommonTables;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Relation.Values;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Variables;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query whose tables' origins are chosen and whose estimates are rewritten. All that is left depends on the moment.
+ *
+ * @param withFindings prepares it again, once what its bounds ask is answered
+ */
+record PreparedQuery(
+        Estimates estimates,
+        ExactDigits digits,
+        Variables variables,
+        Origins origins,
+        List<Variable> columns,
+        Function<Findings, PreparedQuery> withFindings) {
+    /** A query that follows one whose sum of floats was not finite tests each of its addends. */
+    static PreparedQuery of(
+            BoundQuery query, ReadSettings settings, Catalog catalog, Dimensions dimensions, boolean testsAddends) {
+        return of(query, settings, catalog, dimensions, testsAddends, Findings.NONE);
+    }
+
+    private static PreparedQuery of(
+            BoundQuery query,
+            ReadSettings settings,
+            Catalog catalog,
+            Dimensions dimensions,
+            boolean testsAddends,
+            Findings findings) {
+        Rate rate = Objects.requireNonNullElse(settings.sample(), Rate.WHOLE);
+        Relation relation = PushFiltersDown.apply(BoundExpressions.apply(
+                Trees.rewrite(SettleCommonTables.apply(query.relation()), PreparedQuery::emptyAtZeroPercent),
+                query.variables(),
+                rate));
+        Dimensions.Choice choice = dimensions.choose(
+                relation,
+                Origins.choose(relation, settings, catalog),
+                origins -> Estimates.of(relation, query.variables(), rate, origins::isScaled, findings));
+        Function<Estimates, PreparedQuery> withDigits = estimates -> new PreparedQuery(
+                estimates,
+                ExactDigits.of(
+                        new CheckFloatSums(query.variables(), testsAddends).apply(estimates.relation()),
+                        query.variables(),
+                        rate.isWhole() ? Set.of() : estimatedScans(relation, choice.origins())),
+                query.variables(),
+                choice.origins(),
+                query.relation().columns(),
+                answers -> of(query, settings, catalog, dimensions, testsAddends, answers));
+        try {
+            return withDigits.apply(choice.estimates());
+        } catch (MinitableException refusal) {
+            if (!rate.isWhole() || !refusal.is(SqlState.FEATURE_NOT_SUPPORTED)) {
+                throw refusal;
+            }
+            // The arithmetic and the checks of estimates read doubles. A whole sample needs neither.
+            return withDigits.apply(Estimates.of(relation, query.variables(), rate, _ -> false, findings));
+        }
+    }
+
+    /** The scans of samples, unless the query only lists their rows. */
+    private static Set<Scan> estimatedScans(Relation query, Origins origins) {
+        boolean folds = Trees.contains(
+                query, operator -> operator instanceof Relation.Aggregation || operator instanceof Relation.Windowing);
+        return origins.byScan().keySet().stream()
+                .filter(scan -> folds && origins.isScaled(scan))
+                .collect(toSet());
+    }
+
+    /** A percentage of zero is no rate, but PostgreSQL takes it. */
+    private static Relation emptyAtZeroPercent(Relation operator) {
+        return operator instanceof Scan scan
+                        && scan.samplePercent() != null
+                        && scan.samplePercent().signum() == 0
+                ? new Values(scan.columns(), List.of())
+                : operator;
+    }
+
+    /**
+     * The query, in which common tables are computed once. A probe compares variants of its own part of the tree, and so needs
+     * its own copies. They are kept in a table that nothing reads.
+     */
+    private Relation withCommonTables() {
+        Relation query = digits.relation();
+        if (CommonUse.allIn(query).isEmpty()) {
+            return query;
+        }
+        Relation shared = new ShareCommonTables(
+                        scan -> Optional.ofNullable(origins.byScan().get(scan)))
+                .apply(Variant.WHOLE.apply(query));
+        return isExact() || Probe.allIn(query).isEmpty()
+                ? shared
+                : new Relation.With("probed", CommonUse.unmarked(query), shared);
+    }
+
+    /** The plan at this watermark. */
+    Plan plan(@Nullable Long watermark) {
+        return Plan.of(fill(withCommonTables(), "minitable_watermark", watermark), variables, this::originOf);
+    }
+
+    /** A plan that does more beside the rows by computing some sides first, if there is one. */
+    Optional<JoinedPlan> joinedPlan(long watermark) {
+        return BroadcastJoins.plan(
+                fill(withCommonTables(), "minitable_watermark", watermark),
+                variables,
+                this::originOf,
+                origins.dimensions());
+    }
+
+    /** The reads of either plan. */
+    List<Read> possibleReads(long watermark) {
+        return Stream.concat(
+                        plan(watermark).reads().stream(),
+                        joinedPlan(watermark).stream().flatMap(joined -> joined.allReads().stream()))
+                .toList();
+    }
+
+    /** The query for when its summaries have proved too large for memory. */
+    PreparedQuery withoutRoom() {
+        Map<Scan, Origin> cramped = new LinkedHashMap<>(origins.byScan());
+        cramped.replaceAll((_, origin) -> origin instanceof Origin.Sample sample
+                ? new Origin.Sample(sample.rate(), sample.parts(), false)
+                : origin);
+        return new PreparedQuery(
+                estimates, digits, variables, new Origins(cramped, origins.dimensions()), columns, withFindings);
+    }
+
+    private Origin originOf(Scan scan) {
+        return origins.of(scan) instanceof Origin.Sample sample
+                ? new Origin.Sample(
+                        sample.rate(), estimates.splitScans().contains(scan) ? Probe.PARTS : 1, sample.hasRoom())
+                : origins.of(scan);
+    }
+
+    /** The final query without its probes, as the client is answered. */
+    static Relation unprobed(Relation finalQuery) {
+        Relation whole = Variant.WHOLE.apply(finalQuery);
+        return whole.equals(finalQuery) ? finalQuery : MergeProjections.apply(whole);
+    }
+
+    /** Whether every sample that it reads has all the rows, so that no probe can find fault with the answer. */
+    boolean isExact() {
+        return origins.rates().values().stream().allMatch(Rate::isWhole);
+    }
+
+    /** The plan's final query, given what is known of the answer's age once the rows have been read. */
+    static Relation withAge(Relation finalQuery, @Nullable Freshness freshness) {
+        return fill(
+                fill(finalQuery, AgeUses.AGE, freshness == null ? null : freshness.ageMillis()),
+                AgeUses.STALE,
+                freshness == null ? null : freshness.isStale());
+    }
+
+    private static Relation fill(Relation query, String function, @Nullable Object value) {
+        return Trees.replaceAll(
+                query,
+                scalar -> scalar instanceof Call call && call.name().equals(function)
+                        ? new Constant(value, call.type())
+                        : scalar);
+    }
+}

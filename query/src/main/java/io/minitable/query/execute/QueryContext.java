@@ -1,0 +1,46 @@
+package io.minitable.query.execute;
+
+import io.minitable.engine.query.Requester;
+import io.minitable.query.fetch.BlockSnapshot;
+import io.minitable.query.fetch.Cancellation;
+import io.minitable.query.fetch.Trace;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one execution takes from its session.
+ *
+ * @param pin the same object for all the queries of a {@code REPEATABLE READ} block; null outside one
+ * @param snapshot likewise, for the source
+ */
+public record QueryContext(
+        ReadSettings settings,
+        @Nullable WatermarkPin pin,
+        @Nullable BlockSnapshot snapshot,
+        SeenWatermark seen,
+        Requester requester,
+        Cancellation cancellation,
+        Trace trace) {
+    public QueryContext(
+            ReadSettings settings,
+            @Nullable WatermarkPin pin,
+            @Nullable BlockSnapshot snapshot,
+            SeenWatermark seen,
+            Requester requester,
+            Cancellation cancellation) {
+        this(settings, pin, snapshot, seen, requester, cancellation, Trace.NONE);
+    }
+
+    /** The watermark that {@code read_at} or the block's first read has fixed. */
+    OptionalLong fixedWatermark() {
+        return settings.readAt().isPresent() || pin == null ? settings.readAt() : pin.watermark();
+    }
+
+    QueryContext readingFrom(BlockSnapshot source) {
+        return new QueryContext(settings, pin, source, seen, requester, cancellation, trace);
+    }
+
+    public QueryContext tracedBy(Trace listener) {
+        return new QueryContext(settings, pin, snapshot, seen, requester, cancellation, listener);
+    }
+}

@@ -1,0 +1,28 @@
+package io.minitable.query.execute;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a query, for one thread at a time. It holds resources until it is closed. */
+public interface QueryResult extends AutoCloseable {
+    /** What to tell the client before the first row. */
+    List<Notice> notices();
+
+    /**
+     * Judges a sample's answer again just before its first row is sent, which a cursor may put off. It fails if the answer is
+     * then too stale, or gives a warning if it has become so and is to be marked. Later calls do nothing.
+     */
+    Optional<Notice> release();
+
+    /** The watermark, if the query read a sample. */
+    OptionalLong watermark();
+
+    /** The next row, in the Java forms of {@code io.minitable.sql.value}, or null after the last. */
+    @Nullable
+    Object @Nullable [] next();
+
+    @Override
+    void close();
+}

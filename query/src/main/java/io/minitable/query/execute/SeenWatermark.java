@@ -1,0 +1,38 @@
+package io.minitable.query.execute;
+
+import java.util.Collection;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** The highest watermark that one connection has been given. Its later reads do not go below that, on any table. */
+public final class SeenWatermark {
+    private static final long NO_TABLE = -1;
+
+    private long highest = Long.MIN_VALUE;
+    private Set<Long> tablesThere = Set.of();
+
+    /** What these tables' watermarks must reach, unless they are known to have. */
+    OptionalLong awaitedBy(Collection<Long> tableIds) {
+        return tablesThere.isEmpty() || tablesThere.containsAll(tableIds)
+                ? OptionalLong.empty()
+                : OptionalLong.of(highest);
+    }
+
+    public long highest() {
+        return highest;
+    }
+
+    /** For a watermark that a pooler's client was given on another connection, by tables that are not known. */
+    public void noteFromElsewhere(long watermark) {
+        if (watermark > highest) {
+            note(watermark, Set.of(NO_TABLE));
+        }
+    }
+
+    void note(long watermark, Collection<Long> tableIds) {
+        if (watermark >= highest) {
+            highest = watermark;
+            tablesThere = Set.copyOf(tableIds);
+        }
+    }
+}

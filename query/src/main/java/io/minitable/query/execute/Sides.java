@@ -1,0 +1,141 @@
+package io.minitable.query.execute;
+
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.query.fetch.Feed;
+import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.fragment.Broadcast;
+import io.minitable.sql.fragment.BroadcastCache;
+import io.minitable.sql.plan.BindSides;
+import io.minitable.sql.plan.JoinedPlan;
+import io.minitable.sql.plan.Layers;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.plan.Side;
+import io.minitable.sql.rewrite.MergeProjections;
+import io.minitable.sql.tree.Relation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Computes the sides of one attempt at a query.
+ *
+ * @param known the rows of some sides, by name
+ * @param fetcher reads at the query's moment
+ * @param executions gives some work an execution of its own
+ */
+record Sides(
+        PreparedQuery query,
+        SideRoom room,
+        Map<String, Broadcast> known,
+        Function<Read, Feed> fetcher,
+        Function<Function<Execution, Broadcast>, Broadcast> executions) {
+    /** The query must be planned without sides. */
+    static final class Unfit extends MinitableException {
+        Unfit(String reason) {
+            super(SqlState.LIMIT_EXCEEDED, reason, null);
+        }
+    }
+
+    /** Feeds the execution by the plan with sides, or by the plain one if that is unfit. Returns the one that was used. */
+    static Plan feedEither(
+            Execution execution, Optional<JoinedPlan> joined, Supplier<Plan> plain, Consumer<JoinedPlan> feeder) {
+        if (joined.isPresent()) {
+            try {
+                feeder.accept(joined.get());
+                return joined.get().plan();
+            } catch (Unfit _) {
+                execution.closeFeeds();
+            }
+        }
+        Plan plan = plain.get();
+        feeder.accept(new JoinedPlan(plan));
+        return plan;
+    }
+
+    /** Computes the plan's sides, and then gives the execution the feeds of its reads. */
+    void feed(Execution execution, JoinedPlan plan) {
+        Map<String, Broadcast> rows = new HashMap<>(known);
+        plan.sides().forEach(side -> rows.computeIfAbsent(side.name(), _ -> compute(side)));
+        plan.sides().stream()
+                .filter(side -> side.onShards() == null)
+                .forEach(side -> execution.add(side.name(), Feed.of(requireNonNull(rows.get(side.name())))));
+        try {
+            plan.plan()
+                    .reads()
+                    .forEach(read -> fetchJoined(execution, read, plan, name -> requireNonNull(rows.get(name))));
+        } catch (MinitableException failure) {
+            boolean isUnfit =
+                    failure.is(BroadcastCache.MISSING) || (failure.state().isDataException() && plan.computesAhead());
+            throw isUnfit ? new Unfit(failure.getMessage()) : failure;
+        }
+    }
+
+    private void fetchJoined(Execution execution, Read read, JoinedPlan plan, Function<String, Broadcast> sides) {
+        if (!(read instanceof Read.Partial partial)
+                || partial.fragment().joins().isEmpty()) {
+            fetch(execution, read, plan);
+            return;
+        }
+        List<Layers.Layer> layers = Layers.of(partial, plan.sides(), sides);
+        fetch(
+                execution,
+                layers.isEmpty()
+                        ? partial.with(BindSides.apply(partial.fragment(), sides))
+                        : layers.getFirst().read(),
+                plan);
+        layers.stream().skip(1).forEach(layer -> {
+            if (Probe.OTHER_HALVES.contains(layer.first())) {
+                execution.addForOtherHalves(read, () -> fetcher.apply(layer.read()));
+            } else {
+                execution.extend(read.name(), fetcher.apply(layer.read()));
+            }
+        });
+    }
+
+    private void fetch(Execution execution, Read read, JoinedPlan plan) {
+        try {
+            execution.add(read, fetcher.apply(read));
+        } catch (MinitableException failure) {
+            if (!DeferFailures.isOfValue(failure)
+                    || plan.computesAhead()
+                    || !DeferFailures.hasSubquery(plan.plan().finalQuery())) {
+                throw failure;
+            }
+            execution.addFailed(read, failure);
+        }
+    }
+
+    /** A side is computed whether or not any row needs it, so an error in one of its values is not yet the query's. */
+    Broadcast compute(Side side) {
+        try {
+            return executions.apply(execution -> {
+                try (execution) {
+                    feed(execution, side.plan());
+                    return rows(side, execution);
+                }
+            });
+        } catch (MinitableException failure) {
+            throw DeferFailures.isOfValue(failure) ? new Unfit(failure.getMessage()) : failure;
+        }
+    }
+
+    private Broadcast rows(Side side, Execution execution) {
+        Relation finalQuery = side.plan().plan().finalQuery();
+        Probes.run(finalQuery, query, execution);
+        if (!side.variants().isEmpty()) {
+            execution.fetchOtherHalves();
+        }
+        var rows = new SideRows(side, room);
+        return side.variants().isEmpty()
+                ? rows.of(execution.start(PreparedQuery.unprobed(finalQuery)))
+                : rows.ofVariants(variant -> execution.query(MergeProjections.apply(variant.apply(finalQuery))));
+    }
+}

@@ -1,0 +1,195 @@
+package io.minitable.query.execute;
+
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import io.minitable.query.evaluate.Rows;
+import io.minitable.query.fetch.Feed;
+import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.sql.estimate.Findings;
+import io.minitable.sql.estimate.Survey;
+import io.minitable.sql.plan.Origin;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.plan.SurveyRead;
+import io.minitable.sql.statistics.Histogram;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Table;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the surveys that a query's bounds ask for, at the query's own watermark, and adds to each what the source's tails
+ * have beyond its ends. It also finds out whether the argument of a distinct count has few values.
+ *
+ * @param rates the sample of each table that is surveyed, given the most rows that it may have
+ */
+record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
+    /** More rows would find only outliers that hardly any interval must reach, and make the first survey slow. */
+    private static final long MOST_ROWS = 2_000_000;
+
+    /** A distinct count has no limit from its table if that has more values than this. */
+    private static final int FEW_VALUES = 500;
+
+    private static final long ROWS_FOR_VALUES = 50_000;
+
+    static Surveyor of(WatermarkReading reading) {
+        return new Surveyor((table, mostRows) -> rateIn(reading, table, mostRows));
+    }
+
+    /** The largest ready sample, or a tenth, a hundredth or less of it if it is too large. */
+    private static Rate rateIn(WatermarkReading reading, Table.Stored table, long mostRows) {
+        Rate rate = reading.catalog().table(table.id()).orElseThrow().sampleRates().stream()
+                .filter(declared -> reading.isReady(table.id(), declared))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        while (reading.approximateRows(table.id(), rate) > mostRows) {
+            rate = new Rate(rate.percent().movePointLeft(1));
+        }
+        return rate;
+    }
+
+    Map<Survey, Read.Partial> reads(PreparedQuery query) {
+        Map<Survey, Read.Partial> reads = new LinkedHashMap<>();
+        for (Survey survey : query.estimates().inquiry().surveys()) {
+            if (survey.scan().table() instanceof Table.Stored table
+                    && query.origins().of(survey.scan()) instanceof Origin.Sample) {
+                reads.put(survey, SurveyRead.of(survey, rates.apply(table, MOST_ROWS), query.variables()));
+            }
+        }
+        return reads;
+    }
+
+    /**
+     * The query with the bounds that the tails and its surveys give.
+     *
+     * @param findings the source's, to which the surveys' are added
+     * @param local runs a query that reads no stored table
+     */
+    PreparedQuery inform(
+            PreparedQuery query,
+            Findings findings,
+            Function<Read.Partial, Feed> fetcher,
+            Function<Plan, List<@Nullable Object[]>> local) {
+        reads(query).forEach((survey, read) -> {
+            try {
+                if (findings.tails().keySet().containsAll(survey.tails())) {
+                    Histogram sampled = histogramOf(fetcher.apply(read));
+                    double fraction = requireNonNull(read.rate()).fraction().doubleValue();
+                    findings.histograms()
+                            .put(
+                                    survey,
+                                    survey.overTails(findings, query.variables())
+                                            .map(rows -> weighted(local.apply(plan(rows, query))))
+                                            .map(values -> sampled.extendedBy(Histogram.ofTail(values, fraction)))
+                                            .orElse(sampled));
+                }
+            } catch (MinitableException failure) {
+                throwUnlessOfSurvey(failure);
+            }
+        });
+        valueReads(query).forEach((survey, read) -> {
+            try {
+                fewValuesIn(fetcher.apply(read))
+                        .ifPresent(values -> findings.fewValues().put(survey, values));
+            } catch (MinitableException failure) {
+                throwUnlessOfSurvey(failure);
+            }
+        });
+        return findings.tails().isEmpty()
+                        && findings.fewValues().isEmpty()
+                        && query.estimates().inquiry().limitedColumns().isEmpty()
+                ? query
+                : query.withFindings().apply(findings);
+    }
+
+    /** The expression may fail on rows that the query leaves out, and a new sample lacks old watermarks. */
+    private static void throwUnlessOfSurvey(MinitableException failure) {
+        if (!failure.state().isDataException() && !failure.is(SqlState.TOO_STALE)) {
+            throw failure;
+        }
+    }
+
+    Map<Survey, Read.Partial> valueReads(PreparedQuery query) {
+        Map<Survey, Read.Partial> reads = new LinkedHashMap<>();
+        for (Survey survey : query.estimates().inquiry().valueSurveys()) {
+            Rate rate = rateForValues(query, survey.scan());
+            reads.put(survey, SurveyRead.ofValues(survey, FEW_VALUES + 1, rate, query.variables()));
+        }
+        return reads;
+    }
+
+    /** A larger sample than the query's own may be out of reach. */
+    private Rate rateForValues(PreparedQuery query, Scan scan) {
+        return Collections.min(
+                List.of(rates.apply((Table.Stored) scan.table(), ROWS_FOR_VALUES), ownRate(query, scan)));
+    }
+
+    private static Rate ownRate(PreparedQuery query, Scan scan) {
+        return ((Origin.Sample) query.origins().of(scan)).rate();
+    }
+
+    /** If a value was seen only once, the table may have many more, and one group all of those. */
+    private static OptionalLong fewValuesIn(Feed feed) {
+        Map<Object, Long> rows = new HashMap<>();
+        try (feed) {
+            for (Feed.Chunk chunk = feed.next(); chunk != null && rows.size() <= FEW_VALUES; chunk = feed.next()) {
+                chunk.rows()
+                        .forEach(row -> rows.merge(
+                                requireNonNull(row[0]), ((Number) requireNonNull(row[1])).longValue(), Long::sum));
+            }
+        }
+        return rows.isEmpty() || rows.size() > FEW_VALUES || rows.containsValue(1L)
+                ? OptionalLong.empty()
+                : OptionalLong.of(rows.size());
+    }
+
+    private static Plan plan(Relation rows, PreparedQuery query) {
+        return Plan.of(rows, query.variables(), query.origins()::of);
+    }
+
+    private static List<Histogram.Weighted> weighted(List<@Nullable Object[]> rows) {
+        return rows.stream()
+                .map(row -> new Histogram.Weighted(
+                        row[0] instanceof Double value && Double.isFinite(value) ? value : 0,
+                        (Double) requireNonNull(row[1])))
+                .toList();
+    }
+
+    /** All the rows of a plan that reads only virtual tables. It closes the execution. */
+    static List<@Nullable Object[]> run(Plan plan, Execution execution) {
+        return run(plan, execution, read -> Feed.of((Read.Virtual) read));
+    }
+
+    static List<@Nullable Object[]> run(Plan plan, Execution execution, Function<Read, Feed> fetcher) {
+        try (execution) {
+            plan.reads().forEach(read -> execution.add(read, fetcher.apply(read)));
+            Rows rows = execution.start(plan.finalQuery());
+            return Stream.generate(rows::next).takeWhile(Objects::nonNull).toList();
+        }
+    }
+
+    private static Histogram histogramOf(Feed feed) {
+        List<Histogram.Bin> bins = new ArrayList<>();
+        try (feed) {
+            for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {
+                chunk.rows().forEach(row -> bins.add(SurveyRead.bin(row)));
+            }
+        }
+        return new Histogram(bins);
+    }
+}

@@ -1,0 +1,261 @@
+package io.minitable.query.execute;
+
+import static java.util.stream.Collectors.joining;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import io.minitable.query.fetch.SampleView;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.WatermarkReader;
+import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.sql.tree.Table;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the watermark for each attempt at one query. */
+final class WatermarkChoice {
+    /** However small the staleness limit, servers get this long to answer. */
+    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
+
+    /** However large, a query does not wait longer than this for servers that are down. */
+    private static final Duration MOST_PATIENCE = Duration.ofSeconds(30);
+
+    /** A watermark that is too old gets this long to catch up, as it does just after a restart. */
+    private static final Duration CATCH_UP = Duration.ofSeconds(1);
+
+    private static final Duration REACH_THE_PRESENT = Duration.ofSeconds(5);
+
+    /** After a shorter wait, reading the watermark again would cost more than it could gain. */
+    private static final Duration NEGLIGIBLE_WAIT = Duration.ofMillis(5);
+
+    private final WatermarkReader reader;
+    private final Map<Table.Stored, Rate> rates;
+    private final List<Long> tableIds;
+    private final QueryContext context;
+    private final AtomicBoolean isSuspect = new AtomicBoolean();
+    private final ReadSettings settings;
+    private final long startNanos = System.nanoTime();
+    private long patienceStartNanos = startNanos;
+
+    /** A reading that was taken for this query a moment ago, and that its first attempt can use. */
+    private @Nullable WatermarkReading justRead;
+
+    private final long patienceNanos;
+
+    WatermarkChoice(WatermarkReader reader, Map<Table.Stored, Rate> rates, QueryContext context) {
+        this.reader = reader;
+        this.rates = rates;
+        this.tableIds = rates.keySet().stream().map(Table.Stored::id).distinct().toList();
+        this.context = context;
+        this.settings = context.settings();
+        // A tenth is kept back, so that the error arrives within the limit.
+        long patienceMillis =
+                Math.clamp(settings.maxStaleness().toMillis(), LEAST_PATIENCE.toMillis(), MOST_PATIENCE.toMillis());
+        this.patienceNanos = TimeUnit.MILLISECONDS.toNanos(patienceMillis * 9 / 10);
+    }
+
+    private long giveUpNanos() {
+        return patienceStartNanos + patienceNanos;
+    }
+
+    Duration remaining() {
+        return Duration.ofNanos(giveUpNanos() - System.nanoTime());
+    }
+
+    void renewPatience() {
+        patienceStartNanos = System.nanoTime();
+    }
+
+    /** The view for a query that has waited for its turn. That time is not held against the servers. */
+    SampleView afterWait(Duration wait, SampleView before, @Nullable MinitableException earlier) {
+        patienceStartNanos += wait.toNanos();
+        return wait.compareTo(NEGLIGIBLE_WAIT) < 0 ? before : choose(earlier);
+    }
+
+    OptionalLong fixed() {
+        return context.fixedWatermark();
+    }
+
+    /** The watermarks as they are now, once they are beyond doubt or cover a fixed one. Fails with 55000 unless each table has a ready sample that is large enough. */
+    WatermarkReading current() {
+        if (fixed().isPresent()) {
+            WatermarkReading first = context.cancellation().await(reader.read(tableIds, atLeastBriefly(remaining())));
+            if (covers(first, fixed().getAsLong())) {
+                return requireReady(first);
+            }
+        }
+        return requireReady(context.cancellation().await(reader.readAtLeast(tableIds, 0, atLeastBriefly(remaining()))));
+    }
+
+    /**
+     * Waits until the tables have reached the watermark that this connection last got from others. An analyst who has asked
+     * for marked answers in place of refusals is kept waiting only briefly.
+     */
+    void awaitEarlierReads() {
+        OptionalLong awaited = context.seen().awaitedBy(tableIds);
+        if (awaited.isEmpty() || fixed().isPresent()) {
+            return;
+        }
+        long earlier = awaited.getAsLong();
+        WatermarkReading reading = current();
+        long endNanos = settings.markStale() ? startNanos + catchUpNanos() : giveUpNanos();
+        while (lowest(reading) < earlier && endNanos - System.nanoTime() > 0) {
+            reading = await(earlier, Duration.ofNanos(Math.min(endNanos - System.nanoTime(), catchUpNanos())));
+            Freshness.now(reading, lowest(reading), settings).requireAccepted(settings);
+        }
+        if (lowest(reading) < earlier && !settings.markStale()) {
+            throw SqlState.TOO_STALE.error(
+                    "the watermark %d has not reached %d, at which this connection has read another table"
+                            .formatted(lowest(reading), earlier),
+                    "minitable.samples shows each sample's watermark. SET minitable.on_stale = 'mark' to get the answer anyway.");
+        }
+        justRead = reading;
+    }
+
+    /** Gives the watermarks time to reach a timestamp that has just passed, and goes on whether or not they do. */
+    void awaitBriefly(long timestamp) {
+        if (fixed().isEmpty()) {
+            await(timestamp, Collections.min(List.of(settings.maxStaleness(), REACH_THE_PRESENT)));
+            renewPatience();
+        }
+    }
+
+    private long catchUpNanos() {
+        return Math.min(CATCH_UP.toMillis(), settings.maxStaleness().toMillis() / 2) * 1_000_000;
+    }
+
+    /** If an earlier attempt found a shard unreachable, that is the better explanation of a stale watermark. */
+    SampleView choose(@Nullable MinitableException earlier) {
+        SampleView view = choose(justRead == null ? current() : justRead);
+        justRead = null;
+        Freshness freshness = Freshness.now(view, settings);
+        if (earlier != null && freshness.isStale() && !settings.markStale()) {
+            throw earlier;
+        }
+        freshness.requireAccepted(settings);
+        return view;
+    }
+
+    private SampleView choose(WatermarkReading first) {
+        WatermarkReading reading = first;
+        long minimum = settings.minWatermark().orElse(Long.MIN_VALUE);
+        if (fixed().isPresent()) {
+            return atFixed(reading, fixed().getAsLong(), minimum);
+        }
+        if (lowest(reading) < minimum) {
+            reading = reach(reading, minimum, "minitable.min_watermark");
+        }
+        if (!settings.markStale()) {
+            reading = caughtUp(reading);
+        }
+        // Any of the tables may have been read at its own watermark before, so only the highest is safe.
+        long highest = highest(reading);
+        return viewAt(reach(reading, highest, "the other tables' watermark"), highest);
+    }
+
+    /** The view, or a later one at the timestamp from which the source has had the rows that the query joins. */
+    SampleView notBefore(SampleView view, long sourceChange) {
+        renewPatience();
+        return sourceChange <= view.watermark()
+                ? view
+                : viewAt(
+                        reach(view.reading(), sourceChange, "the latest change of a joined table that has no sample"),
+                        sourceChange);
+    }
+
+    private SampleView atFixed(WatermarkReading reading, long watermark, long minimum) {
+        if (watermark < minimum) {
+            throw SqlState.TOO_STALE.error(
+                    "the fixed watermark " + watermark + " is below minitable.min_watermark " + minimum,
+                    "End the REPEATABLE READ block, or RESET minitable.read_at or minitable.min_watermark.");
+        }
+        return viewAt(reach(reading, watermark, "the watermark asked for"), watermark);
+    }
+
+    private SampleView viewAt(WatermarkReading reading, long watermark) {
+        Freshness first = Freshness.now(reading, watermark, settings);
+        return new SampleView(
+                reading,
+                watermark,
+                giveUpNanos(),
+                context.requester(),
+                context.trace(),
+                false,
+                isSuspect,
+                () -> Freshness.now(reading, watermark, settings).requireAcceptedSince(first, settings));
+    }
+
+    private WatermarkReading caughtUp(WatermarkReading first) {
+        long endNanos = startNanos + catchUpNanos();
+        WatermarkReading reading = first;
+        while (Freshness.now(reading, highest(reading), settings).isStale() && endNanos - System.nanoTime() > 0) {
+            reading = await(lowest(reading) + 1, Duration.ofNanos(endNanos - System.nanoTime()));
+        }
+        return reading;
+    }
+
+    private WatermarkReading reach(WatermarkReading reading, long timestamp, String what) {
+        if (covers(reading, timestamp)) {
+            return reading;
+        }
+        Duration limit = Collections.min(List.of(settings.maxStaleness(), Duration.ofDays(1)));
+        WatermarkReading last = await(timestamp, limit.minusNanos(System.nanoTime() - patienceStartNanos));
+        if (lowest(last) < timestamp) {
+            throw SqlState.TOO_STALE.error(
+                    "the watermark %d has not reached %s, %d, within minitable.max_staleness, %d ms"
+                            .formatted(lowest(last), what, timestamp, limit.toMillis()),
+                    "Timestamps are microseconds since 1970. minitable.samples shows each sample's watermark.");
+        }
+        return last;
+    }
+
+    private WatermarkReading await(long timestamp, Duration wait) {
+        return requireReady(
+                context.cancellation().await(reader.readAtLeast(tableIds, timestamp, atLeastBriefly(wait))));
+    }
+
+    private static Duration atLeastBriefly(Duration wait) {
+        return Collections.max(List.of(wait, Duration.ofMillis(200)));
+    }
+
+    private WatermarkReading requireReady(WatermarkReading reading) {
+        rates.forEach((table, rate) -> {
+            Catalog.Table known = reading.catalog()
+                    .table(table.id())
+                    .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error(
+                            "relation \"" + table.name() + "\" was dropped or truncated while it was being read"));
+            List<Rate> declared = known.sampleRates();
+            if (declared.stream().noneMatch(each -> each.compareTo(rate) >= 0 && reading.isReady(table.id(), each))) {
+                String there = declared.stream()
+                        .map(each -> each + (reading.isReady(table.id(), each) ? "" : " (backfilling)"))
+                        .collect(joining(", "));
+                throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                        "table \"%s\" has no ready sample of %s or more; it has %s"
+                                .formatted(table.name(), rate, declared.isEmpty() ? "none" : there),
+                        declared.stream().anyMatch(each -> each.compareTo(rate) >= 0)
+                                ? "Wait until minitable.samples shows it ready."
+                                : "Use a smaller rate, or CALL minitable.create_sample(table, rate, wait => true).");
+            }
+        });
+        return reading;
+    }
+
+    private boolean covers(WatermarkReading reading, long timestamp) {
+        return tableIds.stream().allMatch(id -> reading.covers(id, timestamp));
+    }
+
+    private long lowest(WatermarkReading reading) {
+        return tableIds.stream().mapToLong(reading::watermark).min().orElseThrow();
+    }
+
+    private long highest(WatermarkReading reading) {
+        return tableIds.stream().mapToLong(reading::watermark).max().orElseThrow();
+    }
+}

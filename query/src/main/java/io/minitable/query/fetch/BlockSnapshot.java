@@ -1,0 +1,93 @@
+package io.minitable.query.fetch;
+
+import io.minitable.client.Table;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The source as one {@code REPEATABLE READ} block sees it. The block's first read of the source pins the other tables
+ * too, as later statements may name them. One that was left out can still be read if it has not changed since.
+ *
+ * <p>A write with subqueries has one too, which {@link SourceReader#pin} fills with just the keys that they read.
+ */
+public final class BlockSnapshot implements AutoCloseable {
+    /** A table that the block may never read holds it up for no longer than this. */
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    /** All at the first one's timestamp. */
+    private final List<Snapshot> parts = new ArrayList<>();
+
+    private final boolean isOfStatement;
+
+    public BlockSnapshot() {
+        this.isOfStatement = false;
+    }
+
+    BlockSnapshot(Snapshot ofStatement) {
+        this.isOfStatement = true;
+        parts.add(ofStatement);
+    }
+
+    /** A statement's was taken at the session's {@code read_at}, if that is set. A block's gives way to that. */
+    boolean isOfStatement() {
+        return isOfStatement;
+    }
+
+    public boolean hasBegun() {
+        return !parts.isEmpty();
+    }
+
+    void begin(Snapshots snapshots, List<Table> named, Supplier<List<Table>> others, Cancellation cancellation) {
+        if (hasBegun()) {
+            return;
+        }
+        Cancellation impatient = new Cancellation();
+        Runnable giveUp = () -> impatient.cancel(SqlState.UNAVAILABLE.error("some table is slow to answer"));
+        CompletableFuture.delayedExecutor(PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
+                .execute(giveUp);
+        List<Snapshots.Wanted> all = whole(Stream.concat(named.stream(), others.get().stream()));
+        try {
+            parts.add(cancellation.interruptibly(giveUp, () -> snapshots.take(all, impatient)));
+        } catch (MinitableException _) {
+            cancellation.check();
+            parts.add(snapshots.take(whole(named.stream()), cancellation));
+        }
+    }
+
+    private static List<Snapshots.Wanted> whole(Stream<Table> tables) {
+        return tables.map(Snapshots.Wanted::whole).toList();
+    }
+
+    Snapshot of(Snapshots snapshots, Snapshots.Wanted keys, Cancellation cancellation) {
+        Table table = keys.table();
+        for (Snapshot part : parts) {
+            if (part.covers(table.id(), keys.ranges())) {
+                return part;
+            }
+        }
+        try {
+            parts.add(snapshots.takeAt(parts.getFirst().timestamp(), whole(Stream.of(table)), cancellation));
+            return parts.getLast();
+        } catch (MinitableException failure) {
+            throw failure.is(SqlState.NOT_IN_PREREQUISITE_STATE)
+                    ? SqlState.SERIALIZATION_FAILURE.error(
+                            "table \"" + table.name()
+                                    + "\" is not in this transaction's snapshot, and has changed since",
+                            "It is new, was unavailable or is very large. Start again, and read it in the first query.")
+                    : failure;
+        }
+    }
+
+    @Override
+    public void close() {
+        parts.forEach(Snapshot::close);
+        parts.clear();
+    }
+}

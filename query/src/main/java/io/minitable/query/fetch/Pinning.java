@@ -1,0 +1,190 @@
+package io.minitable.query.fetch;
+
+import io.minitable.client.Table;
+import io.minitable.client.TabletCall;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.KeyRangeMap;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.PinRequest;
+import io.minitable.protocol.PinResponse;
+import io.minitable.protocol.PinStep;
+import io.minitable.protocol.TabletRoute;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.methods.TabletMethods;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One attempt at a snapshot. Every tablet first holds its state and tells its time. No acknowledged write is above the
+ * highest of those times, and every tablet is then fixed at it. No clock takes part, and no write waits.
+ */
+final class Pinning {
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(1);
+    /** A timestamp that another tablet has given out can be a little ahead of these. */
+    private static final long MAX_LEAD_MICROS = 100_000;
+    /** The rounds before this one go by the client's routes, which redirects bring up to date. */
+    private static final int ROUND_THAT_ASKS = 2;
+
+    private final Leases.Lease lease;
+    private final Cancellation cancellation;
+    private final Map<Long, Held> held = new LinkedHashMap<>();
+    private final Map<Long, KeyRangeMap<Long>> coveredByTable = new HashMap<>();
+
+    private record Target(Table table, Key key) {}
+
+    private record Held(Table table, PinResponse answer) {
+        Target target() {
+            return new Target(table, Key.from(answer.getTablet().getKeys().getStart()));
+        }
+    }
+
+    Pinning(Leases.Lease lease, Cancellation cancellation) {
+        this.lease = lease;
+        this.cancellation = cancellation;
+    }
+
+    /**
+     * Empty if a tablet has dropped its pin, and another attempt is needed.
+     *
+     * @param trustsRoutes whether keys that are believed to lie in one tablet are pinned in one step
+     */
+    Optional<Snapshot> run(List<Snapshots.Wanted> wanted, OptionalLong at, boolean trustsRoutes) {
+        List<Target> targets = uncovered(wanted, 0);
+        boolean inOneStep = trustsRoutes && targets.size() == 1 && at.isEmpty();
+        PinStep.Builder hold = inOneStep
+                ? PinStep.newBuilder().setHoldAndFix(Empty.getDefaultInstance())
+                : PinStep.newBuilder().setHold(Empty.getDefaultInstance());
+        for (int round = 1; !targets.isEmpty(); round++) {
+            if ((inOneStep && round > 1) || !hold(targets, hold)) {
+                return Optional.empty();
+            }
+            targets = uncovered(wanted, round);
+        }
+        long now = held.values().stream()
+                .mapToLong(tablet -> tablet.answer().getAt())
+                .max()
+                .orElseThrow();
+        at.ifPresent(timestamp -> requireReadable(timestamp, now));
+        long timestamp = at.orElse(now);
+        return inOneStep || fix(timestamp) ? Optional.of(new Snapshot(lease, timestamp, answers())) : Optional.empty();
+    }
+
+    private List<Target> uncovered(List<Snapshots.Wanted> wanted, int round) {
+        List<Target> targets = new ArrayList<>();
+        Map<Long, KeyRangeMap<Boolean>> gapsByTable = new LinkedHashMap<>();
+        Map<Long, Table> tables = new HashMap<>();
+        for (Snapshots.Wanted each : wanted) {
+            tables.put(each.table().id(), each.table());
+            KeyRangeMap<Boolean> gaps = gapsByTable.computeIfAbsent(each.table().id(), _ -> new KeyRangeMap<>());
+            each.ranges().forEach(range -> covered(each.table()).gaps(range).forEach(gap -> gaps.put(gap, true)));
+        }
+        tables.values().stream().sorted(Comparator.comparingLong(Table::id)).forEach(table -> {
+            List<KeyRange> gaps = gapsByTable.getOrDefault(table.id(), new KeyRangeMap<>()).parts().stream()
+                    .map(KeyRangeMap.Part::range)
+                    .toList();
+            if (!gaps.isEmpty()) {
+                Cuts cuts = new Cuts(table, gaps, cancellation);
+                if (round == ROUND_THAT_ASKS) {
+                    cuts.refine(table, cancellation);
+                }
+                cuts.firstKeys(gaps).forEach(key -> targets.add(new Target(table, key)));
+            }
+        });
+        return targets;
+    }
+
+    private KeyRangeMap<Long> covered(Table table) {
+        return coveredByTable.computeIfAbsent(table.id(), _ -> new KeyRangeMap<>());
+    }
+
+    private boolean hold(List<Target> targets, PinStep.Builder step) {
+        List<PinResponse> answers = commit(targets, step);
+        for (int i = 0; i < answers.size(); i++) {
+            if (!answers.get(i).hasTablet()) {
+                return false;
+            }
+            TabletRoute tablet = answers.get(i).getTablet();
+            Table table = targets.get(i).table();
+            lease.add(tablet);
+            held.put(tablet.getTabletId(), new Held(table, answers.get(i)));
+            covered(table).put(Messages.range(tablet.getKeys()), tablet.getTabletId());
+        }
+        return true;
+    }
+
+    private void requireReadable(long timestamp, long now) {
+        if (timestamp > now + MAX_LEAD_MICROS) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "the source cannot be read at %d, as its time is only %d".formatted(timestamp, now),
+                    "Timestamps are microseconds since 1970.");
+        }
+        for (Held tablet : held.values()) {
+            if (tablet.answer().getUnchangedSince() > timestamp) {
+                throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                        "table \"%s\" has changed since %d, and the source keeps no old versions"
+                                .formatted(tablet.table().name(), timestamp),
+                        "Read a sample of it, which may be of 100%, or RESET minitable.read_at.");
+            }
+        }
+    }
+
+    private boolean fix(long timestamp) {
+        List<Held> tablets = List.copyOf(held.values());
+        List<PinResponse> answers = commit(
+                tablets.stream().map(Held::target).toList(),
+                PinStep.newBuilder().setFixAt(timestamp));
+        for (int i = 0; i < answers.size(); i++) {
+            TabletRoute before = tablets.get(i).answer().getTablet();
+            TabletRoute after = answers.get(i).getTablet();
+            if (after.getTabletId() != before.getTabletId() || !after.getKeys().equals(before.getKeys())) {
+                return false;
+            }
+            lease.add(after);
+            held.put(after.getTabletId(), new Held(tablets.get(i).table(), answers.get(i)));
+        }
+        return true;
+    }
+
+    private List<PinResponse> answers() {
+        return held.values().stream().map(Held::answer).toList();
+    }
+
+    private List<PinResponse> commit(List<Target> targets, PinStep.Builder unnamed) {
+        PinStep step = unnamed.setPinId(lease.id()).build();
+        List<CompletableFuture<PinResponse>> calls =
+                targets.stream().map(target -> call(target, step)).toList();
+        try {
+            return calls.stream().map(cancellation::await).toList();
+        } finally {
+            calls.forEach(call -> call.cancel(false));
+        }
+    }
+
+    private CompletableFuture<PinResponse> call(Target target, PinStep step) {
+        return target.table()
+                .call(new TabletCall<>(
+                        target.key(),
+                        TabletMethods.PIN,
+                        tablet -> {
+                            lease.add(tablet);
+                            return PinRequest.newBuilder()
+                                    .setTableId(target.table().id())
+                                    .setTabletId(tablet.getTabletId())
+                                    .setKey(target.key().toByteString())
+                                    .setStep(step)
+                                    .build();
+                        },
+                        response -> Optional.of(response.getRedirect()).filter(_ -> response.hasRedirect()),
+                        ANSWER_TIMEOUT));
+    }
+}

@@ -1,0 +1,330 @@
+package io.minitable.query.fetch;
+
+import static java.util.stream.Collectors.joining;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.PartialQuery;
+import io.minitable.protocol.QueryPage;
+import io.minitable.protocol.SampleQueryRequest;
+import io.minitable.protocol.TypedTerm;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.NoAnswerException;
+import io.minitable.rpc.Rpc;
+import io.minitable.rpc.methods.QueryMethods;
+import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.plan.Read;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a partial query on one replica of each shard of a sample. A server that was killed cannot be told from one that the query
+ * has ended, so the next replica is asked either way, but to run it in its capped worker process.
+ */
+public final class SampleFetcher {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
+    /** A replica that ignores a probe for this long is hedged, and tried last until it answers. */
+    private static final Duration SILENT = Duration.ofMillis(100);
+
+    /** So is one that answers probes but no queries. One that is merely busy is not: that would double a burst. */
+    private static final Duration STALLED = Duration.ofSeconds(3);
+
+    /** A query that a server had for this long before it was hedged may be what has stopped it. */
+    private static final Duration SUSPICIOUS = Duration.ofMillis(250);
+
+    /** Once the query's patience is used up, this much silence ends it. */
+    private static final Duration SILENT_AT_THE_END = Duration.ofMillis(500);
+
+    /** How long a replica may wait to reach the watermark, if another could be asked and if not. */
+    private static final long BRIEF_WAIT_MILLIS = 30;
+
+    private static final long LAST_WAIT_MILLIS = 300;
+
+    private final Liveness servers;
+    private final BroadcastSender broadcasts;
+    private final Spools spools;
+    private final Counter hedges;
+    private final Counter failovers;
+
+    public SampleFetcher(Rpc rpc, Spools spools, MeterRegistry meters) {
+        this.servers = new Liveness(rpc, QueryMethods.SAMPLE_PAGING);
+        this.broadcasts = new BroadcastSender(rpc, meters);
+        this.spools = spools;
+        this.hedges = Counter.builder("minitable.gateway.sample.hedges")
+                .description("Partial queries sent to a second replica because the first was silent or stalled")
+                .register(meters);
+        this.failovers = Counter.builder("minitable.gateway.sample.failovers")
+                .description("Partial queries that a replica refused or failed")
+                .register(meters);
+    }
+
+    /** No replica of a shard could answer. A later attempt, with a new watermark and catalog, may do better. */
+    public static final class Unanswered extends MinitableException {
+        Unanswered(SqlState state, String message, @Nullable String hint) {
+            super(state, message, hint);
+        }
+    }
+
+    private static boolean isRetriable(MinitableException failure) {
+        return failure.is(SqlState.UNAVAILABLE) || failure.is(SqlState.TOO_STALE) || failure.is(SqlState.OVERLOADED);
+    }
+
+    /** Blocks until every shard has answered in full. */
+    public Feed fetch(Read.Partial read, SampleView view, Cancellation cancellation) {
+        List<SampleView.Part> parts = SampleView.parts(
+                view.reading().catalog(), read.table().id(), read.ranges().getFirst());
+        PartialQuery query = Fragments.encode(read.fragment());
+        List<ShardRead> reads = IntStream.range(0, parts.size())
+                .mapToObj(i -> new ShardRead(read, query, view, parts.get(i), i))
+                .toList();
+        if (reads.size() == 1) {
+            return reads.getFirst().run(cancellation);
+        }
+        var shards = new FanOut(
+                reads.stream()
+                        .<Function<Cancellation, Feed>>map(shard -> shard::run)
+                        .toList(),
+                reads.size(),
+                reads.size(),
+                cancellation,
+                areAnsweredAtOnce(reads, cancellation) ? Runnable::run : Thread::startVirtualThread);
+        try {
+            shards.awaitStarted();
+            return shards;
+        } catch (RuntimeException failure) {
+            shards.close();
+            throw failure;
+        }
+    }
+
+    /**
+     * Asks a replica of each shard, and waits a moment. Mostly each then has answered in one page, and needs no thread to
+     * watch over it.
+     */
+    private static boolean areAnsweredAtOnce(List<ShardRead> reads, Cancellation cancellation) {
+        var isWhole = new CompletableFuture<Boolean>();
+        var unanswered = new AtomicInteger(reads.size());
+        try {
+            for (ShardRead read : reads) {
+                if (read.untried.isEmpty()) {
+                    return false;
+                }
+                var _ = read.askNext().page().whenComplete((page, failure) -> {
+                    if (failure != null || page.getMore() || !read.isAnsweredBy(page)) {
+                        isWhole.complete(false);
+                    } else if (unanswered.decrementAndGet() == 0) {
+                        isWhole.complete(true);
+                    }
+                });
+            }
+            return cancellation.await(isWhole.completeOnTimeout(false, CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
+        } catch (RuntimeException failure) {
+            reads.forEach(read -> read.running.forEach(RemoteQuery::close));
+            throw failure;
+        }
+    }
+
+    /** Asks one shard's replicas in turn, without giving up those that are merely slow. */
+    private final class ShardRead {
+        private final Read.Partial read;
+        private final PartialQuery query;
+        private final SampleView view;
+        private final SampleView.Part part;
+
+        private final Deque<NodeRef> untried;
+        private final List<RemoteQuery> running = new ArrayList<>();
+        private final List<MinitableException> failures = new ArrayList<>();
+
+        ShardRead(Read.Partial read, PartialQuery query, SampleView view, SampleView.Part part, int partNumber) {
+            this.read = read;
+            this.query = query;
+            this.view = view;
+            this.part = part;
+
+            this.untried = new ArrayDeque<>(inOrderOfPreference(partNumber));
+        }
+
+        /**
+         * Queries of one shape go to the same replica, from any gateway, since that one has cached their work. A shape's
+         * shards take their servers in turn, so that a popular one does not land on one server. A replica in the gateway's
+         * own zone comes first all the same.
+         */
+        private List<NodeRef> inOrderOfPreference(int partNumber) {
+            int shape = Objects.hash(
+                    String.valueOf(read.rate()),
+                    Stream.concat(query.getFilterList().stream(), query.getOutputsList().stream())
+                            .flatMap(expression -> expression.getTermsList().stream())
+                            .filter(term -> term.hasColumn() || term.hasFunction())
+                            .map(TypedTerm::toByteString)
+                            .toList());
+            List<NodeRef> replicas = new ArrayList<>(part.shard().getReplicasList());
+            replicas.sort(Comparator.comparingLong(NodeRef::getId));
+            Collections.rotate(
+                    replicas,
+                    query.getAggregated() && !view.isDear()
+                            ? new SplittableRandom(shape).nextInt() + partNumber
+                            : ThreadLocalRandom.current().nextInt());
+            replicas.sort(Comparator.comparing(replica -> !view.reading().isNear(replica.getId())));
+            Map<Boolean, List<NodeRef>> doubtful = replicas.stream()
+                    .collect(Collectors.partitioningBy(replica -> servers.of(replica.getAddress())
+                                    .isSilentFor(SILENT)
+                            || view.reading()
+                                    .isLagging(read.table().id(), part.shard().getId(), replica.getId())));
+            return Stream.of(false, true)
+                    .flatMap(isDoubtful -> doubtful.getOrDefault(isDoubtful, List.of()).stream())
+                    .toList();
+        }
+
+        Feed run(Cancellation cancellation) {
+            try {
+                if (!running.isEmpty() && !running.getFirst().page().isDone()) {
+                    watchSilence();
+                }
+                while (!running.isEmpty() || !untried.isEmpty()) {
+                    if (running.isEmpty()) {
+                        askNext();
+                    } else if (!running.getFirst().page().isDone()
+                            && !cancellation.awaitAny(
+                                    running.stream().map(RemoteQuery::page).toList(), CHECK_INTERVAL)) {
+                        watchSilence();
+                    } else {
+                        Feed answer = takeAnswer(cancellation);
+                        if (answer != null) {
+                            return answer;
+                        }
+                    }
+                }
+                throw unanswered();
+            } finally {
+                running.forEach(RemoteQuery::close);
+            }
+        }
+
+        private RemoteQuery askNext() {
+            Liveness.Server server = servers.of(untried.remove().getAddress());
+            var request = SampleQueryRequest.newBuilder()
+                    .setTableId(read.table().id())
+                    .setRate(String.valueOf(read.rate()))
+                    .setKeys(Messages.of(part.keys()))
+                    .setWatermark(view.watermark())
+                    .setColumnCount(read.table().schema().columns().size())
+                    .setQuery(query)
+                    .setUser(view.requester().user())
+                    .setSession(view.requester().session())
+                    .setIsSuspect(view.isSuspect().get() || isHedgeOfASuspect())
+                    .setWaitMillis(untried.isEmpty() ? LAST_WAIT_MILLIS : BRIEF_WAIT_MILLIS);
+            running.add(new RemoteQuery(
+                    server,
+                    id -> broadcasts.ask(
+                            server.address(),
+                            read.fragment(),
+                            () -> server.ask(
+                                    QueryMethods.SAMPLE_QUERY,
+                                    request.setQueryId(id).build()))));
+            return running.getLast();
+        }
+
+        private boolean isHedgeOfASuspect() {
+            return running.stream().anyMatch(first -> first.heldFor().compareTo(SUSPICIOUS) >= 0);
+        }
+
+        private void note(MinitableException failure) {
+            failures.add(failure);
+            if (failure instanceof NoAnswerException lost && lost.mayHaveArrived()) {
+                view.isSuspect().set(true);
+            }
+        }
+
+        private boolean isAnsweredBy(QueryPage first) {
+            return Messages.range(first.getKeys()).equals(part.keys()) && first.getReadAt() == view.watermark();
+        }
+
+        private void watchSilence() {
+            Duration silence =
+                    Collections.min(running.stream().map(RemoteQuery::silence).toList());
+            boolean isImpatient = System.nanoTime() - view.giveUpNanos() > 0;
+            if (!untried.isEmpty()
+                    && (silence.compareTo(SILENT) >= 0
+                            || running.getLast().stall().compareTo(STALLED) >= 0)) {
+                hedges.increment();
+                askNext();
+            } else if (silence.compareTo(isImpatient ? SILENT_AT_THE_END : RemoteQuery.SILENCE_LIMIT) > 0) {
+                running.forEach(silent -> note(silent.silenceError()));
+                throw unanswered();
+            } else if (silence.compareTo(SILENT) < 0) {
+                view.requireFresh().run();
+            }
+        }
+
+        private @Nullable Feed takeAnswer(Cancellation cancellation) {
+            RemoteQuery answered = running.stream()
+                    .filter(each -> each.page().isDone())
+                    .findFirst()
+                    .orElseThrow();
+            running.remove(answered);
+            try (answered) {
+                QueryPage first = answered.await(cancellation);
+                if (!isAnsweredBy(first)) {
+                    throw SqlState.UNAVAILABLE.error("a replica answered for other keys or another time");
+                }
+                return answered.traced(
+                        view.trace(),
+                        read,
+                        () -> "shard " + part.shard().getId(),
+                        answered.collect(spools, Long.MAX_VALUE, cancellation));
+            } catch (MinitableException failure) {
+                cancellation.check();
+                if (!isRetriable(failure)) {
+                    throw failure;
+                }
+                failovers.increment();
+                note(failure);
+                return null;
+            }
+        }
+
+        /** The replicas' common complaint if they have one, such as that the watermark is too old. */
+        private MinitableException unanswered() {
+            if (!failures.isEmpty()
+                    && !failures.getFirst().is(SqlState.UNAVAILABLE)
+                    && failures.stream()
+                            .allMatch(failure -> failure.is(failures.getFirst().state()))) {
+                return new Unanswered(
+                        failures.getFirst().state(),
+                        failures.getFirst().getMessage(),
+                        failures.getFirst().hint());
+            }
+            return new Unanswered(
+                    SqlState.UNAVAILABLE,
+                    "the sample of \"%s\" cannot be reached for the keys %s: %s"
+                            .formatted(
+                                    read.table().name(),
+                                    part.keys(),
+                                    failures.stream()
+                                            .map(MinitableException::getMessage)
+                                            .collect(joining("; "))),
+                    "Check the sample servers in minitable.nodes, or SET minitable.sample = 'off'.");
+        }
+    }
+}

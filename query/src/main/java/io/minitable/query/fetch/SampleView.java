@@ -1,0 +1,58 @@
+package io.minitable.query.fetch;
+
+import io.minitable.core.KeyRange;
+import io.minitable.core.SqlState;
+import io.minitable.engine.query.Requester;
+import io.minitable.protocol.ShardDescriptor;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.WatermarkReading;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+
+/**
+ * The samples as one attempt at a query sees them.
+ *
+ * @param giveUpNanos when, on {@link System#nanoTime}, a shard that is still silent counts as unreachable
+ * @param isDear whether an earlier attempt took too long, so that no replica can have kept its work
+ * @param isSuspect set, for all attempts, once a server has been lost while it had the query
+ * @param requireFresh throws once the answer would be refused as stale, so that no server works on for nothing
+ */
+public record SampleView(
+        WatermarkReading reading,
+        long watermark,
+        long giveUpNanos,
+        Requester requester,
+        Trace trace,
+        boolean isDear,
+        AtomicBoolean isSuspect,
+        Runnable requireFresh) {
+    /** The part of a key range that one shard holds. */
+    public record Part(ShardDescriptor shard, KeyRange keys) {}
+
+    /** The shards that serve these keys, in key order. Fails with 57P03 unless they hold each key exactly once. */
+    public static List<Part> parts(Catalog catalog, long tableId, KeyRange keys) {
+        List<Part> parts = catalog.table(tableId).stream()
+                .flatMap(table -> table.descriptor().getShardsList().stream())
+                .filter(shard -> !shard.getBuilding())
+                .flatMap(shard ->
+                        Messages.range(shard.getKeys()).intersection(keys).map(held -> new Part(shard, held)).stream())
+                .sorted(Comparator.comparing(part -> part.keys().start()))
+                .toList();
+        boolean tiles = !parts.isEmpty()
+                && parts.getFirst().keys().start().equals(keys.start())
+                && parts.getLast().keys().end().equals(keys.end())
+                && IntStream.range(1, parts.size())
+                        .allMatch(i -> parts.get(i - 1).keys().hasEnd()
+                                && parts.get(i - 1)
+                                        .keys()
+                                        .end()
+                                        .equals(parts.get(i).keys().start()));
+        if (!tiles) {
+            throw SqlState.UNAVAILABLE.error("the sample's shards do not cover the keys " + keys);
+        }
+        return parts;
+    }
+}

@@ -1,0 +1,75 @@
+package io.minitable.query.fetch;
+
+import io.micrometer.core.instrument.Counter;
+import io.minitable.client.Table;
+import io.minitable.core.KeyRange;
+import io.minitable.core.SqlState;
+import io.minitable.rpc.Environment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Takes snapshots of the source. A gateway has one. */
+public final class Snapshots {
+    private static final Duration RETRY_LIMIT = Duration.ofSeconds(30);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+
+    private final Leases leases;
+    private final Duration lifetime;
+    private final Counter retries;
+
+    /** Keys of a table, as ranges in order, of which there is at least one. */
+    public record Wanted(Table table, List<KeyRange> ranges) {
+        public static Wanted whole(Table table) {
+            return new Wanted(table, List.of(KeyRange.ALL));
+        }
+    }
+
+    public Snapshots(Environment environment) {
+        this(environment, environment.settings().duration("gateway.snapshot_lifetime", Duration.ofHours(1)));
+    }
+
+    public Snapshots(Environment environment, Duration lifetime) {
+        this.leases = new Leases(environment);
+        this.lifetime = lifetime;
+        this.retries = Counter.builder("minitable.gateway.snapshot.retries")
+                .description("Snapshots of the source begun again, as when a tablet split meanwhile")
+                .register(environment.meters());
+    }
+
+    /** A snapshot with every write that was acknowledged before the call. The caller closes it. */
+    public Snapshot take(List<Wanted> wanted, Cancellation cancellation) {
+        return take(wanted, OptionalLong.empty(), cancellation);
+    }
+
+    /** A snapshot at an earlier timestamp. Fails with 55000 if one of the tablets has been written to since. */
+    Snapshot takeAt(long timestamp, List<Wanted> wanted, Cancellation cancellation) {
+        return take(wanted, OptionalLong.of(timestamp), cancellation);
+    }
+
+    private Snapshot take(List<Wanted> wanted, OptionalLong at, Cancellation cancellation) {
+        long giveUpNanos = System.nanoTime() + RETRY_LIMIT.toNanos();
+        for (int attempt = 0; ; attempt++) {
+            Leases.Lease lease = leases.open(lifetime);
+            Optional<Snapshot> snapshot = Optional.empty();
+            try {
+                snapshot = new Pinning(lease, cancellation).run(wanted, at, attempt == 0);
+            } finally {
+                if (snapshot.isEmpty()) {
+                    lease.release();
+                }
+            }
+            if (snapshot.isPresent()) {
+                return snapshot.get();
+            }
+            if (System.nanoTime() - giveUpNanos > 0) {
+                throw SqlState.OVERLOADED.error(
+                        "the tablets changed too fast to be read at one timestamp",
+                        "Try again, or raise tablet.pin_bytes.");
+            }
+            retries.increment();
+            cancellation.pause(RETRY_PAUSE.multipliedBy(Math.min(attempt, 10)));
+        }
+    }
+}

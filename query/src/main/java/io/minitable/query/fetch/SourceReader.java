@@ -1,0 +1,262 @@
+package io.minitable.query.fetch;
+
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Table;
+import io.minitable.core.KeyRange;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletVersion;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.KeySelection;
+import io.minitable.sql.rewrite.PushFiltersDown;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Table.Stored;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads all that a query needs of the source at one timestamp. A gateway has one. */
+public final class SourceReader {
+    private final Cluster cluster;
+    private final MinitableClient client;
+    private final ScanGuard guard;
+    private final Snapshots snapshots;
+    private final TabletFetcher tablets;
+    private final SourceRows rows;
+
+    /**
+     * What a session asks of its reads.
+     *
+     * @param block null outside a {@code REPEATABLE READ} block
+     */
+    public record Options(OptionalLong readAt, @Nullable BlockSnapshot block, boolean allowLargeScans, Trace trace) {}
+
+    /** What a read needs of the source. */
+    private record Keys(Stored table, List<KeyRange> ranges) {
+        static Optional<Keys> of(Read read) {
+            return switch (read) {
+                case Read.Rows whole
+                when !whole.ranges().isEmpty() && whole.limit() > 0 ->
+                    Optional.of(new Keys(whole.table(), whole.ranges()));
+                case Read.Partial partial
+                when partial.rate() == null -> Optional.of(new Keys(partial.table(), partial.ranges()));
+                default -> Optional.empty();
+            };
+        }
+    }
+
+    public SourceReader(Environment environment, Cluster cluster, MinitableClient client, Spools spools) {
+        this.cluster = cluster;
+        this.client = client;
+        this.guard = new ScanGuard(environment, cluster);
+        this.snapshots = new Snapshots(environment);
+        this.tablets = new TabletFetcher(environment.rpc(), spools, guard, environment.meters());
+        this.rows = new SourceRows(environment.rpc(), guard, spools);
+    }
+
+    /** The reads of one query. The feeds that it has given outlast it. */
+    public final class Reading implements AutoCloseable {
+        private final Map<Keys, Snapshots.Wanted> wanted = new LinkedHashMap<>();
+        /** The answers about whole tables that came after the last read. */
+        private final Map<Stored, Set<TabletVersion>> latestVersions = new HashMap<>();
+
+        private final int readCount;
+        private final Options options;
+        private final Cancellation cancellation;
+        private @Nullable Snapshot own;
+
+        /** Those of the reads that are not of the source are left out. */
+        public Reading(List<Read> reads, Options options, Cancellation cancellation) {
+            this.options = options;
+            this.cancellation = cancellation;
+            List<Keys> all =
+                    reads.stream().flatMap(read -> Keys.of(read).stream()).toList();
+            all.forEach(keys -> wanted.put(keys, new Snapshots.Wanted(open(client, keys.table), keys.ranges)));
+            this.readCount = all.size();
+        }
+
+        /** Whether it reads the source as it is now. */
+        public boolean isCurrent() {
+            return options.block() == null && options.readAt().isEmpty();
+        }
+
+        /** Stands for what the table holds now. It equals an earlier answer only if no row has changed since. */
+        public Object version(Stored table) {
+            Set<TabletVersion> versions = TabletVersions.of(open(client, table), List.of(KeyRange.ALL), cancellation);
+            latestVersions.put(table, versions);
+            return versions;
+        }
+
+        /** Once all is read, fails with {@link SourceChanged} unless those are the rows that the source had at the watermark. */
+        public void requireAsAt(long watermark) {
+            if (options.readAt().isPresent()) {
+                return;
+            }
+            wanted.keySet().stream()
+                    .map(keys -> Map.entry(keys.table, unchangedSince(keys)))
+                    .max(Map.Entry.comparingByValue())
+                    .filter(latest -> latest.getValue() > watermark)
+                    .ifPresent(latest -> {
+                        throw new SourceChanged(latest.getKey().name(), watermark, OptionalLong.of(latest.getValue()));
+                    });
+            BlockSnapshot block = options.block();
+            if (block != null && !block.isOfStatement()) {
+                wanted.forEach((keys, pinned) -> {
+                    long readAt = snapshotOf(pinned).timestamp();
+                    if (readAt < watermark && lastChange(keys) > readAt) {
+                        throw new SourceChanged(keys.table.name(), watermark, OptionalLong.empty());
+                    }
+                });
+            }
+        }
+
+        /** From when on the keys have held the rows that were read. */
+        private long unchangedSince(Keys keys) {
+            return own == null && options.block() == null
+                    ? lastChange(keys)
+                    : snapshotOf(Objects.requireNonNull(wanted.get(keys))).unchangedSince(keys.table.id(), keys.ranges);
+        }
+
+        private long lastChange(Keys keys) {
+            return Objects.requireNonNullElseGet(
+                            latestVersions.get(keys.table),
+                            () -> TabletVersions.of(open(client, keys.table), keys.ranges, cancellation))
+                    .stream()
+                    .mapToLong(TabletVersion::getUnchangedSince)
+                    .max()
+                    .orElseThrow();
+        }
+
+        public Feed fetch(Read.Rows read) {
+            return Keys.of(read).isPresent()
+                    ? fetch(
+                            read,
+                            table -> rows.fetchAtOnce(read, table, cancellation),
+                            pieces -> rows.fetch(read, pieces, options.allowLargeScans(), cancellation))
+                    : SourceRows.none(read);
+        }
+
+        public Feed fetch(Read.Partial read) {
+            return fetch(
+                    read,
+                    table -> tablets.fetchAtOnce(read, table, options.trace(), cancellation),
+                    pieces -> tablets.fetch(read, pieces, options, cancellation));
+        }
+
+        /** One answer of one tablet is of one moment by itself, and needs no snapshot. */
+        private Feed fetch(
+                Read read, Function<Table, Optional<Feed>> atOnce, Function<List<Snapshot.Piece>, Feed> pinned) {
+            Snapshots.Wanted keys =
+                    Objects.requireNonNull(wanted.get(Keys.of(read).orElseThrow()));
+            latestVersions.clear();
+            boolean isAlone = readCount == 1 && isCurrent();
+            return (isAlone ? atOnce.apply(keys.table()) : Optional.<Feed>empty()).orElseGet(() -> {
+                Snapshot snapshot = snapshotOf(keys);
+                Feed feed = pinned.apply(snapshot.pieces(keys.table().id(), keys.ranges()));
+                return feed.holding(snapshot.share());
+            });
+        }
+
+        private Snapshot snapshotOf(Snapshots.Wanted keys) {
+            BlockSnapshot block = options.block();
+            List<Snapshots.Wanted> all = List.copyOf(wanted.values());
+            if (block != null && (options.readAt().isEmpty() || block.isOfStatement())) {
+                block.begin(
+                        snapshots,
+                        all.stream().map(Snapshots.Wanted::table).toList(),
+                        this::modestTables,
+                        cancellation);
+                return block.of(snapshots, keys, cancellation);
+            }
+            if (own == null) {
+                own = take(all, options.readAt(), cancellation);
+            }
+            return own;
+        }
+
+        /** The tables that a query may scan whole. */
+        private List<Table> modestTables() {
+            return cluster.catalog().tables().stream()
+                    .map(client::table)
+                    .filter(table ->
+                            new Cuts(table, List.of(KeyRange.ALL), cancellation).tabletCount() <= guard.maxTablets())
+                    .toList();
+        }
+
+        @Override
+        public void close() {
+            if (own != null) {
+                own.close();
+            }
+        }
+    }
+
+    /** Pins the keys that a query could read, for any number of queries that are made of its parts. It must scan a table. */
+    public BlockSnapshot pin(Relation query, OptionalLong readAt, Cancellation cancellation) {
+        Map<Relation, List<Scalar>> conditions = new HashMap<>();
+        Relation filtered = Trees.rewrite(PushFiltersDown.apply(query), operator -> {
+            if (operator instanceof Relation.Filter filter && filter.input() instanceof Relation.Scan scan) {
+                // A scan that occurs twice is pinned whole.
+                conditions.merge(scan, Scalars.conjuncts(filter.condition()), (_, _) -> List.of());
+            }
+            return operator;
+        });
+        List<Snapshots.Wanted> wanted = new ArrayList<>();
+        for (Relation.Scan scan : Trees.scans(filtered)) {
+            if (scan.table() instanceof Stored table) {
+                List<KeyRange> ranges = KeySelection.of(
+                                table.schema(), scan.columns(), conditions.getOrDefault(scan, List.of()))
+                        .ranges();
+                wanted.add(
+                        new Snapshots.Wanted(open(client, table), ranges.isEmpty() ? List.of(KeyRange.ALL) : ranges));
+            }
+        }
+        return new BlockSnapshot(take(wanted, readAt, cancellation));
+    }
+
+    /** What some reads need of the source, pinned as it is now, and from when on it has held those rows. */
+    public record Held(BlockSnapshot snapshot, long unchangedSince) {}
+
+    /** Some of the reads must be of the source. */
+    public Held hold(List<Read> reads, Cancellation cancellation) {
+        List<Snapshots.Wanted> wanted = reads.stream()
+                .flatMap(read -> Keys.of(read).stream())
+                .map(keys -> new Snapshots.Wanted(open(client, keys.table), keys.ranges))
+                .toList();
+        Snapshot snapshot = snapshots.take(wanted, cancellation);
+        return new Held(
+                new BlockSnapshot(snapshot),
+                wanted.stream()
+                        .mapToLong(keys -> snapshot.unchangedSince(keys.table().id(), keys.ranges()))
+                        .max()
+                        .orElseThrow());
+    }
+
+    private Snapshot take(List<Snapshots.Wanted> wanted, OptionalLong readAt, Cancellation cancellation) {
+        return readAt.isPresent()
+                ? snapshots.takeAt(readAt.getAsLong(), wanted, cancellation)
+                : snapshots.take(wanted, cancellation);
+    }
+
+    static Table open(MinitableClient client, Stored table) {
+        return client.table(new Catalog.Table(
+                TableDescriptor.newBuilder()
+                        .setId(table.id())
+                        .setName(table.name())
+                        .build(),
+                table.schema()));
+    }
+}

@@ -1,0 +1,18 @@
+package io.minitable.query.fetch;
+
+import java.time.Duration;
+
+/** Hears of each answer that a shard or a tablet gives to one query, for {@code EXPLAIN ANALYZE}. Any thread may call it. */
+public interface Trace {
+    Trace NONE = _ -> {};
+
+    /**
+     * One partial query's answer.
+     *
+     * @param read the name that the plan gives to the read
+     * @param time from the request to the last page
+     */
+    record Part(String read, String place, String server, long rows, Duration time, boolean isReused) {}
+
+    void answered(Part part);
+}

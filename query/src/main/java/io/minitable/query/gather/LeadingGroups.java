@@ -1,0 +1,186 @@
+package io.minitable.query.gather;
+
+import io.minitable.query.fetch.Feed;
+import io.minitable.query.gather.Round.Group;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Fragment.Top;
+import io.minitable.sql.function.Folding;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.plan.Gathering;
+import io.minitable.sql.plan.Gathering.Rank;
+import io.minitable.sql.rewrite.Merge;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.SortKey;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the groups that lead by an aggregate without fetching them all, as Cao and Wang's three-phase threshold
+ * algorithm does. Each shard names its own leaders, and so bounds what it has of every other group. The groups that may
+ * reach the bar are then completed. If the bounds are too loose, shards send all that has a share of the bar, and failing
+ * that, everything.
+ */
+final class LeadingGroups {
+    static final int MAX_LEADERS = 50_000;
+
+    private final Fragment fragment;
+    private final Rank.Total rank;
+    private final Gathering.Leaders wanted;
+    private final Function<Fragment, Feed> shards;
+    private final Variable total;
+
+    /** A round. For each shard that left groups out, it has the most that one of them scores there. */
+    private final class Bounds {
+        final Round round;
+        final Map<Integer, Double> ceilings = new HashMap<>();
+
+        /** The score that the groups to be used seem to reach. */
+        final double reached;
+
+        /** The least is NaN if the request does not leave out the groups below some score. */
+        Bounds(Round round, double least) {
+            this.round = round;
+            round.rowsByShard().forEach((shard, rows) -> {
+                if (round.isCut(shard)) {
+                    ceilings.put(
+                            shard,
+                            rows.stream()
+                                    .map(LeadingGroups.this::scoreOf)
+                                    .min(Comparator.naturalOrder())
+                                    .orElseThrow());
+                } else if (!Double.isNaN(least)) {
+                    ceilings.put(shard, least);
+                }
+            });
+            this.reached = wanted.rank() == null ? wanted.floors().getFirst().least() : reachedAmong(round.groups());
+        }
+
+        double atMost(double score, BitSet senders) {
+            double most = score;
+            for (var ceiling : ceilings.entrySet()) {
+                if (!senders.get(ceiling.getKey())) {
+                    most = combined(
+                            most, rank.merge() == Merge.SUM ? Math.max(0, ceiling.getValue()) : ceiling.getValue());
+                }
+            }
+            return most;
+        }
+
+        double bar() {
+            return lowered(reached, 1) - rank.slack();
+        }
+    }
+
+    /** Without a rank of its own, the first floor is the bar. */
+    LeadingGroups(Fragment fragment, Gathering.Leaders wanted, Function<Fragment, Feed> shards) {
+        this.fragment = fragment;
+        this.wanted = wanted;
+        this.rank = wanted.rank() instanceof Rank.Total own
+                ? own
+                : new Rank.Total(wanted.floors().getFirst().column(), Merge.SUM, 0, false);
+        this.shards = shards;
+        this.total = fragment.results().get(rank.column());
+    }
+
+    /** The groups that may be used, or nothing if all the groups have to be fetched. Each shard first names so many. */
+    Optional<Chosen> find(int leaderCount) {
+        var leaders = new Bounds(new Round(fragment.withTop(top(leaderCount)), shards), Double.NaN);
+        return completed(leaders).or(() -> aboveShare(leaders).flatMap(this::completed));
+    }
+
+    private Top top(int count) {
+        return new Top(List.of(), List.of(new SortKey(total, rank.merge() != Merge.MIN, true)), count);
+    }
+
+    /** The groups that have at least half an even share of the bar on some shard. */
+    private Optional<Bounds> aboveShare(Bounds leaders) {
+        Map<Integer, List<@Nullable Object[]>> sent = leaders.round.rowsByShard();
+        double share = leaders.bar() / (2 * sent.size());
+        boolean isExact = Numbers.isExact(total.type());
+        if (rank.merge() != Merge.SUM || share <= (total.type().isInteger() ? 1 : 0) || (isExact && share > 1e15)) {
+            return Optional.empty();
+        }
+        // If totals fall as one over the rank, too many groups have the share, and the round would be wasted.
+        if (leaders.ceilings.entrySet().stream()
+                .anyMatch(last -> last.getValue()
+                                * sent.getOrDefault(last.getKey(), List.of()).size()
+                        > share * MAX_LEADERS)) {
+            return Optional.empty();
+        }
+        Object least = isExact
+                ? Folding.number(
+                        BigDecimal.valueOf(share).setScale(total.type().scale(), RoundingMode.FLOOR), total.type())
+                : share;
+        Scalar reaches = Scalars.call(">=", total, new Constant(least, total.type()));
+        Scalar condition = Scalars.call("or", reaches, Scalars.call("is null", total));
+        return Optional.of(new Bounds(
+                new Round(fragment.withHaving(List.of(condition)).withTop(top(MAX_LEADERS)), shards), share));
+    }
+
+    /** The groups that may reach the bar, if the round proves that no other group matters. */
+    private Optional<Chosen> completed(Bounds bounds) {
+        double bar = bounds.bar();
+        double unseen = bounds.atMost(rank.merge() == Merge.SUM ? 0 : Double.NEGATIVE_INFINITY, new BitSet());
+        if (!bounds.ceilings.isEmpty() && !(unseen < bar)) {
+            return Optional.empty();
+        }
+        return bounds.round
+                .completed(bounds.round.groups().stream()
+                        .filter(group -> !(bounds.atMost(scoreOf(group), group.senders()) < bar))
+                        .toList())
+                // Parts may be negative, so a group can end below what was known of it.
+                .filter(groups -> wanted.rank() == null
+                        || bounds.ceilings.isEmpty()
+                        || reachedAmong(groups) >= lowered(bounds.reached, 0.5))
+                .map(groups -> new Chosen(groups, bounds.round));
+    }
+
+    private double reachedAmong(Collection<Group> groups) {
+        return Round.reachedBy(
+                wanted.count(),
+                groups.stream().filter(group -> group.reaches(wanted.floors())).mapToDouble(this::scoreOf));
+    }
+
+    private double lowered(double score, double margins) {
+        return rank.isBare() && rank.merge() != Merge.SUM
+                ? score
+                : score - Math.abs(score) * Gathering.MARGIN * margins;
+    }
+
+    /** It is NaN if a part is NULL or NaN, which may sort first. */
+    private double scoreOf(Group group) {
+        double score = scoreOf(group.parts().getFirst());
+        for (int i = 1; i < group.parts().size(); i++) {
+            score = combined(score, scoreOf(group.parts().get(i)));
+        }
+        return score;
+    }
+
+    private double scoreOf(@Nullable Object[] part) {
+        double value = switch (part[rank.column()]) {
+            case Number number -> number.doubleValue();
+            case LocalDateTime time -> time.toEpochSecond(ZoneOffset.UTC) + time.get(ChronoField.MICRO_OF_SECOND) / 1e6;
+            case null, default -> Double.NaN;
+        };
+        return rank.merge() == Merge.MIN ? -value : value;
+    }
+
+    private double combined(double one, double other) {
+        return rank.merge() == Merge.SUM ? one + other : Math.max(one, other);
+    }
+}

@@ -1,0 +1,148 @@
+package io.minitable.query.gather;
+
+import io.minitable.query.fetch.Feed;
+import io.minitable.sql.emit.EngineValues;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Fragment.Top;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.plan.Gathering;
+import io.minitable.sql.plan.GroupKeys;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+
+/** The groups that the shards have sent for one request. */
+final class Round {
+    /** More make a list that costs as much as all the groups do. */
+    private static final int MAX_NAMED_GROUPS = 10_000;
+
+    private final Fragment request;
+    private final Function<Fragment, Feed> shards;
+    private final Map<List<@Nullable Object>, Group> groups = new LinkedHashMap<>();
+    private final Map<Integer, List<@Nullable Object[]>> rowsByShard = new HashMap<>();
+
+    /** What some shards have of a group. */
+    record Group(List<@Nullable Object> key, List<@Nullable Object[]> parts, BitSet senders) {
+        /** The sum of a column's parts, in which NULL counts as nothing. It is NaN if all are NULL. */
+        double sum(int column) {
+            double sum = 0;
+            boolean isKnown = false;
+            for (var part : parts) {
+                if (part[column] instanceof Number number) {
+                    sum += number.doubleValue();
+                    isKnown = true;
+                }
+            }
+            return isKnown ? sum : Double.NaN;
+        }
+
+        boolean reaches(List<Gathering.Floor> floors) {
+            for (Gathering.Floor floor : floors) {
+                if (!(sum(floor.column()) >= floor.sure())) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
+    Round(Fragment request, Function<Fragment, Feed> shards) {
+        this.request = request;
+        this.shards = shards;
+        try (Feed feed = shards.apply(request)) {
+            for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {
+                List<@Nullable Object[]> rows = chunk.rows();
+                rowsByShard.computeIfAbsent(feed.part(), _ -> new ArrayList<>()).addAll(rows);
+                for (var row : rows) {
+                    List<@Nullable Object> key =
+                            GroupKeys.of(row, request.outputs().size());
+                    Group group = groups.computeIfAbsent(key, _ -> new Group(key, new ArrayList<>(2), new BitSet()));
+                    group.parts.add(row);
+                    group.senders.set(feed.part());
+                }
+            }
+        }
+    }
+
+    Collection<Group> groups() {
+        return groups.values();
+    }
+
+    /** Every shard has an entry. */
+    Map<Integer, List<@Nullable Object[]>> rowsByShard() {
+        return rowsByShard;
+    }
+
+    /** Whether a shard has sent as many groups as the request allows, and so may have more. */
+    boolean isCut(int shard) {
+        Top top = request.top();
+        return top != null && rowsByShard.getOrDefault(shard, List.of()).size() >= top.count();
+    }
+
+    boolean isCut() {
+        return rowsByShard.keySet().stream().anyMatch(this::isCut);
+    }
+
+    /** Whether these are all the parts of all the groups. */
+    boolean isWhole() {
+        return request.having().isEmpty() && !isCut();
+    }
+
+    /** Some of the groups with the parts that they lack, unless too many lack some. */
+    Optional<List<Group>> completed(Collection<Group> wanted) {
+        List<Integer> doubtful = rowsByShard.keySet().stream()
+                .filter(shard -> isCut(shard) || !request.having().isEmpty())
+                .toList();
+        List<Group> incomplete = wanted.stream()
+                .filter(group -> !doubtful.stream().allMatch(group.senders::get))
+                .toList();
+        if (incomplete.isEmpty() || incomplete.size() > MAX_NAMED_GROUPS) {
+            return Optional.of(List.copyOf(wanted)).filter(_ -> incomplete.isEmpty());
+        }
+        var rest = new Round(request.withTop(null).withHaving(naming(request, partsOf(incomplete))), shards);
+        return Optional.of(wanted.stream()
+                .map(group -> rest.groups.getOrDefault(group.key, group))
+                .toList());
+    }
+
+    static List<@Nullable Object[]> partsOf(Collection<Group> groups) {
+        return groups.stream().flatMap(group -> group.parts.stream()).toList();
+    }
+
+    /** The value that so many of the finite ones reach, or minus infinity. */
+    static double reachedBy(int count, DoubleStream values) {
+        double[] sorted = values.filter(Double::isFinite).sorted().toArray();
+        return sorted.length < count ? Double.NEGATIVE_INFINITY : sorted[sorted.length - count];
+    }
+
+    /** Conditions that the groups of these rows meet, and perhaps some others. */
+    static List<Scalar> naming(Fragment fragment, List<@Nullable Object[]> rows) {
+        List<Scalar> conditions = new ArrayList<>();
+        for (Variable key : fragment.results().subList(0, fragment.outputs().size())) {
+            List<Scalar> values = new ArrayList<>(List.of(key));
+            rows.stream()
+                    .map(row -> row[Columns.resultPosition(key)])
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .forEach(value -> values.add(EngineValues.exactConstant(value, key.type())));
+            Scalar isNull = Scalars.call("is null", key);
+            conditions.add(
+                    values.size() == 1 ? isNull : Scalars.call("or", new Call("in", values, SqlType.BOOLEAN), isNull));
+        }
+        return conditions;
+    }
+}

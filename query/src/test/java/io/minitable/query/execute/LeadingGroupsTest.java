@@ -1,0 +1,138 @@
+package io.minitable.query.execute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.MinitableException;
+import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.estimate.Refusal;
+import io.minitable.sql.estimate.Unsettled;
+import io.minitable.sql.plan.Gathering;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.tree.Relation;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rounds that leave groups out give the rows that all the groups give. */
+class LeadingGroupsTest extends OnCrawlTables {
+    private static final List<String> KEYS =
+            List.of("host", "bytes % 211", "nullif(bytes % 97, 3), ok", "length(url) * 50 + bytes % 50");
+    private static final List<String> RANKS = List.of(
+            "avg(bytes)",
+            "round(avg(bytes), -2)",
+            "avg(score - 30)",
+            "avg(cost) FILTER (WHERE lang = 'de')",
+            "avg(bytes)::int / 300",
+            "100.0 * count(*) FILTER (WHERE ok) / count(*)",
+            "100 * count(*) FILTER (WHERE NOT ok) / nullif(count(bytes), 0)",
+            "sum(bytes)::float / nullif(sum(bytes % 5 - 1), 0)",
+            "coalesce(avg(bytes) FILTER (WHERE NOT ok), 1500)",
+            "coalesce(sum(cost) FILTER (WHERE lang = 'ja'), 0)",
+            "round(sum(bytes) / 4000.0)",
+            "sum(score - 30) * 2",
+            "max(bytes) / 500",
+            "count(*)",
+            "count(DISTINCT bytes)",
+            "count(DISTINCT lang)");
+    private static final List<String> FLOORS = List.of(
+            "true",
+            "count(*) >= 12",
+            "count(*) > 25",
+            "sum(bytes) > 9000 AND count(bytes) > 4",
+            "coalesce(sum(cost) FILTER (WHERE NOT ok), 9) > 5",
+            "count(*) < 30");
+    private static final List<String> ORDERS = List.of("DESC", "DESC", "DESC NULLS LAST", "ASC", "ASC NULLS FIRST");
+
+    /** {@code -Dqueries=2000} runs more. */
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("queries", 160));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theFirstGroupsAreThoseOfTheWholeOrder(int seed) {
+        var random = new SplittableRandom(seed);
+        Function<List<String>, String> any = choices -> choices.get(random.nextInt(choices.size()));
+        String keys = any.apply(KEYS);
+        String rank = RANKS.get(seed % RANKS.size());
+        String all = "SELECT %1$s, count(*), %2$s FROM docs GROUP BY %1$s HAVING %3$s ORDER BY %2$s %4$s, %1$s"
+                .formatted(keys, rank, any.apply(FLOORS), any.apply(ORDERS))
+                .replace("HAVING true", "");
+        String first = all + " LIMIT " + random.nextInt(1, 5);
+        String rate = any.apply(List.of("100%", "100%", "50%", "80%"));
+        int shards = random.nextInt(1, 6);
+
+        PreparedQuery query = tables.prepare(first, rate);
+        Plan checked = query.plan(1L);
+        List<Read> everything = checked.reads().stream()
+                .map(Read.Partial.class::cast)
+                .<Read>map(LeadingGroupsTest::withoutLeaders)
+                .toList();
+        // A list that thin groups win is refused, with rounds or without. The rounds must find it all the same.
+        for (Relation last :
+                new LinkedHashSet<>(List.of(checked.finalQuery(), PreparedQuery.unprobed(checked.finalQuery())))) {
+            assertThat(outcome(first, query, new Plan(checked.reads(), last), shards))
+                    .as("%s at %s on %d shards", first, rate, shards)
+                    .isEqualTo(outcome(first, query, new Plan(everything, last), shards));
+        }
+    }
+
+    /** The rows, or a refusal by one of a top list's checks. */
+    private static List<String> outcome(String sql, PreparedQuery query, Plan plan, int shards) {
+        try {
+            return Crawl.comparable(sql, tables.run(query, plan, shards));
+        } catch (MinitableException refusal) {
+            // That floor keeps the groups that have no sampled failure, which a sample cannot vouch for.
+            if (refusal instanceof Unsettled unsettled
+                    && unsettled.reason() == Refusal.UNSETTLED_TEST
+                    && !query.isExact()
+                    && sql.contains("NOT ok), 9) > 5")) {
+                return List.of(refusal.getMessage());
+            }
+            assertThat(query.isExact()
+                            || (Probe.allIn(plan.finalQuery()).isEmpty()
+                                    && !query.estimates().listsBareTotals()))
+                    .as("%s: %s", sql, refusal)
+                    .isFalse();
+            assertThat(refusal)
+                    .isInstanceOfSatisfying(
+                            Unsettled.class,
+                            unsettled -> assertThat(unsettled.reason())
+                                    .isIn(Refusal.THIN_WINNERS, Refusal.CLOSE_RIVALS, Refusal.LONE_ROWS));
+            return List.of(refusal.getMessage());
+        }
+    }
+
+    private static Read.Partial withoutLeaders(Read.Partial read) {
+        Gathering rest = read.gathering() instanceof Gathering.Summarized states
+                ? new Gathering.Summarized(states.stateCount(), states.summaries(), states.subsets(), null)
+                : null;
+        return new Read.Partial(
+                read.name(), read.table(), read.rate(), read.ranges(), read.fragment(), read.enough(), rest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT bytes, avg(score) FROM docs GROUP BY 1 ORDER BY 2 DESC NULLS LAST LIMIT 2",
+                "SELECT bytes, round(avg(cost), 2) FROM docs GROUP BY 1 ORDER BY 2 LIMIT 2",
+                "SELECT bytes, sum(cost) / nullif(count(*), 0) FROM docs GROUP BY 1 ORDER BY 2 DESC NULLS LAST LIMIT 2",
+                "SELECT bytes, coalesce(sum(score), 0) FROM docs GROUP BY 1 HAVING count(*) > 2 ORDER BY 2 DESC LIMIT 2",
+                "SELECT CASE WHEN ok THEN host ELSE url END, count(DISTINCT bytes) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 1"
+            })
+    void mostGroupsStayOnTheShards(String sql) {
+        for (String rate : List.of("100%", "50%")) {
+            tables.run(sql.replaceAll("(HAVING|ORDER BY).*", ""), rate, 2);
+            long all = tables.rowsShipped();
+            PreparedQuery query = tables.prepare(sql, rate);
+            var _ = outcome(sql, query, query.plan(1L), 2);
+            assertThat(tables.rowsShipped()).as(rate).isLessThan(all / 2);
+        }
+    }
+}

@@ -1,0 +1,445 @@
+package io.minitable.query.execute;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.core.HashBand;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.Rate;
+import io.minitable.core.Settings;
+import io.minitable.core.TableSchema;
+import io.minitable.core.ValueRange;
+import io.minitable.engine.Engine;
+import io.minitable.engine.EngineSession;
+import io.minitable.engine.worker.EngineWorkers;
+import io.minitable.engine.worker.WorkerOptions;
+import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.RowBatch;
+import io.minitable.protocol.TailRow;
+import io.minitable.query.fetch.Cancellation;
+import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.Spools;
+import io.minitable.query.gather.Rounds;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.TailRows;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.sql.bind.Binder;
+import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.bind.FixedNamespace;
+import io.minitable.sql.bind.Parameters;
+import io.minitable.sql.digits.ExactDigits;
+import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.estimate.ColumnLimits;
+import io.minitable.sql.estimate.ColumnTail;
+import io.minitable.sql.estimate.Estimates;
+import io.minitable.sql.estimate.Findings;
+import io.minitable.sql.estimate.Inquiry;
+import io.minitable.sql.estimate.StoredColumn;
+import io.minitable.sql.fragment.FragmentSql;
+import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.parse.Parser;
+import io.minitable.sql.plan.JoinedPlan;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Relation.Values;
+import io.minitable.sql.tree.Table;
+import io.minitable.sql.type.SqlType;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tables in memory, cut into a given number of parts, on which queries run through the real planner and engine. Its
+ * {@link #unsplit} twin gives the engine the bound query as it is.
+ */
+final class LocalTables implements AutoCloseable {
+    private final Engine engine;
+    private final EngineWorkers workers;
+    private final MemoryAccount memory = new MemoryAccount(Runtime.getRuntime().maxMemory());
+    private final Spools spools;
+    private final Map<String, Stored> tables = new LinkedHashMap<>();
+    private final CatalogState.Builder catalog = CatalogState.newBuilder();
+    private final Map<StoredColumn, ColumnTail> tails = new HashMap<>();
+    private Rate surveyRate = Rate.WHOLE;
+    private Dimensions dimensions = Dimensions.NONE;
+    private long maxSideBytes = Long.MAX_VALUE;
+    private int maxRows = Integer.MAX_VALUE;
+    private long rowsShipped;
+
+    private List<Notice> notices = List.of();
+    private boolean isEngineOnly;
+    private boolean knowsLimits = true;
+    private @Nullable Execution lastExecution;
+
+    private record Stored(Table.Stored table, TreeMap<Key, List<@Nullable Object>> rows) {}
+
+    LocalTables(Path directory) {
+        spools = new Spools(directory, memory, Settings.defaults(), new SimpleMeterRegistry());
+        engine = Engine.open(directory, 512L << 20, 2);
+        workers = new EngineWorkers(
+                directory.resolve("workers"),
+                new WorkerOptions(512L << 20, 2, Duration.ofMinutes(1), true, List.of(Engines.Setup.class)),
+                Thread::startVirtualThread,
+                new SimpleMeterRegistry(),
+                "gateway");
+    }
+
+    void create(String name, TableSchema schema, boolean hasSample, Stream<List<@Nullable Object>> rows) {
+        var stored = new Stored(new Table.Stored(name, tables.size() + 1, schema), new TreeMap<>());
+        rows.forEach(row -> stored.rows.put(schema.keyOf(row), Trees.append(row, (long) stored.rows.size() + 1)));
+        tables.put(name, stored);
+        catalog.addTablesBuilder()
+                .setId(stored.table.id())
+                .setName(name)
+                .setSchema(Messages.of(schema))
+                .addAllSampleRates(hasSample ? List.of("100%") : List.of());
+    }
+
+    /** How many rows the reads of the last query brought to the gateway, without those of its surveys. */
+    long rowsShipped() {
+        return rowsShipped;
+    }
+
+    /** Whether the last answer said that some figure in it rests on few sampled rows, or on none. */
+    boolean ownedUpToFewRows() {
+        return notices.stream().anyMatch(notice -> notice.message().contains(" rests on "));
+    }
+
+    PreparedQuery prepare(String sql, @Nullable String rate) {
+        return PreparedQuery.of(
+                bind(sql),
+                ReadSettings.DEFAULTS.withSample(rate == null ? null : Rate.parse(rate)),
+                new Catalog(catalog.build()),
+                dimensions,
+                false);
+    }
+
+    /** With the tails and surveys that its bounds ask for. */
+    PreparedQuery surveyed(String sql, @Nullable String rate, int parts) {
+        PreparedQuery query = prepare(sql, rate);
+        return new Surveyor((_, _) -> surveyRate)
+                .inform(query, tails(query), read -> partial(read, parts), this::runLocally);
+    }
+
+    /** Lets these tables be read whole when they are joined to others. */
+    void allowDimensions(String... names) {
+        dimensions = table -> List.of(names).contains(table.name())
+                ? OptionalLong.of(requireNonNull(tables.get(table.name())).rows.size())
+                : OptionalLong.empty();
+    }
+
+    /** With 0, every join is made at the gateway. */
+    void limitSides(long bytes) {
+        maxSideBytes = bytes;
+    }
+
+    /** Makes surveys read a sample, as on a cluster. */
+    void surveyAt(String rate) {
+        surveyRate = Rate.parse(rate);
+    }
+
+    List<@Nullable Object[]> runLocally(Plan plan) {
+        return Surveyor.run(plan, new Execution(workers.session(), spools, new Cancellation()));
+    }
+
+    /** The tails and limits that the query asks for. */
+    Findings tails(PreparedQuery query) {
+        Inquiry asked = query.estimates().inquiry();
+        return Findings.ofSource(
+                asked.columns().stream()
+                        .collect(toMap(column -> column, column -> tails.computeIfAbsent(column, this::tail))),
+                asked.limitedColumns().stream()
+                        .filter(_ -> knowsLimits)
+                        .collect(toMap(column -> column, this::limits)));
+    }
+
+    /** Runs some queries as a cluster does whose tablets have not been scanned in time. */
+    <T> T withoutLimits(Supplier<T> queries) {
+        knowsLimits = false;
+        try {
+            return queries.get();
+        } finally {
+            knowsLimits = true;
+        }
+    }
+
+    private ColumnLimits limits(StoredColumn column) {
+        return ColumnLimits.of(
+                column,
+                requireNonNull(tables.get(column.table().name())).rows.values().stream()
+                        .reduce(
+                                ValueRange.EMPTY,
+                                (range, row) -> range.with(row.get(column.position())),
+                                ValueRange::union));
+    }
+
+    private ColumnTail tail(StoredColumn column) {
+        TableSchema schema = column.table().schema();
+        List<TailRow> rows = new ArrayList<>();
+        requireNonNull(tables.get(column.table().name())).rows.forEach((key, row) -> {
+            double size = row.get(column.position()) instanceof Number value ? Math.abs(value.doubleValue()) : 0;
+            if (size > 0 && Double.isFinite(size)) {
+                rows.add(TailRow.newBuilder()
+                        .setKey(key.toByteString())
+                        .setValue(schema.encode(row.subList(0, row.size() - 1)))
+                        .setSize(size)
+                        .setPriority(TailRows.priority(size, key.hash()))
+                        .build());
+            }
+        });
+        return ColumnTail.of(schema, TailRows.thinned(rows, TailRows.MAX_BYTES));
+    }
+
+    /** The rows of any plan, with no checks. */
+    List<List<@Nullable Object>> runBare(Plan plan) {
+        try (var execution = new Execution(workers.session(), spools, new Cancellation())) {
+            plan.reads().forEach(read -> execution.add(read, feed(read, 2)));
+            lastExecution = execution;
+            if (isEngineOnly) {
+                execution.useEngine();
+            }
+            return execution.query(plan.finalQuery()).toList().stream()
+                    .map(Arrays::<@Nullable Object>asList)
+                    .toList();
+        }
+    }
+
+    BoundQuery bind(String sql) {
+        var namespace = new FixedNamespace(
+                tables.values().stream().map(Stored::table).toList(),
+                ZoneOffset.UTC,
+                Crawl.START.plus(Duration.ofDays(3)));
+        return Binder.bindQuery(Parser.parseQuery(sql), namespace, Parameters.NONE);
+    }
+
+    List<List<@Nullable Object>> run(String sql, @Nullable String rate, int parts) {
+        return run(surveyed(sql, rate, parts), parts);
+    }
+
+    /** Reads no row after the first, as a client that has been sent one. */
+    List<List<@Nullable Object>> firstRow(String sql, String rate) {
+        maxRows = 1;
+        try {
+            return run(sql, rate, 1);
+        } finally {
+            maxRows = Integer.MAX_VALUE;
+        }
+    }
+
+    List<List<@Nullable Object>> run(PreparedQuery query, int parts) {
+        return run(query, query.joinedPlan(1), () -> query.plan(1L), parts);
+    }
+
+    /** As a gateway answers once the states of counted values have proved too large. */
+    List<List<@Nullable Object>> runWithoutRoom(String sql) {
+        PreparedQuery query = prepare(sql, null);
+        return run(query, query.withoutRoom().plan(1L), 2);
+    }
+
+    List<List<@Nullable Object>> run(PreparedQuery query, Plan plan, int parts) {
+        return run(query, Optional.empty(), () -> plan, parts);
+    }
+
+    private List<List<@Nullable Object>> run(
+            PreparedQuery query, Optional<JoinedPlan> joined, Supplier<Plan> plain, int parts) {
+        rowsShipped = 0;
+        var sides = new Sides(
+                query,
+                new SideRoom(maxSideBytes, new MemoryAccount(Long.MAX_VALUE)),
+                Map.of(),
+                read -> feed(read, parts),
+                work -> work.apply(new Execution(workers.session(), spools, new Cancellation())));
+        return execute(
+                query,
+                execution -> Sides.feedEither(execution, joined, plain, plan -> {
+                            plan.stages().forEach(PlanChecker::check);
+                            sides.feed(execution, plan);
+                        })
+                        .finalQuery());
+    }
+
+    /** The answer without any planning, on the source or on the rows that TABLESAMPLE names. */
+    List<List<@Nullable Object>> unsplit(String sql) {
+        return inEngine(() -> unplanned(sql));
+    }
+
+    /** Has the engine run the final steps of some queries, even where Java could. */
+    <T> T inEngine(Supplier<T> queries) {
+        isEngineOnly = true;
+        try {
+            return queries.get();
+        } finally {
+            isEngineOnly = false;
+        }
+    }
+
+    /** Whether the last query's final step ran in the engine. */
+    boolean usedEngine() {
+        return lastExecution != null && lastExecution.usesEngine();
+    }
+
+    /** As {@link #unsplit}, but in Java where that is possible. */
+    List<List<@Nullable Object>> unplanned(String sql) {
+        BoundQuery bound = bind(sql);
+        List<Read.Rows> reads = new ArrayList<>();
+        List<Feed> feeds = new ArrayList<>();
+        Relation relation = Trees.rewrite(bound.relation(), operator -> {
+            if (!(operator instanceof Scan scan)) {
+                return operator;
+            }
+            Table.Stored table = (Table.Stored) scan.table();
+            reads.add(new Read.Rows("t" + reads.size(), table, List.of(), false, List.of(), 0, false));
+            feeds.add(Feed.of(new Feed.Chunk.Decoded(
+                    types(table),
+                    rows(
+                            table,
+                            List.of(KeyRange.ALL),
+                            scan.samplePercent() == null ? null : new Rate(scan.samplePercent())))));
+            return new Relation.Raw(reads.getLast().name(), scan.columns());
+        });
+        var query = new PreparedQuery(
+                Estimates.of(Values.ONE_ROW, bound.variables(), Rate.WHOLE, _ -> false, Findings.NONE),
+                new ExactDigits(relation),
+                bound.variables(),
+                new Origins(Map.of(), Set.of()),
+                relation.columns(),
+                _ -> {
+                    throw new AssertionError("an exact query has no surveys");
+                });
+        return execute(query, execution -> {
+            IntStream.range(0, reads.size()).forEach(i -> execution.add(reads.get(i), feeds.get(i)));
+            return relation;
+        });
+    }
+
+    private List<List<@Nullable Object>> execute(PreparedQuery query, Function<Execution, Relation> feeding) {
+        var cancellation = new Cancellation();
+        try (var execution = new Execution(workers.session(), spools, cancellation)) {
+            Relation finalQuery = feeding.apply(execution);
+            lastExecution = execution;
+            if (isEngineOnly) {
+                execution.useEngine();
+            }
+            var answer = new Answer(execution, PreparedQuery.withAge(finalQuery, null), query, cancellation);
+            answer.computeAhead();
+            answer.noteWeakRows();
+            notices = answer.notices();
+
+            List<List<@Nullable Object>> rows = new ArrayList<>();
+            for (var row = answer.next(); row != null && rows.size() < maxRows; row = answer.next()) {
+                rows.add(Arrays.asList(row));
+            }
+            return rows;
+        }
+    }
+
+    private Feed feed(Read read, int parts) {
+        return switch (read) {
+            case Read.Virtual virtual -> Feed.of(virtual);
+            case Read.Rows whole -> {
+                List<@Nullable Object[]> rows = rows(whole.table(), whole.ranges(), null).stream()
+                        .limit(whole.limit())
+                        .<@Nullable Object[]>map(row -> whole.positions().stream()
+                                .map(position -> row[position])
+                                .toArray())
+                        .toList();
+                rowsShipped += rows.size();
+                yield Feed.of(new Feed.Chunk.Decoded(
+                        whole.positions().stream()
+                                .map(types(whole.table())::get)
+                                .toList(),
+                        rows));
+            }
+            case Read.Partial partial ->
+                new Rounds(0, memory, round -> partial(round, parts)).fetch(partial, Long.MAX_VALUE);
+        };
+    }
+
+    private Feed partial(Read.Partial read, int parts) {
+        List<@Nullable Object[]> rows = entries(read.table(), read.ranges(), read.rate())
+                .<@Nullable Object[]>map(
+                        row -> Trees.append(row.getValue(), row.getKey().hash()).toArray())
+                .toList();
+        String columns = IntStream.range(0, read.table().schema().columns().size())
+                .mapToObj(i -> "c" + i + ", ")
+                .collect(joining());
+        String sql = FragmentSql.select(
+                Fragments.decode(Fragments.encode(read.fragment())), "part AS t(" + columns + "_commit_ts, _hash)");
+        Queue<Feed.Chunk> chunks = new ArrayDeque<>();
+        for (int part = 0; part < parts; part++) {
+            try (EngineSession session = engine.session()) {
+                session.load(
+                        "part",
+                        Trees.append(
+                                types(read.table()).stream()
+                                        .map(DuckDbSql::type)
+                                        .toList(),
+                                "BIGINT"),
+                        rows.subList(rows.size() * part / parts, rows.size() * (part + 1) / parts));
+                FragmentSql.loadSides(read.fragment(), session::load);
+                RowBatch batch = session.query(sql).nextBatch(Integer.MAX_VALUE);
+                rowsShipped += batch.getRowCount();
+                chunks.add(new Feed.Chunk.Encoded(batch));
+            }
+        }
+        return new Feed() {
+            @Override
+            public @Nullable Chunk next() {
+                return chunks.poll();
+            }
+
+            @Override
+            public int part() {
+                return parts - chunks.size() - 1;
+            }
+        };
+    }
+
+    private List<@Nullable Object[]> rows(Table.Stored table, List<KeyRange> ranges, @Nullable Rate rate) {
+        return entries(table, ranges, rate)
+                .<@Nullable Object[]>map(row -> row.getValue().toArray())
+                .toList();
+    }
+
+    private Stream<Map.Entry<Key, List<@Nullable Object>>> entries(
+            Table.Stored table, List<KeyRange> ranges, @Nullable Rate rate) {
+        HashBand hashes = rate == null ? HashBand.ALL : rate.hashes();
+        return requireNonNull(tables.get(table.name())).rows.entrySet().stream()
+                .filter(row -> ranges.stream().anyMatch(range -> range.contains(row.getKey()))
+                        && hashes.contains(row.getKey().hash()));
+    }
+
+    private static List<SqlType> types(Table table) {
+        return table.columns().stream().map(Table.Field::type).toList();
+    }
+
+    @Override
+    public void close() {
+        workers.close();
+        engine.close();
+    }
+}

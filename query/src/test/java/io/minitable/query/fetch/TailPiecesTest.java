@@ -1,0 +1,70 @@
+package io.minitable.query.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.TailsReply;
+import io.minitable.rpc.Messages;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TailPiecesTest {
+    private static final TableSchema SCHEMA = TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id");
+    private static final List<KeyRange> HALVES = KeyRange.ALL.splitAt(Key.of(10L));
+
+    private static TailsReply reply(long through, KeyRange keys, int... ids) {
+        TailsReply.Builder reply =
+                TailsReply.newBuilder().setVersion(through).setThrough(through).addRanges(Messages.of(keys));
+        for (int id : ids) {
+            reply.addRowsBuilder()
+                    .setKey(Key.of((long) id).toByteString())
+                    .setSize(id)
+                    .setPriority(id);
+        }
+        return reply.build();
+    }
+
+    private static TailPieces pieces(TailsReply... replies) {
+        return new TailPieces(SCHEMA, 0, List.of(replies), null);
+    }
+
+    @Test
+    void eachKeyComesFromTheNewestReplyAndTheOldestInUseGivesTheAge() {
+        TailsReply parent = reply(100, KeyRange.ALL, 1, 2, 11, 12);
+        TailsReply right = reply(200, HALVES.getLast(), 11);
+        TailPieces splitting = pieces(parent, right);
+        assertThat(splitting.tailAt(100).rows()).hasSize(3);
+        assertThat(splitting.holdsAt(100)).isTrue();
+        assertThat(splitting.holdsAt(101)).isFalse();
+
+        TailPieces split = pieces(parent, right, reply(300, HALVES.getFirst(), 1));
+        assertThat(split.tailAt(100).rows()).hasSize(2);
+        assertThat(split.holdsAt(200)).isTrue();
+        assertThat(split.replies()).doesNotContain(parent);
+    }
+
+    @Test
+    void aTailWithAGapIsNeverWhole() {
+        assertThat(pieces().gaps()).containsExactly(KeyRange.ALL);
+        TailPieces left = pieces(reply(100, HALVES.getFirst(), 1));
+        assertThat(left.gaps()).containsExactly(HALVES.getLast());
+        assertThat(left.holdsAt(50)).isFalse();
+    }
+
+    @Test
+    void itHoldsOnlyWhenAllItsRepliesDoAndHasTheRowsOfThatMoment() {
+        TailsReply.Builder right =
+                reply(200, HALVES.getLast(), 11, 12).toBuilder().setSince(40);
+        right.getRowsBuilder(0).setRemovedAt(60);
+        right.getRowsBuilder(1).setCommitTimestamp(70);
+        TailPieces pieces = pieces(reply(100, HALVES.getFirst(), 1), right.build());
+        assertThat(List.of(39, 40, 100, 101)).map(pieces::holdsAt).containsExactly(false, true, true, false);
+        assertThat(List.of(59, 60, 70))
+                .map(timestamp -> pieces.tailAt(timestamp).rows().size())
+                .containsExactly(2, 1, 2);
+    }
+}

@@ -1,0 +1,83 @@
+package io.minitable.query.fetch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.TailsReply;
+import io.minitable.protocol.TailsRequest;
+import io.minitable.rpc.Messages;
+import io.minitable.sql.estimate.StoredColumn;
+import io.minitable.sql.tree.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TailRoundsTest {
+    private static final TableSchema SCHEMA = TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id");
+    private static final List<KeyRange> HALVES = KeyRange.ALL.splitAt(Key.of(10L));
+
+    private final Map<KeyRange, Integer> leaders = new HashMap<>(Map.of(HALVES.getFirst(), 1, HALVES.getLast(), 2));
+    private final List<KeyRange> lookups = new ArrayList<>();
+    private final List<String> asked = new ArrayList<>();
+    private final TailRounds rounds =
+            new TailRounds(this::ask, this::locate, new StoredColumn(new Table.Stored("t", 1, SCHEMA), 0), true);
+    private long wantedSince = 100;
+
+    private CompletableFuture<List<TabletRoute>> locate(KeyRange keys) {
+        lookups.add(keys);
+        return completedFuture(HALVES.stream()
+                .filter(keys::overlaps)
+                .map(half -> TabletRoute.newBuilder()
+                        .setLeaderId(leaders.get(half))
+                        .addAllReplicas(IntStream.rangeClosed(1, 3)
+                                .mapToObj(id -> NodeRef.newBuilder()
+                                        .setId(id)
+                                        .setAddress("server-" + id)
+                                        .build())
+                                .toList())
+                        .build())
+                .toList());
+    }
+
+    private CompletableFuture<TailsReply> ask(String server, TailsRequest request) {
+        asked.add(server);
+        TailsReply.Builder reply = TailsReply.newBuilder().setVersion(request.getKnownVersion() + 1);
+        HALVES.stream()
+                .filter(half -> server.equals("server-" + leaders.get(half)))
+                .forEach(half -> reply.addRanges(Messages.of(half)));
+        return completedFuture(reply.build());
+    }
+
+    /** No earlier round reaches back as far, so this is a new one. */
+    private TailRounds.Round newRound() {
+        asked.clear();
+        lookups.clear();
+        return rounds.recent(--wantedSince, new Cancellation());
+    }
+
+    @Test
+    void onlyTheTablesLeadersAreAskedAndTheControllersOnlyAboutGaps() {
+        assertThat(newRound().isWhole()).isTrue();
+        assertThat(lookups).containsExactly(KeyRange.ALL);
+        assertThat(newRound().isWhole()).isTrue();
+        assertThat(asked).containsExactlyInAnyOrder("server-1", "server-2");
+        assertThat(lookups).isEmpty();
+
+        leaders.put(HALVES.getLast(), 3);
+        assertThat(newRound().isWhole()).isFalse();
+        assertThat(newRound().isWhole()).isTrue();
+        assertThat(lookups).containsExactly(HALVES.getLast());
+        assertThat(asked).containsExactlyInAnyOrder("server-1", "server-3");
+    }
+}

@@ -1,0 +1,86 @@
+package io.minitable.vector.block;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/** Values as their codes in one dictionary or in a second, whose codes come after those. No block has one. */
+public record IndirectColumn(IntegerColumn numbers, Codes values) implements BytesColumn {
+    /** The first {@code firstCount} entries of one dictionary, and then those of another, which has none of the same. */
+    public record Codes(
+            @Nullable Dictionary first,
+            int firstCount,
+            @Nullable Dictionary rest) {
+        public static Codes of(Dictionary only) {
+            return new Codes(only, Integer.MAX_VALUE, null);
+        }
+
+        byte[] get(long code) {
+            return code < firstCount
+                    ? requireNonNull(first).get((int) code)
+                    : requireNonNull(rest).get((int) code - firstCount);
+        }
+
+        /** The code of a value, or -1. */
+        public long find(byte[] value) {
+            int code = first == null ? -1 : first.find(value);
+            if (code >= 0 && code < firstCount) {
+                return code;
+            }
+            int later = rest == null ? -1 : rest.find(value);
+            return later < 0 ? -1 : (long) firstCount + later;
+        }
+
+        /** Above every code that there is now. */
+        public long size() {
+            return (first == null ? 0 : Math.min(firstCount, first.size())) + (rest == null ? 0L : rest.size());
+        }
+    }
+
+    @Override
+    public Reader reader() {
+        return new Reader() {
+            private byte[] value = {};
+            private long number = -1;
+
+            @Override
+            public void seek(int row) {
+                long wanted = numbers.get(row);
+                if (wanted != number) {
+                    number = wanted;
+                    value = values.get(wanted);
+                }
+            }
+
+            @Override
+            public byte[] bytes() {
+                return value;
+            }
+
+            @Override
+            public int offset() {
+                return 0;
+            }
+
+            @Override
+            public int length() {
+                return value.length;
+            }
+        };
+    }
+
+    @Override
+    public int rowCount() {
+        return numbers.rowCount();
+    }
+
+    @Override
+    public Nulls nulls() {
+        return numbers.nulls();
+    }
+
+    @Override
+    public long sizeBytes() {
+        return numbers.sizeBytes();
+    }
+}

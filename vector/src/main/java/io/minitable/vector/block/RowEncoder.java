@@ -1,0 +1,97 @@
+package io.minitable.vector.block;
+
+import io.minitable.core.Cells;
+import io.minitable.core.Key;
+import io.minitable.core.RowValue;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.StoredRow;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Turns rows as the source sends them into blocks. */
+public final class RowEncoder {
+    private record Row(Key key, StoredRow stored) {}
+
+    private RowEncoder() {}
+
+    /** Puts rows in order of key. */
+    public static List<StoredRow> sorted(List<StoredRow> rows) {
+        return rows.stream()
+                .map(row -> new Row(Key.from(row.getKey()), row))
+                .sorted(Comparator.comparing(Row::key))
+                .map(Row::stored)
+                .toList();
+    }
+
+    /**
+     * Gives blocks that together hold the rows, which are in order of key. It keeps no row while it reads the next, so a
+     * list that parses them on demand leaves the collector nothing to copy.
+     */
+    public static void encode(ShardColumns shard, List<StoredRow> rows, Consumer<BlockWriter> blocks) {
+        TableSchema schema = shard.schema();
+        int overheadBytes = BlockWriter.overheadBytes(schema.columns());
+        long[] weights = rows.stream()
+                .mapToLong(row -> Math.ceilDiv(
+                        overheadBytes + row.getKey().size() + row.getValue().size(), BlockWriter.WEIGHT_BYTES))
+                .toArray();
+        int from = 0;
+        for (int to : BlockWriter.ends(weights)) {
+            blocks.accept(block(shard, schema, rows.subList(from, to), Arrays.copyOfRange(weights, from, to)));
+            from = to;
+        }
+    }
+
+    private static BlockWriter block(ShardColumns shard, TableSchema schema, List<StoredRow> rows, long[] weights) {
+        List<ColumnBuilder> columns = schema.columns().stream()
+                .map(column -> ColumnBuilder.of(Form.of(column.type()), rows.size()))
+                .toList();
+        ColumnBuilder[] keyColumns =
+                schema.keyColumns().stream().map(columns::get).toArray(ColumnBuilder[]::new);
+        ColumnBuilder[] valueColumns =
+                schema.valueColumns().stream().map(columns::get).toArray(ColumnBuilder[]::new);
+        byte[][] defaults = schema.valueColumns().stream()
+                .map(position -> ShardColumns.defaultCell(schema.columns().get(position)))
+                .toArray(byte[][]::new);
+        long[] hashes = new long[rows.size()];
+        long[] commits = new long[rows.size()];
+        Key previous = Key.EMPTY;
+        for (int row = 0; row < rows.size(); row++) {
+            StoredRow stored = rows.get(row);
+            Key key = Key.from(stored.getKey());
+            if (key.compareTo(previous) < 0) {
+                throw new IllegalArgumentException("the key " + key + " comes after " + previous);
+            }
+            previous = key;
+            hashes[row] = key.hash();
+            commits[row] = stored.getCommitTimestamp();
+            setKey(keyColumns, row, key.values(schema.keyTypes()));
+            setValue(valueColumns, defaults, row, stored.getValue().toByteArray());
+        }
+        var block = new BlockWriter(shard, schema, row -> Key.from(rows.get(row).getKey()), hashes, commits, weights);
+        columns.forEach(block::add);
+        return block.finish();
+    }
+
+    private static void setKey(ColumnBuilder[] columns, int row, List<Object> values) {
+        for (int i = 0; i < columns.length; i++) {
+            byte[] cell = Cells.encode(values.get(i));
+            columns[i].set(row, cell, 0, cell.length);
+        }
+    }
+
+    private static void setValue(ColumnBuilder[] columns, byte[][] defaults, int row, byte[] value) {
+        var cell = new RowValue.Cursor(value);
+        for (int i = 0; i < columns.length; i++) {
+            cell.next();
+            if (cell.isAbsent()) {
+                if (defaults[i] != null) {
+                    columns[i].set(row, defaults[i], 0, defaults[i].length);
+                }
+            } else if (!cell.isNull()) {
+                columns[i].set(row, value, cell.offset(), cell.length());
+            }
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package io.minitable.vector.block;
+
+import io.minitable.core.KeyRange;
+import io.minitable.core.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+
+/**
+ * The rows of a shard at one timestamp. It stays true, through changes, folds, snapshots and compactions, until it is
+ * closed, and holds none of those back. Any thread may read it. A block that fails its checksum throws 57P03.
+ */
+public final class ShardView implements AutoCloseable {
+    private final TableSchema schema;
+    private final Scope scope;
+    private final List<BandBlocks> bands;
+    private final Runnable release;
+
+    /** The rows of {@code keys} with an unsigned hash up to {@code lastHash}, as of {@code at}. */
+    public record Scope(KeyRange keys, long lastHash, long at) {}
+
+    /** Names the rows of a view without holding any, so it may be kept beside what was computed from them. */
+    public record Mark(Scope scope, List<Long> origins, List<Long> versions) {}
+
+    /** What turns one view's rows into another's. An update is in both lists. */
+    public record Changes(List<Slice> added, List<Slice> removed) {}
+
+    public ShardView(TableSchema schema, Scope scope, List<BandBlocks> bands, Runnable release) {
+        this.schema = schema;
+        this.scope = scope;
+        this.bands = bands;
+        this.release = release;
+    }
+
+    public TableSchema schema() {
+        return schema;
+    }
+
+    public Scope scope() {
+        return scope;
+    }
+
+    /** The visible rows, each once, in no order of blocks. */
+    public List<Slice> slices() {
+        return slices(scope.keys);
+    }
+
+    /** The visible rows that have these keys. Blocks are in order of key, so this skips most others unread. */
+    public List<Slice> slices(KeyRange keys) {
+        return scope.keys
+                .intersection(keys)
+                .map(wanted -> committedBetween(Long.MIN_VALUE, scope.at, wanted))
+                .orElse(List.of());
+    }
+
+    public Mark mark() {
+        return new Mark(
+                scope,
+                bands.stream().map(BandBlocks::origin).toList(),
+                bands.stream().map(BandBlocks::version).toList());
+    }
+
+    /**
+     * The changes from the rows of another view, which may be earlier or later, to these. It is empty if that view had
+     * other keys, hashes or bands, or if this one does not have every change in between.
+     */
+    public Optional<Changes> changesSince(Mark other) {
+        long from = Math.min(other.scope.at, scope.at);
+        long to = Math.max(other.scope.at, scope.at);
+        if (!other.scope.keys.equals(scope.keys)
+                || other.scope.lastHash != scope.lastHash
+                || !other.origins.equals(mark().origins)) {
+            return Optional.empty();
+        }
+        for (int i = 0; i < bands.size(); i++) {
+            BandBlocks band = bands.get(i);
+            if (band.historyFrom() > from || (to > scope.at && band.version() < other.versions.get(i))) {
+                return Optional.empty();
+            }
+        }
+        List<Slice> born = from == to ? List.of() : committedBetween(from, to, scope.keys);
+        List<Slice> died = diedBetween(from, to);
+        return Optional.of(to == scope.at ? new Changes(born, died) : new Changes(died, born));
+    }
+
+    /** The rows that are visible at {@code to}, and were committed after {@code from}. */
+    private List<Slice> committedBetween(long from, long to, KeyRange keys) {
+        List<Slice> slices = new ArrayList<>();
+        for (BandBlocks band : bands) {
+            for (BandBlocks.Entry entry : band.entries()) {
+                Block block = entry.block();
+                if (block.lastCommit() > from && block.firstCommit() <= to && block.mayHold(keys)) {
+                    Visibility visibility = entry.visibility();
+                    Supplier<long[]> rows = () -> inScope(visibility.notDeadAt(to), band, block, keys, from, to);
+                    slices.add(new Slice(block, visibility.keptCount(), rows));
+                }
+            }
+        }
+        return slices;
+    }
+
+    /** The rows that were visible at {@code from}, and are not at {@code to}. */
+    private List<Slice> diedBetween(long from, long to) {
+        List<Slice> slices = new ArrayList<>();
+        for (BandBlocks band : bands) {
+            for (BandBlocks.Entry entry : band.entries()) {
+                Block block = entry.block();
+                Visibility visibility = entry.visibility();
+                if (block.firstCommit() <= from && block.mayHold(scope.keys) && visibility.diesBetween(from, to)) {
+                    Supplier<long[]> rows = () ->
+                            inScope(visibility.diedBetween(from, to), band, block, scope.keys, Long.MIN_VALUE, from);
+                    slices.add(new Slice(block, visibility.deathCount(), rows));
+                }
+            }
+        }
+        return slices;
+    }
+
+    /** Leaves the rows that have these keys, a hash in scope, and a commit after {@code from} and up to {@code to}. */
+    private long[] inScope(long[] rows, BandBlocks band, Block block, KeyRange keys, long from, long to) {
+        block.keepKeys(rows, keys);
+        if (block.firstCommit() <= from || block.lastCommit() > to) {
+            keep(rows, block.commits(), commit -> from < commit && commit <= to);
+        }
+        if (Long.compareUnsigned(scope.lastHash, band.hashes().last()) < 0) {
+            keep(rows, block.hashes(), hash -> Long.compareUnsigned(hash, scope.lastHash) <= 0);
+        }
+        return rows;
+    }
+
+    private static void keep(long[] rows, IntegerColumn column, LongPredicate wanted) {
+        long[] numbers = new long[Long.SIZE];
+        for (int index = 0; index < rows.length; index++) {
+            if (rows[index] != 0) {
+                int count = Long.SIZE - Long.numberOfLeadingZeros(rows[index]);
+                column.read(index * Long.SIZE, count, numbers);
+                long passed = 0;
+                for (int i = 0; i < count; i++) {
+                    passed |= (wanted.test(numbers[i]) ? 1L : 0L) << i;
+                }
+                rows[index] &= passed;
+            }
+        }
+    }
+
+    /** Its blocks and dictionaries must not be read afterwards. */
+    @Override
+    public void close() {
+        release.run();
+    }
+}

@@ -1,0 +1,119 @@
+package io.minitable.vector.block;
+
+import java.util.Arrays;
+
+/**
+ * When the rows of a block stopped being visible. A row is <i>kept</i> until no read can want it. A kept row is visible
+ * from its commit timestamp until its <i>death</i>, the change that replaced or deleted it, if it has one. It is immutable.
+ */
+public final class Visibility {
+    private final long[] kept;
+    private final int keptCount;
+
+    /** The first {@link #deathCount} of these are this object's. A successor may have written more. */
+    private final char[] deadRows;
+
+    private final long[] deathTimes;
+    private final int deathCount;
+
+    private Visibility(long[] kept, int keptCount, char[] deadRows, long[] deathTimes, int deathCount) {
+        this.kept = kept;
+        this.keptCount = keptCount;
+        this.deadRows = deadRows;
+        this.deathTimes = deathTimes;
+        this.deathCount = deathCount;
+    }
+
+    /** Keeps the rows of a bitmap, which must not change afterwards. */
+    public static Visibility of(long[] kept) {
+        return new Visibility(kept, Bitmaps.count(kept), new char[0], new long[0], 0);
+    }
+
+    /** Adds the death of a kept row that has none. The result shares arrays with this, so call it only once on each. */
+    public Visibility withDeath(int row, long timestamp) {
+        int capacity = deathCount + deathCount / 2 + 4;
+        char[] rows = deathCount < deadRows.length ? deadRows : Arrays.copyOf(deadRows, capacity);
+        long[] times = deathCount < deathTimes.length ? deathTimes : Arrays.copyOf(deathTimes, capacity);
+        rows[deathCount] = (char) row;
+        times[deathCount] = timestamp;
+        return new Visibility(kept, keptCount, rows, times, deathCount + 1);
+    }
+
+    /** No longer keeps the rows that died up to the cut. */
+    public Visibility foldedAt(long cut) {
+        return diesBetween(Long.MIN_VALUE, cut) ? keeping(notDeadAt(cut)) : this;
+    }
+
+    /** No longer keeps the rows of a bitmap. */
+    public Visibility without(long[] rows) {
+        long[] rest = kept.clone();
+        Arrays.setAll(rest, index -> rest[index] & ~rows[index]);
+        return keeping(rest);
+    }
+
+    private Visibility keeping(long[] rows) {
+        Visibility rest = of(rows);
+        for (int death = 0; death < deathCount; death++) {
+            if (Bitmaps.get(rows, deadRows[death])) {
+                rest = rest.withDeath(deadRows[death], deathTimes[death]);
+            }
+        }
+        return rest;
+    }
+
+    public boolean keeps(int row) {
+        return Bitmaps.get(kept, row);
+    }
+
+    public int keptCount() {
+        return keptCount;
+    }
+
+    /** A new bitmap of the kept rows. */
+    public long[] kept() {
+        return kept.clone();
+    }
+
+    /** A new bitmap of the kept rows that had not died by a timestamp, whether or not they had been committed. */
+    public long[] notDeadAt(long timestamp) {
+        long[] rows = kept.clone();
+        for (int death = 0; death < deathCount; death++) {
+            if (deathTimes[death] <= timestamp) {
+                Bitmaps.clear(rows, deadRows[death]);
+            }
+        }
+        return rows;
+    }
+
+    /** A new bitmap of the rows that died after {@code from}, up to {@code to}. */
+    long[] diedBetween(long from, long to) {
+        long[] rows = new long[kept.length];
+        for (int death = 0; death < deathCount; death++) {
+            if (from < deathTimes[death] && deathTimes[death] <= to) {
+                Bitmaps.set(rows, deadRows[death]);
+            }
+        }
+        return rows;
+    }
+
+    boolean diesBetween(long from, long to) {
+        for (int death = deathCount - 1; death >= 0; death--) {
+            if (from < deathTimes[death] && deathTimes[death] <= to) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public int deathCount() {
+        return deathCount;
+    }
+
+    public int deadRow(int death) {
+        return deadRows[death];
+    }
+
+    public long deathTime(int death) {
+        return deathTimes[death];
+    }
+}

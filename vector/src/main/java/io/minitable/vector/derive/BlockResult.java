@@ -1,0 +1,167 @@
+package io.minitable.vector.derive;
+
+import io.minitable.core.MinitableException;
+import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.block.ByteValues;
+import io.minitable.vector.block.BytesColumn;
+import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.block.Form;
+import io.minitable.vector.block.Memory;
+import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.scan.Computed;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An expression's outcomes for the rows of one source that have been wanted so far. A row is computed once, however many
+ * queries want it at a time. Strings are coded while they repeat and their dictionary has room, and are plain otherwise.
+ */
+final class BlockResult implements DerivedCache.Entry {
+    private static final double MAX_DISTINCT_SHARE = 0.95;
+
+    /** Fewer rows than this do not show whether values repeat. */
+    private static final int MIN_ROWS_TO_JUDGE = 4096;
+
+    private static final int BYTES_A_FAILURE = 4096;
+
+    record Key(long derivation, long source) {}
+
+    private final Derivation derivation;
+    private final int rowCount;
+    private final long maxDictionaryBytes;
+    private final Lock extending = new ReentrantLock();
+    private volatile @Nullable Known known;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Known(long[] rows, BlockColumn column, Map<Integer, MinitableException> failures) {}
+
+    BlockResult(Derivation derivation, int rowCount, long maxDictionaryBytes) {
+        this.derivation = derivation;
+        this.rowCount = rowCount;
+        this.maxDictionaryBytes = maxDictionaryBytes;
+    }
+
+    /**
+     * The outcomes of the wanted rows.
+     *
+     * @param extended is told if rows were computed
+     */
+    Computed get(List<BlockColumn> inputs, long[] wanted, Evaluator evaluator, Runnable extended) {
+        Known found = known;
+        if (found == null || lacksAny(found, wanted)) {
+            found = extend(inputs, wanted, evaluator);
+            extended.run();
+        }
+        return Failures.at(found.column, found.failures, wanted);
+    }
+
+    private static boolean lacksAny(Known found, long[] wanted) {
+        long lacking = 0;
+        for (int word = 0; word < wanted.length; word++) {
+            lacking |= wanted[word] & ~found.rows[word];
+        }
+        return lacking != 0;
+    }
+
+    private static int[] missing(@Nullable Known found, long[] wanted) {
+        long[] missing = wanted.clone();
+        for (int word = 0; found != null && word < missing.length; word++) {
+            missing[word] &= ~found.rows[word];
+        }
+        return Bitmaps.rows(missing);
+    }
+
+    private Known extend(List<BlockColumn> inputs, long[] wanted, Evaluator evaluator) {
+        evaluator.lock(extending);
+        try (LongResults.Making making = evaluator.making()) {
+            Known old = known;
+            int[] added = missing(old, wanted);
+            if (old != null && added.length == 0) {
+                return old;
+            }
+            // Threads would queue for the shared dictionary at every row.
+            var distinct = new Dictionary(Memory.HEAP);
+            Outcomes outcomes = evaluator.evaluate(derivation, inputs, added, distinct, making::add);
+            long[] rows = old == null ? Bitmaps.none(rowCount) : old.rows.clone();
+            Arrays.stream(added).forEach(row -> Bitmaps.set(rows, row));
+            Map<Integer, MinitableException> failures = new HashMap<>(old == null ? Map.of() : old.failures);
+            outcomes.failures.forEach((position, failure) -> failures.put(added[position], failure));
+            BlockColumn column = isPlain(old, added.length, distinct)
+                    ? plain(old, added, outcomes, distinct)
+                    : ofWords(old, added, outcomes, distinct);
+            Known extended = new Known(rows, column, failures);
+            known = extended;
+            return extended;
+        } finally {
+            extending.unlock();
+        }
+    }
+
+    private boolean isPlain(@Nullable Known old, int addedRows, Dictionary distinct) {
+        return derivation.result.form() == Form.BYTES
+                && ((old != null && old.column instanceof PlainColumn)
+                        || (addedRows >= MIN_ROWS_TO_JUDGE && distinct.size() > MAX_DISTINCT_SHARE * addedRows)
+                        || derivation.sizeBytes() + distinct.valueBytes() > maxDictionaryBytes);
+    }
+
+    private BlockColumn plain(@Nullable Known old, int[] added, Outcomes outcomes, Dictionary distinct) {
+        var values = new ByteValues(rowCount);
+        if (old != null) {
+            BytesColumn.Reader cells = ((BytesColumn) old.column).reader();
+            for (int row : Bitmaps.rows(old.rows)) {
+                if (!old.column.nulls().get(row)) {
+                    cells.seek(row);
+                    values.set(row, cells.bytes(), cells.offset(), cells.length());
+                }
+            }
+        }
+        for (int i = 0; i < added.length; i++) {
+            if (!outcomes.nulls.get(i)) {
+                values.set(added[i], distinct.get((int) outcomes.words[i]));
+            }
+        }
+        return PlainColumn.of(values, false);
+    }
+
+    private BlockColumn ofWords(@Nullable Known old, int[] added, Outcomes outcomes, Dictionary distinct) {
+        long[] codes = derivation.strings.addAll(distinct);
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
+        long[] words = outcomes.words;
+        for (int i = 0; i < words.length; i++) {
+            if (!outcomes.nulls.get(i)) {
+                words[i] = codes.length == 0 ? words[i] : codes[(int) words[i]];
+                min = Math.min(min, words[i]);
+                max = Math.max(max, words[i]);
+            }
+        }
+        if (old != null) {
+            min = Math.min(min, Gather.least(old.column));
+            max = Math.max(max, Gather.greatest(old.column));
+        }
+        var column = new ColumnWriter(derivation.result.form(), rowCount, min, max, byte[]::new);
+        if (old != null) {
+            int[] kept = Bitmaps.rows(old.rows);
+            Gather.copyWords(old.column, kept, kept, kept.length, column);
+        }
+        outcomes.nulls.stream().forEach(i -> words[i] = column.nullAt(added[i]));
+        column.write(added, 0, added.length, words);
+        return column.finish(derivation.strings);
+    }
+
+    @Override
+    public long sizeBytes() {
+        Known found = known;
+        return found == null
+                ? 0
+                : found.column.sizeBytes()
+                        + (long) Long.BYTES * found.rows.length
+                        + (long) BYTES_A_FAILURE * found.failures.size();
+    }
+}

@@ -1,0 +1,33 @@
+package io.minitable.vector.derive;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.engine.worker.EngineWorkers;
+
+/** What the queries of one server share. Any thread may use it. */
+public final class Derivations {
+    private final EngineWorkers workers;
+    private final DerivedCache cache;
+    private final Scratch.Pool scratch = new Scratch.Pool();
+    private final LongResults longResults = new LongResults();
+    private final Counter evaluated;
+
+    /** The cache is on the heap. */
+    public Derivations(EngineWorkers workers, long cacheBytes, MeterRegistry meters) {
+        this.workers = workers;
+        this.cache = new DerivedCache(cacheBytes);
+        this.evaluated = Counter.builder("minitable.sample.derived.values")
+                .description("Values for which the engine computed an expression")
+                .register(meters);
+        Gauge.builder("minitable.sample.derived.bytes", cache, DerivedCache::sizeBytes)
+                .description("Memory of the cached look-up tables and derived columns")
+                .register(meters);
+    }
+
+    /** It costs nothing until it is given work. */
+    public QueryDeriver open() {
+        return new QueryDeriver(
+                cache, scratch, longResults, new Evaluator(workers, longResults, evaluated, cache.maxEntryBytes()));
+    }
+}

@@ -1,0 +1,53 @@
+package io.minitable.vector.derive;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** All that a server has derived, up to a number of bytes. What is used least goes first. Any thread may use it. */
+final class DerivedCache {
+    /** Nothing says when a block is merged away, and young ones are at every tick. */
+    private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
+
+    private static final int OVERHEAD_BYTES = 512;
+    private static final int MAX_SHARES = 4;
+
+    private final Cache<Object, Entry> entries;
+    private final long maxEntryBytes;
+
+    interface Entry {
+        long sizeBytes();
+    }
+
+    DerivedCache(long maxBytes) {
+        this.maxEntryBytes = Math.min(maxBytes / MAX_SHARES, 1 << 30);
+        this.entries = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .expireAfterAccess(IDLE_LIMIT)
+                .maximumWeight(maxBytes)
+                .<Object, Entry>weigher((_, entry) -> Ints.saturatedCast(OVERHEAD_BYTES + entry.sizeBytes()))
+                .build();
+    }
+
+    /** The entry of a key, which is made once if there is none. Each class of key has one class of entry. */
+    <E extends Entry> E get(Object key, Class<E> kind, Supplier<E> maker) {
+        return kind.cast(entries.get(key, _ -> maker.get()));
+    }
+
+    /** Weighs an entry again, if it is still there. */
+    void resized(Object key, Entry entry) {
+        entries.asMap().replace(key, entry, entry);
+    }
+
+    /** A running query holds on to its entries even if they are evicted, so each is bounded too. */
+    long maxEntryBytes() {
+        return maxEntryBytes;
+    }
+
+    long sizeBytes() {
+        entries.cleanUp();
+        return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    }
+}

@@ -1,0 +1,95 @@
+package io.minitable.vector.derive;
+
+import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.block.ByteValues;
+import io.minitable.vector.block.BytesColumn;
+import io.minitable.vector.block.CodedColumn;
+import io.minitable.vector.block.FloatColumn;
+import io.minitable.vector.block.Form;
+import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.block.Nulls;
+import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.scan.Unsupported;
+import java.util.Arrays;
+
+/** Copies chosen rows of a column to other rows. Codes stay codes. */
+final class Gather {
+    /** A repeated row repeats its bytes. */
+    private static final int MAX_PLAIN_BYTES = 64 << 20;
+
+    private Gather() {}
+
+    /** A column whose selected rows are the source's rows in {@code from}, which has one for each position. */
+    static BlockColumn of(BlockColumn source, int[] from, Selection to, Scratch memory) {
+        if (source instanceof PlainColumn plain) {
+            return ofPlain(plain, from, to);
+        }
+        var out = new ColumnWriter(formOf(source), to.rowCount, least(source), greatest(source), memory::allocate);
+        copyWords(source, from, to.rows, to.count, out);
+        return out.finish(source instanceof CodedColumn coded ? coded.dictionary() : null);
+    }
+
+    private static BlockColumn ofPlain(PlainColumn source, int[] from, Selection to) {
+        var values = new ByteValues(to.rowCount);
+        BytesColumn.Reader cells = source.reader();
+        long bytes = 0;
+        for (int i = 0; i < to.count; i++) {
+            if (to.wants(i) && !source.nulls().get(from[i])) {
+                cells.seek(from[i]);
+                values.set(to.rows[i], cells.bytes(), cells.offset(), cells.length());
+                bytes += cells.length();
+                if (bytes > MAX_PLAIN_BYTES) {
+                    throw new Unsupported("long results");
+                }
+            }
+        }
+        return PlainColumn.of(values, false);
+    }
+
+    private static Form formOf(BlockColumn column) {
+        return switch (column) {
+            case IntegerColumn _ -> Form.INTEGER;
+            case FloatColumn floats -> floats.width() == Float.BYTES ? Form.REAL : Form.DOUBLE;
+            case BytesColumn _ -> Form.BYTES;
+        };
+    }
+
+    /** The entries of an array at the selected rows. */
+    static int[] at(int[] byRow, Selection selection) {
+        if (selection.isDense) {
+            return byRow;
+        }
+        int[] chosen = new int[selection.count];
+        Arrays.setAll(chosen, i -> byRow[selection.rows[i]]);
+        return chosen;
+    }
+
+    /** A bound on the words of integers or codes. */
+    static long least(BlockColumn column) {
+        return column instanceof CodedColumn coded
+                ? coded.codes().min()
+                : column instanceof IntegerColumn numbers ? numbers.min() : 0;
+    }
+
+    static long greatest(BlockColumn column) {
+        return column instanceof CodedColumn coded
+                ? coded.codes().max()
+                : column instanceof IntegerColumn numbers ? numbers.max() : 0;
+    }
+
+    /** Writes each of the first {@code count} rows of {@code to} as the row at the same place in {@code from}. */
+    static void copyWords(BlockColumn source, int[] from, int[] to, int count, ColumnWriter out) {
+        Nulls nulls = source.nulls();
+        long[] words = new long[Math.min(count, Words.BATCH)];
+        byte[] isNull = new byte[Words.BATCH];
+        for (int start = 0; start < count; start += words.length) {
+            int batch = Math.min(words.length, count - start);
+            Words.read(source, from, start, batch, words);
+            if (nulls.any()) {
+                nulls.flags(from, start, batch, isNull);
+                out.setNulls(to, start, batch, isNull, words);
+            }
+            out.write(to, start, batch, words);
+        }
+    }
+}

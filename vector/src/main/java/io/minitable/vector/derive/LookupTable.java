@@ -1,0 +1,308 @@
+package io.minitable.vector.derive;
+
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.minitable.core.MinitableException;
+import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.block.CodedColumn;
+import io.minitable.vector.scan.Computed;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+
+/**
+ * An expression's outcome for each combination of its inputs' cells. Entries are filled when rows want them, by as many
+ * threads as have such rows, and then never change. Reading takes no lock.
+ *
+ * <p>A call to the engine costs as much as a thousand values do, so a call also fills some entries that nobody wants yet.
+ */
+final class LookupTable {
+    static final int BYTES_AN_ENTRY = Long.BYTES + 1;
+
+    private static final byte VALUE = 0;
+    private static final byte NULL = 1;
+    private static final byte FAILED = 2;
+    private static final byte UNKNOWN = 4;
+    private static final byte CLAIMED = 8;
+    private static final int MISSING = UNKNOWN | CLAIMED;
+
+    private static final int MIN_GUESSES = 1024;
+    private static final int GUESSES_A_WANTED_ENTRY = 2;
+    private static final int MAX_FAILED_GUESSES = 3;
+    private static final int BYTES_A_FAILURE = 4096;
+
+    final List<Axis> axes;
+
+    private final Derivation derivation;
+    private final int[] strides;
+    private final byte[] states;
+    private final long[] words;
+    private final Map<Integer, MinitableException> failures = new ConcurrentHashMap<>();
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition settled = lock.newCondition();
+    private volatile long min = Long.MAX_VALUE;
+    private volatile long max = Long.MIN_VALUE;
+    private int nextGuess;
+    private int failedGuesses;
+
+    LookupTable(Derivation derivation, List<Axis> axes) {
+        this.derivation = derivation;
+        this.axes = axes;
+        this.strides = new int[axes.size()];
+        Arrays.setAll(strides, i -> (int) entriesOf(axes.subList(0, i)));
+        this.words = new long[(int) entriesOf(axes)];
+        this.states = new byte[words.length];
+        Arrays.fill(states, UNKNOWN);
+    }
+
+    static double entriesOf(List<Axis> axes) {
+        return axes.stream().mapToDouble(Axis::slots).reduce(1, (left, right) -> left * right);
+    }
+
+    long sizeBytes() {
+        return (long) BYTES_AN_ENTRY * words.length + (long) BYTES_A_FAILURE * failures.size();
+    }
+
+    private int slot(int entry, int axis) {
+        return entry / strides[axis] % (int) axes.get(axis).slots();
+    }
+
+    /** A table over axes that cover these, with the entries that are filled by now. */
+    LookupTable grownTo(List<Axis> wider) {
+        var grown = new LookupTable(derivation, wider);
+        lock.lock();
+        try {
+            for (int entry = 0; entry < words.length; entry++) {
+                if ((states[entry] & MISSING) == 0) {
+                    int moved = entryIn(grown, entry);
+                    grown.states[moved] = states[entry];
+                    grown.words[moved] = words[entry];
+                }
+            }
+            failures.forEach((entry, failure) -> grown.failures.put(entryIn(grown, entry), failure));
+            grown.min = min;
+            grown.max = max;
+            grown.failedGuesses = failedGuesses;
+            return grown;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private int entryIn(LookupTable grown, int entry) {
+        int moved = 0;
+        for (int i = 0; i < strides.length; i++) {
+            int slot = slot(entry, i);
+            moved += slot == 0
+                    ? 0
+                    : grown.strides[i]
+                            * (int) (slot
+                                    + axes.get(i).first()
+                                    - grown.axes.get(i).first());
+        }
+        return moved;
+    }
+
+    /**
+     * The outcomes of the wanted rows, whose inputs the axes cover.
+     *
+     * @param filled is told if entries were filled
+     */
+    Computed lookUp(
+            List<BlockColumn> inputs, Selection selection, Evaluator evaluator, Scratch memory, Runnable filled) {
+        int[] index = new int[selection.count];
+        for (int i = 0; i < strides.length; i++) {
+            axes.get(i).addSlots(inputs.get(i), selection, strides[i], index);
+        }
+        int seen = VALUE;
+        for (int entry : index) {
+            seen |= states[entry];
+        }
+        if ((seen & MISSING) != 0 && lacksAny(index, selection)) {
+            try {
+                fill(inputs, index, selection, evaluator);
+            } finally {
+                filled.run();
+            }
+        }
+        VarHandle.acquireFence();
+        BlockColumn column = column(index, selection, seen != VALUE, memory);
+        return failures.isEmpty() ? Computed.of(column) : withFailures(column, index, selection);
+    }
+
+    private boolean lacksAny(int[] index, Selection selection) {
+        for (int i = 0; i < index.length; i++) {
+            if ((states[index[i]] & MISSING) != 0 && selection.wants(i)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private BlockColumn column(int[] index, Selection selection, boolean hasNulls, Scratch memory) {
+        var column = new ColumnWriter(derivation.result.form(), selection.rowCount, min, max, memory::allocate);
+        long[] batch = new long[Math.min(index.length, Words.BATCH)];
+        byte[] isNull = new byte[Words.BATCH];
+        for (int from = 0; from < index.length; from += batch.length) {
+            int count = Math.min(batch.length, index.length - from);
+            for (int i = 0; i < count; i++) {
+                batch[i] = words[index[from + i]];
+            }
+            if (hasNulls) {
+                for (int i = 0; i < count; i++) {
+                    isNull[i] = (byte) (-states[index[from + i]] >>> 31);
+                }
+                column.setNulls(selection.rows, from, count, isNull, batch);
+            }
+            column.write(selection.rows, from, count, batch);
+        }
+        return column.finish(derivation.strings);
+    }
+
+    private Computed withFailures(BlockColumn column, int[] index, Selection selection) {
+        Map<Integer, MinitableException> byRow = new HashMap<>();
+        for (int i = 0; i < index.length; i++) {
+            if (states[index[i]] == FAILED && selection.wants(i)) {
+                byRow.put(selection.rows[i], Objects.requireNonNull(failures.get(index[i])));
+            }
+        }
+        return Failures.at(column, byRow, selection.wanted);
+    }
+
+    /** Entries that one thread is to fill: first those that it wants, and then guesses. */
+    private record Claim(ImmutableIntArray entries, int wanted) {}
+
+    private void fill(List<BlockColumn> inputs, int[] index, Selection selection, Evaluator evaluator) {
+        while (true) {
+            Claim claim = claim(inputs, index, selection, evaluator);
+            if (claim.wanted == 0) {
+                return;
+            }
+            try {
+                compute(claim, valuesOf(claim.entries, inputs), evaluator);
+            } finally {
+                release(claim);
+            }
+        }
+    }
+
+    /** Waits while all the entries that it lacks are claimed by others. It has none only if it lacks none. */
+    private Claim claim(List<BlockColumn> inputs, int[] index, Selection selection, Evaluator evaluator) {
+        lock.lock();
+        try {
+            while (true) {
+                ImmutableIntArray.Builder entries = ImmutableIntArray.builder();
+                int wanted = 0;
+                boolean lacksAny = false;
+                for (int i = 0; i < index.length; i++) {
+                    if ((states[index[i]] & MISSING) != 0 && selection.wants(i)) {
+                        lacksAny = true;
+                        wanted += take(index[i], entries) ? 1 : 0;
+                    }
+                }
+                if (wanted > 0) {
+                    addGuesses(entries, Math.max(MIN_GUESSES, GUESSES_A_WANTED_ENTRY * wanted), inputs);
+                }
+                if (wanted > 0 || !lacksAny) {
+                    return new Claim(entries.build(), wanted);
+                }
+                evaluator.throwIfCancelled();
+                var _ = Uninterruptibles.awaitUninterruptibly(settled, Evaluator.WAIT_STEP);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private boolean take(int entry, ImmutableIntArray.Builder entries) {
+        if (states[entry] != UNKNOWN) {
+            return false;
+        }
+        states[entry] = CLAIMED;
+        entries.add(entry);
+        return true;
+    }
+
+    /** No entry is guessed twice. */
+    private void addGuesses(ImmutableIntArray.Builder entries, int count, List<BlockColumn> inputs) {
+        long[] slotsInUse = IntStream.range(0, strides.length)
+                .mapToLong(i -> inputs.get(i) instanceof CodedColumn coded
+                        ? Math.min(coded.dictionary().size() + 1L, axes.get(i).slots())
+                        : axes.get(i).slots())
+                .toArray();
+        long end = strides.length == 1 ? slotsInUse[0] : words.length;
+        for (int left = count; left > 0 && nextGuess < end && failedGuesses < MAX_FAILED_GUESSES; nextGuess++) {
+            boolean exists = true;
+            for (int i = 0; i < strides.length; i++) {
+                exists &= slot(nextGuess, i) < slotsInUse[i];
+            }
+            left -= exists && take(nextGuess, entries) ? 1 : 0;
+        }
+    }
+
+    private List<BlockColumn> valuesOf(ImmutableIntArray entries, List<BlockColumn> inputs) {
+        List<BlockColumn> values = new ArrayList<>();
+        for (int i = 0; i < strides.length; i++) {
+            int axis = i;
+            int[] slots = entries.stream().map(entry -> slot(entry, axis)).toArray();
+            values.add(axes.get(i)
+                    .valuesAt(slots, inputs.get(i), derivation.inputs.get(i).type()));
+        }
+        return values;
+    }
+
+    private void compute(Claim claim, List<BlockColumn> values, Evaluator evaluator) {
+        int[] all = IntStream.range(0, claim.entries.length()).toArray();
+        boolean guesses = all.length > claim.wanted;
+        Optional<Outcomes> lucky =
+                guesses ? evaluator.attempt(derivation, values, all, derivation.strings) : Optional.empty();
+        Outcomes outcomes = lucky.orElseGet(
+                () -> evaluator.evaluate(derivation, values, Arrays.copyOf(all, claim.wanted), derivation.strings));
+        lock.lock();
+        try {
+            failedGuesses += guesses && lucky.isEmpty() ? 1 : 0;
+            publish(claim.entries, outcomes);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Whoever sees an entry's state then sees its word, its failure and bounds that hold it. */
+    private void publish(ImmutableIntArray entries, Outcomes outcomes) {
+        long least = min;
+        long greatest = max;
+        for (int i = 0; i < outcomes.words.length; i++) {
+            if (!outcomes.nulls.get(i)) {
+                words[entries.get(i)] = outcomes.words[i];
+                least = Math.min(least, outcomes.words[i]);
+                greatest = Math.max(greatest, outcomes.words[i]);
+            }
+        }
+        min = least;
+        max = greatest;
+        outcomes.failures.forEach((position, failure) -> failures.put(entries.get(position), failure));
+        VarHandle.releaseFence();
+        for (int i = 0; i < outcomes.words.length; i++) {
+            states[entries.get(i)] = !outcomes.nulls.get(i) ? VALUE : outcomes.failures.containsKey(i) ? FAILED : NULL;
+        }
+    }
+
+    private void release(Claim claim) {
+        lock.lock();
+        try {
+            claim.entries.forEach(entry -> states[entry] = states[entry] == CLAIMED ? UNKNOWN : states[entry]);
+            settled.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.minitable.vector.derive;
+
+import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.fragment.Step;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
+import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.block.BytesColumn;
+import io.minitable.vector.block.CodedColumn;
+import io.minitable.vector.block.Form;
+import io.minitable.vector.scan.Source;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** One query's unnest. Elements are coded texts, from which those of other types are derived by a cast. */
+final class Unnesting {
+    private static final Variable ELEMENT_TEXT = Columns.added(0, SqlType.TEXT);
+
+    private final DerivedCache cache;
+    private final List<Variable> variables;
+    private final List<Array> arrays;
+
+    private record Array(Scalar packed, Elements.Key key, Elements elements) {}
+
+    /** For each of some rows, where its elements start and end among the codes. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Spans(int[] starts, int[] ends, int[] codes) {}
+
+    Unnesting(Step.Unnest step, QueryDeriver deriver, DerivedCache cache) {
+        this.cache = cache;
+        this.variables = Binding.variables(step.arrays());
+        this.arrays = step.arrays().stream()
+                .map(array -> {
+                    Scalar packed = ElementLists.packed(array.value());
+                    var key = new Elements.Key(deriver.derivationOf(packed).id);
+                    return new Array(
+                            packed, key, cache.get(key, Elements.class, () -> new Elements(cache.maxEntryBytes())));
+                })
+                .toList();
+    }
+
+    void apply(DerivedSource input, long[] wanted, BiConsumer<Source, long[]> output) {
+        int[] rows = Bitmaps.rows(wanted);
+        List<Spans> spans = arrays.stream()
+                .map(array -> spansOf(array, input, wanted, rows))
+                .toList();
+        int[] lengths = new int[rows.length];
+        for (Spans each : spans) {
+            for (int i = 0; i < rows.length; i++) {
+                lengths[i] = Math.max(lengths[i], each.ends[i] - each.starts[i]);
+            }
+        }
+        for (var repeats = new Repeats(lengths); repeats.hasNext(); ) {
+            Repeats.Part part = repeats.next(rows);
+            RepeatedRows.AddedColumns elements = (array, selection, source) ->
+                    typed(texts(array, spans.get(array), part, selection, source), array, selection, source);
+            output.accept(new RepeatedRows(input, part, variables, elements), Bitmaps.all(part.count()));
+        }
+    }
+
+    private Spans spansOf(Array array, DerivedSource input, long[] wanted, int[] rows) {
+        BlockColumn packed = Failures.raise(input.column(array.packed, wanted));
+        long[] numbers = new long[rows.length];
+        long before = array.elements.sizeBytes();
+        ElementLists lists;
+        if (packed instanceof CodedColumn coded) {
+            lists = array.elements.byCode(coded.dictionary());
+            Words.read(coded, rows, 0, rows.length, numbers);
+        } else {
+            lists = ElementLists.none();
+            BytesColumn.Reader cells = ((BytesColumn) packed).reader();
+            for (int i = 0; i < rows.length; i++) {
+                if (!packed.nulls().get(rows[i])) {
+                    cells.seek(rows[i]);
+                    numbers[i] = lists.count();
+                    lists = array.elements.with(lists, cells.bytes(), cells.offset(), cells.length());
+                }
+            }
+        }
+        if (array.elements.sizeBytes() != before) {
+            cache.resized(array.key, array.elements);
+        }
+        var spans = new Spans(new int[rows.length], new int[rows.length], lists.codes);
+        for (int i = 0; i < rows.length; i++) {
+            if (!packed.nulls().get(rows[i])) {
+                spans.starts[i] = lists.starts[(int) numbers[i]];
+                spans.ends[i] = lists.starts[(int) numbers[i] + 1];
+            }
+        }
+        return spans;
+    }
+
+    private BlockColumn texts(int array, Spans spans, Repeats.Part part, Selection selection, DerivedSource source) {
+        var texts = arrays.get(array).elements.texts;
+        var column = new ColumnWriter(Form.BYTES, selection.rowCount, 0, texts.size() - 1, source.scratch::allocate);
+        long[] words = new long[Math.min(selection.count, Words.BATCH)];
+        for (int from = 0; from < selection.count; from += words.length) {
+            int count = Math.min(words.length, selection.count - from);
+            for (int i = 0; i < count; i++) {
+                int row = selection.rows[from + i];
+                int at = spans.starts[part.positions()[row]] + part.places()[row];
+                int code = at < spans.ends[part.positions()[row]] ? spans.codes[at] : ElementLists.NULL;
+                words[i] = code == ElementLists.NULL ? column.nullAt(row) : code;
+            }
+            column.write(selection.rows, from, count, words);
+        }
+        return column.finish(texts);
+    }
+
+    private BlockColumn typed(BlockColumn texts, int array, Selection selection, DerivedSource source) {
+        SqlType type = variables.get(array).type();
+        if (DuckDbSql.type(type).equals("VARCHAR")) {
+            return texts;
+        }
+        Scalar cast = new Scalar.Raw("CAST({0} AS " + DuckDbSql.type(type) + ")", List.of(ELEMENT_TEXT), type);
+        return Failures.raise(
+                source.deriver.compute(source.deriver.derivationOf(cast), List.of(texts), source, selection.wanted));
+    }
+}

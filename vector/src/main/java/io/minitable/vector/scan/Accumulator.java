@@ -1,0 +1,39 @@
+package io.minitable.vector.scan;
+
+import io.minitable.vector.block.BlockColumn;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one aggregate for every group. It is given only rows whose arguments are not NULL. */
+interface Accumulator {
+    /** The arguments of some rows. With one, {@code x} and {@code y} are the same. For strings they are rows' numbers, and for a wide column its halves. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Arguments(long[] x, long[] y, @Nullable Strings strings) {}
+
+    void grow(int groupCount);
+
+    void add(Updates rows, Arguments arguments);
+
+    /** Takes out rows that were added. Nothing is added from then until each of their groups is {@link #settle settled}. */
+    void remove(Updates rows, Arguments arguments);
+
+    /** Whether the state of a group that has lost rows is as good as one made from those that remain. */
+    default boolean settle(int group, long remainingRows) {
+        return true;
+    }
+
+    /** Adds each group of another, of the same class, to the group here that {@code into} has for it. */
+    void merge(Accumulator other, int[] into);
+
+    /** The results of {@code count} groups, leaving out those in the bitmap {@code nulls}. */
+    BlockColumn column(int from, int count, long[] nulls);
+
+    /** The memory that making such a column takes, if that is more than a few bytes for each group. */
+    default long columnBytes(int from, int count, long[] nulls) {
+        return 0;
+    }
+
+    /** Drops what only a running query needs. */
+    default void trim() {}
+
+    long sizeBytes();
+}

@@ -1,0 +1,137 @@
+package io.minitable.vector.scan;
+
+import io.minitable.sql.tree.Scalar;
+import io.minitable.vector.block.Bitmaps;
+import java.util.Arrays;
+import java.util.List;
+
+/** Adds rows to groups, or removes them, for one thread. */
+final class Aggregator implements Sink {
+    private final Groups groups;
+    private final Grouping grouping;
+    private final List<Lane> lanes;
+    private final Selection batch = new Selection();
+    private final Selection passed = new Selection();
+    private final Updates all = new Updates();
+    private final Updates filtered = new Updates();
+    private final Updates present = new Updates();
+    private final long[] mask = Selection.newMask();
+    private boolean removing;
+
+    private record Lane(Condition filter, Counts rows, List<Input> inputs) {}
+
+    private record Input(List<Expression> arguments, Counts nulls, List<Accumulator> states) {}
+
+    Aggregator(Compiler compiler, Groups groups, long expectedRows) {
+        this.groups = groups;
+        this.grouping = groups.grouping(compiler, expectedRows);
+        this.lanes = groups.lanes().stream()
+                .map(lane -> new Lane(
+                        compiler.conditions().of(lane.filter(), true),
+                        lane.rows(),
+                        lane.inputs().stream()
+                                .map(input -> compile(compiler, input))
+                                .toList()))
+                .toList();
+    }
+
+    private static Input compile(Compiler compiler, Groups.Input input) {
+        Scalar first = input.arguments().getFirst();
+        List<Expression> arguments = input.isInHalves()
+                ? List.of(new WideHalf(first, false), new WideHalf(first, true))
+                : input.arguments().stream()
+                        .map(argument -> input.pool() != null
+                                ? compiler.key(argument, input.pool())
+                                : Domain.of(argument) == Domain.BYTES
+                                        ? new Strings(Compiler.unrelabelled(argument))
+                                        : compiler.number(argument))
+                        .toList();
+        return new Input(arguments, input.nulls(), List.copyOf(input.states().values()));
+    }
+
+    Groups groups() {
+        return groups;
+    }
+
+    /** Whether the rows from now on are taken out of the groups. */
+    void setRemoving(boolean now) {
+        removing = now;
+    }
+
+    @Override
+    public boolean accept(Selection rows) {
+        for (int from = 0; from < rows.size; from += batch.size) {
+            batch.copy(rows, from, rows.batchEnd(from));
+            grouping.assign(batch, all);
+            groups.makeRoom();
+            if (removing) {
+                groups.shrink(all);
+            }
+            for (Lane lane : lanes) {
+                passed.copy(batch);
+                lane.filter.keep(passed);
+                if (passed.count() == batch.count()) {
+                    update(lane, batch, all);
+                } else if (passed.count() > 0) {
+                    if (all.only() == Updates.SEVERAL) {
+                        batch.maskOf(passed, mask);
+                    }
+                    filtered.select(all, mask, passed.count());
+                    update(lane, passed, filtered);
+                }
+            }
+        }
+        return false;
+    }
+
+    private void update(Lane lane, Selection rows, Updates updates) {
+        lane.rows.add(updates, removing ? -1 : 1);
+        for (Input input : lane.inputs) {
+            Expression first = input.arguments.getFirst();
+            Vector x = first.evaluate(rows);
+            Vector y =
+                    input.arguments.size() == 1 ? x : input.arguments.getLast().evaluate(rows);
+            x.addNulls(y);
+            Updates counted = x.hasNulls ? withoutNulls(input, updates, x, y) : updates;
+            var arguments =
+                    new Accumulator.Arguments(x.values, y.values, first instanceof Strings strings ? strings : null);
+            for (Accumulator state : input.states) {
+                if (removing) {
+                    state.remove(counted, arguments);
+                } else {
+                    state.add(counted, arguments);
+                }
+            }
+        }
+    }
+
+    /** Counts the rows where {@code x} is NULL, and closes the gaps that they leave. */
+    private Updates withoutNulls(Input input, Updates updates, Vector x, Vector y) {
+        int nullCount = Bitmaps.count(x.nulls);
+        present.select(updates, x.nulls, nullCount);
+        input.nulls.add(present, removing ? -1 : 1);
+        Arrays.setAll(mask, word -> ~x.nulls[word]);
+        Bitmaps.keepBetween(mask, 0, x.count);
+        present.select(updates, mask, x.count - nullCount);
+        pack(x.values);
+        if (y != x) {
+            pack(y.values);
+        }
+        return present;
+    }
+
+    private void pack(long[] values) {
+        for (int i = 0, next = 0; i < Selection.MASK_WORDS; i++) {
+            long word = mask[i];
+            for (int end = next + Long.bitCount(word); next < end; next++) {
+                values[next] = values[i * Long.SIZE + Long.numberOfTrailingZeros(word)];
+                word &= word - 1;
+            }
+        }
+    }
+
+    @Override
+    public long sizeBytes() {
+        return groups.sizeBytes() + grouping.sizeBytes();
+    }
+}

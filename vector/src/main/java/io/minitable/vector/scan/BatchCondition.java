@@ -1,0 +1,73 @@
+package io.minitable.vector.scan;
+
+import java.util.Arrays;
+
+/** A condition that looks at vectors, and so at one batch after another. */
+abstract class BatchCondition implements Condition {
+    private final Selection batch = new Selection();
+    private final long[] passed = Selection.newMask();
+
+    /** Writes the mask of the rows to keep. */
+    abstract void test(Selection batch, long[] mask);
+
+    @Override
+    public void keep(Selection rows) {
+        for (int from = 0; from < rows.size; from += batch.size) {
+            batch.copy(rows, from, rows.batchEnd(from));
+            if (batch.count() > 0) {
+                test(batch, passed);
+                batch.keep(passed);
+                System.arraycopy(batch.bits, 0, rows.bits, from, batch.size);
+            }
+        }
+        rows.changed();
+    }
+
+    static final class NullValue extends BatchCondition {
+        private final Expression operand;
+        private final long flip;
+
+        NullValue(Expression operand, boolean isNull) {
+            this.operand = operand;
+            this.flip = isNull ? 0 : -1;
+        }
+
+        @Override
+        void test(Selection batch, long[] mask) {
+            long[] nulls = operand.evaluate(batch).nulls;
+            Arrays.setAll(mask, word -> nulls[word] ^ flip);
+        }
+    }
+
+    /** Of two numbers, neither of which is a constant. */
+    static final class Comparison extends BatchCondition {
+        private final Expression left;
+        private final Expression right;
+        private final boolean floats;
+
+        /** The values of {@code Long.compare(left, right)} to keep, each plus one, as bits. */
+        private final long signs;
+
+        Comparison(String operator, Expression left, Expression right, boolean floats) {
+            this.left = left;
+            this.right = right;
+            this.floats = floats;
+            this.signs = (operator.contains("<") ? 1 : 0)
+                    | (operator.contains("=") ? 2 : 0)
+                    | (operator.contains(">") ? 4 : 0);
+        }
+
+        @Override
+        void test(Selection batch, long[] mask) {
+            Vector one = floats ? left.evaluate(batch).toOrder() : left.evaluate(batch);
+            Vector other = floats ? right.evaluate(batch).toOrder() : right.evaluate(batch);
+            for (int word = 0; word * Long.SIZE < one.count; word++) {
+                long kept = 0;
+                for (int i = word * Long.SIZE, end = Math.min(i + Long.SIZE, one.count); i < end; i++) {
+                    kept |= (signs >>> (Integer.signum(Long.compare(one.values[i], other.values[i])) + 1) & 1) << i;
+                }
+                mask[word] = kept & ~(one.nulls[word] | other.nulls[word]);
+            }
+        }
+    }
+}

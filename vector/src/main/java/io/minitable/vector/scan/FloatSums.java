@@ -1,0 +1,103 @@
+package io.minitable.vector.scan;
+
+import static java.lang.Double.longBitsToDouble;
+
+import io.minitable.vector.block.BlockColumn;
+import java.util.Arrays;
+
+/**
+ * Sums of doubles, each with the error of its roundings beside it (Knuth's TwoSum). That makes about 30 digits, so the
+ * result hardly depends on the order of the rows, or on rows that were added and removed again.
+ */
+final class FloatSums implements Accumulator {
+    /** How much larger than a sum the values removed from it may be together, before its last digit is in doubt. */
+    private static final double MAX_REMOVED = 0x1p20;
+
+    /** Each sum, and then its error. */
+    private double[] sums = {};
+
+    private double[] removed = {};
+
+    @Override
+    public void grow(int groupCount) {
+        sums = Arrays.copyOf(sums, 2 * groupCount);
+        removed = Arrays.copyOf(removed, groupCount);
+    }
+
+    @Override
+    public void add(Updates rows, Arguments arguments) {
+        long[] values = arguments.x();
+        int count = rows.count();
+        if (rows.only() == Updates.SEVERAL) {
+            int[] groups = rows.groups();
+            for (int i = 0; i < count; i++) {
+                add(groups[i], longBitsToDouble(values[i]));
+            }
+            return;
+        }
+        double sum = 0;
+        double error = 0;
+        for (int i = 0; i < count; i++) {
+            double value = longBitsToDouble(values[i]);
+            error += errorOf(sum, value);
+            sum += value;
+        }
+        add(rows.only(), sum);
+        sums[2 * rows.only() + 1] += error;
+    }
+
+    private void add(int group, double value) {
+        double sum = sums[2 * group];
+        sums[2 * group] = sum + value;
+        sums[2 * group + 1] += errorOf(sum, value);
+    }
+
+    private static double errorOf(double a, double b) {
+        double sum = a + b;
+        double taken = sum - a;
+        return (a - (sum - taken)) + (b - taken);
+    }
+
+    @Override
+    public void remove(Updates rows, Arguments arguments) {
+        int[] groups = rows.groups();
+        for (int i = 0; i < rows.count(); i++) {
+            double value = longBitsToDouble(arguments.x()[i]);
+            add(groups[i], -value);
+            removed[groups[i]] += Math.abs(value);
+        }
+    }
+
+    @Override
+    public boolean settle(int group, long remainingRows) {
+        if (remainingRows == 0) {
+            Arrays.fill(sums, 2 * group, 2 * group + 2, 0);
+            removed[group] = 0;
+        }
+        return Double.isFinite(removed[group]) && !(removed[group] > MAX_REMOVED * Math.abs(total(group)));
+    }
+
+    private double total(int group) {
+        double error = sums[2 * group + 1];
+        return sums[2 * group] + (Double.isFinite(error) ? error : 0);
+    }
+
+    @Override
+    public void merge(Accumulator other, int[] into) {
+        double[] more = ((FloatSums) other).sums;
+        for (int group = 0; group < into.length; group++) {
+            add(into[group], more[2 * group]);
+            sums[2 * into[group] + 1] += more[2 * group + 1];
+        }
+    }
+
+    @Override
+    public BlockColumn column(int from, int count, long[] nulls) {
+        return ResultColumns.floats(from, count, nulls, group -> Double.doubleToRawLongBits(total(group)));
+    }
+
+    @Override
+    public long sizeBytes() {
+        return 3L * Double.BYTES * removed.length;
+    }
+}

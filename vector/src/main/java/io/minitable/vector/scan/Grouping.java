@@ -1,0 +1,158 @@
+package io.minitable.vector.scan;
+
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.value.PgType;
+import io.minitable.vector.block.Bitmaps;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the group of each row of a batch, for one thread. */
+final class Grouping {
+    private static final long MIN_CELLS = 1 << 12;
+    private static final long MAX_CELLS = 1 << 23;
+    private static final long MAX_COLUMN_CELLS = 1 << 17;
+
+    private final GroupTable table;
+    private final List<Scalar> scalars;
+    private final List<StringPool> pools;
+    private final Expression[] keys;
+
+    private final long[] tuples;
+
+    private final int[] found = new int[Selection.BATCH_ROWS];
+    private final long[] mask = Selection.newMask();
+    private final Selection missed = new Selection();
+    /** Each is used until its numbers spread too far. After the last, every row is hashed. */
+    private final Deque<Way> ways = new ArrayDeque<>();
+
+    /** Numbers that determine the keys, and the index that they have. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Way(List<Expression> numbers, Vector[] vectors, GroupIndex index) {
+        /** Keys often share a number, as the year and the month share the day's. */
+        static Way of(List<Expression> numbers, long maxCells) {
+            List<Expression> distinct = numbers.stream().distinct().toList();
+            return new Way(distinct, new Vector[distinct.size()], new GroupIndex(distinct.size(), maxCells));
+        }
+    }
+
+    /** Clearing an index must take no longer than the rows would without it, so it is bounded by {@code expectedRows}. */
+    Grouping(Compiler compiler, List<Scalar> scalars, List<StringPool> pools, GroupTable table, long expectedRows) {
+        this.table = table;
+        this.scalars = scalars;
+        this.pools = pools;
+        this.keys = new Expression[scalars.size()];
+        Arrays.setAll(keys, key -> compiler.key(scalars.get(key), pools.get(key)));
+
+        this.tuples = new long[keys.length == 0 ? 0 : Selection.BATCH_ROWS * table.stride()];
+        long cells = Math.clamp(2 * expectedRows, MIN_CELLS, MAX_CELLS);
+        List<Expression> indexes = Arrays.stream(keys).map(Expression::index).toList();
+        List<Expression> columns = new ArrayList<>(indexes);
+        for (int key = 0; key < keys.length; key++) {
+            Variable column = onlyColumn(scalars.get(key));
+            if (column != null) {
+                columns.set(key, compiler.number(column));
+            }
+        }
+        if (!columns.equals(indexes)) {
+            ways.add(Way.of(columns, Math.clamp(expectedRows / 32, MIN_CELLS, MAX_COLUMN_CELLS)));
+        }
+        ways.add(Way.of(indexes, cells));
+    }
+
+    /** The one column that a key is computed from, if that may have few values. The key is then computed once for each. */
+    private static @Nullable Variable onlyColumn(Scalar key) {
+        Set<Variable> variables = Trees.variables(key);
+        if (key instanceof Variable || variables.size() != 1) {
+            return null;
+        }
+        Variable only = variables.iterator().next();
+        return only.type().isInteger()
+                        || only.type().is(PgType.BOOL)
+                        || only.type().is(PgType.DATE)
+                ? only
+                : null;
+    }
+
+    void assign(Selection batch, Updates out) {
+        int count = batch.count();
+        if (keys.length == 0) {
+            out.allIn(0, count);
+            return;
+        }
+        for (; !ways.isEmpty(); ways.remove()) {
+            if (assignByIndex(ways.element(), batch, out)) {
+                return;
+            }
+        }
+        hash(batch, out.several(count));
+    }
+
+    private boolean assignByIndex(Way way, Selection batch, Updates out) {
+        GroupIndex cells = way.index;
+        Vector[] vectors = way.vectors;
+        boolean alike = true;
+        for (int key = 0; key < vectors.length; key++) {
+            Vector vector = way.numbers.get(key).evaluate(batch);
+            vector.tighten();
+            alike &= vector.min == vector.max && !vector.hasNulls;
+            vectors[key] = vector;
+        }
+        if (!cells.cover(vectors)) {
+            return false;
+        }
+        int count = alike ? 1 : batch.count();
+        int[] groups = out.several(count);
+        long[] places = cells.locate(vectors, count);
+        if (!cells.lookUp(places, count, groups)) {
+            fill(cells, places, batch, count, groups);
+        }
+        if (alike) {
+            out.allIn(groups[0], batch.count());
+        }
+        return true;
+    }
+
+    private void fill(GroupIndex cells, long[] places, Selection batch, int count, int[] groups) {
+        Arrays.fill(mask, 0);
+        for (int i = 0; i < count; i++) {
+            if (groups[i] < 0 && cells.claim(places[i])) {
+                Bitmaps.set(mask, i);
+            }
+        }
+        missed.copy(batch);
+        missed.keep(mask);
+        // The keys may share the vector in which the places are.
+        long[] kept = Arrays.copyOf(places, count);
+        hash(missed, found);
+        for (int word = 0, next = 0; word < Selection.MASK_WORDS; word++) {
+            for (long left = mask[word]; left != 0; left &= left - 1) {
+                cells.remember(kept[word * Long.SIZE + Long.numberOfTrailingZeros(left)], found[next++]);
+            }
+        }
+        cells.lookUp(kept, count, groups);
+    }
+
+    private void hash(Selection batch, int[] groups) {
+        Arrays.fill(tuples, 0, batch.count() * table.stride(), 0);
+        for (int key = 0; key < keys.length; key++) {
+            table.write(keys[key].evaluate(batch), key, Domain.of(scalars.get(key)) == Domain.FLOAT, tuples);
+        }
+        table.findAll(tuples, batch.count(), groups);
+    }
+
+    /** With the pools that no other thread has counted. */
+    long sizeBytes() {
+        long bytes = ways.isEmpty() ? 0 : ways.element().index.sizeBytes();
+        for (StringPool pool : pools) {
+            bytes += pool.sizeBytes(this);
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,109 @@
+package io.minitable.vector.scan;
+
+import com.google.common.math.LongMath;
+import io.minitable.vector.block.BlockColumn;
+import java.util.Arrays;
+
+/** Exact sums of whole numbers. A sum is a signed {@code long} plus a carry times 2 to the 64th. */
+final class IntegerSums implements Accumulator {
+    /** A sum whose carry reaches this may have more than 38 digits. */
+    private static final long MAX_CARRY = 1L << 62;
+
+    private final boolean inHalves;
+    private long[] sums = {};
+    private long[] carries = {};
+
+    IntegerSums(boolean inHalves) {
+        this.inHalves = inHalves;
+    }
+
+    @Override
+    public void grow(int groupCount) {
+        sums = Arrays.copyOf(sums, groupCount);
+        carries = Arrays.copyOf(carries, groupCount);
+    }
+
+    @Override
+    public void add(Updates rows, Arguments arguments) {
+        long[] values = arguments.x();
+        int count = rows.count();
+        if (rows.only() == Updates.SEVERAL || !addSmall(rows.only(), values, count)) {
+            int[] groups = rows.groups();
+            for (int i = 0; i < count; i++) {
+                add(groups[i], values[i]);
+            }
+        }
+        addHighHalves(rows, arguments.y(), 1);
+    }
+
+    private void addHighHalves(Updates rows, long[] highs, long sign) {
+        for (int i = 0; inHalves && i < rows.count(); i++) {
+            if (highs[i] != 0) {
+                carry(rows.groups()[i], sign * highs[i]);
+            }
+        }
+    }
+
+    private void carry(int group, long more) {
+        carries[group] = LongMath.saturatedAdd(carries[group], more);
+        if (carries[group] <= -MAX_CARRY || carries[group] >= MAX_CARRY) {
+            throw Limits.WIDE.overflow();
+        }
+    }
+
+    /** Adds the values unless one is so large that a batch of such could overflow. */
+    private boolean addSmall(int group, long[] values, int count) {
+        long sum = 0;
+        long magnitudes = 0;
+        for (int i = 0; i < count; i++) {
+            sum += values[i];
+            magnitudes |= values[i] ^ values[i] >> 63;
+        }
+        if (magnitudes >= Long.MAX_VALUE / Selection.BATCH_ROWS) {
+            return false;
+        }
+        add(group, sum);
+        return true;
+    }
+
+    private void add(int group, long value) {
+        long before = sums[group];
+        long after = before + value;
+        sums[group] = after;
+        if (((before ^ after) & (value ^ after)) < 0) {
+            carries[group] += Long.signum(value);
+        }
+    }
+
+    @Override
+    public void remove(Updates rows, Arguments arguments) {
+        int[] groups = rows.groups();
+        for (int i = 0; i < rows.count(); i++) {
+            // The least long has no opposite.
+            add(groups[i], ~arguments.x()[i]);
+            add(groups[i], 1);
+        }
+        addHighHalves(rows, arguments.y(), -1);
+    }
+
+    @Override
+    public void merge(Accumulator other, int[] into) {
+        var more = (IntegerSums) other;
+        for (int group = 0; group < into.length; group++) {
+            add(into[group], more.sums[group]);
+            if (more.carries[group] != 0) {
+                carry(into[group], more.carries[group]);
+            }
+        }
+    }
+
+    @Override
+    public BlockColumn column(int from, int count, long[] nulls) {
+        return ResultColumns.wideIntegers(from, count, nulls, sums, carries);
+    }
+
+    @Override
+    public long sizeBytes() {
+        return 2L * Long.BYTES * sums.length;
+    }
+}

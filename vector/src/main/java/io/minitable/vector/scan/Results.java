@@ -1,0 +1,47 @@
+package io.minitable.vector.scan;
+
+import com.google.protobuf.ByteString;
+import io.minitable.protocol.RowBatch;
+import io.minitable.sql.tree.Scalar.Variable;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/** The rows of a fragment's result, a page at a time. The view must stay open until the last. */
+public final class Results {
+    private final List<String> types;
+    private final Iterator<RowBatch> pieces;
+    private final boolean reused;
+
+    Results(List<Variable> columns, Iterator<RowBatch> pieces, boolean reused) {
+        this.types = Pieces.engineTypes(columns);
+        this.pieces = pieces;
+        this.reused = reused;
+    }
+
+    /** Whether they come from kept groups. */
+    public boolean reused() {
+        return reused;
+    }
+
+    public boolean hasMore() {
+        return pieces.hasNext();
+    }
+
+    /** The next rows, up to about a size. */
+    public RowBatch next(int pageBytes) {
+        List<ByteString> cells = new ArrayList<>();
+        int rowCount = 0;
+        for (long bytes = 0; bytes < pageBytes && pieces.hasNext(); ) {
+            RowBatch piece = pieces.next();
+            cells.add(piece.getCells());
+            rowCount += piece.getRowCount();
+            bytes += piece.getCells().size();
+        }
+        return RowBatch.newBuilder()
+                .addAllTypes(types)
+                .setRowCount(rowCount)
+                .setCells(ByteString.copyFrom(cells))
+                .build();
+    }
+}

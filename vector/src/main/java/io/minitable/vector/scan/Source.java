@@ -1,0 +1,20 @@
+package io.minitable.vector.scan;
+
+import io.minitable.sql.tree.Scalar;
+
+/** Numbered rows with columns: a block, or what a step made of one. One thread uses it at a time. */
+public interface Source {
+    int rowCount();
+
+    /**
+     * A variable or a whole expression as a column, in the form that a stored column of its type would have. A floating
+     * numeric is a double. A fixed numeric of more than 18 digits may be integers, if they fit, or cells. The column
+     * stays readable until the query ends, or until it is released.
+     *
+     * @param rows a bitmap, which is neither changed nor kept. The column may hold anything at the other rows
+     */
+    Computed column(Scalar expression, long[] rows);
+
+    /** Says that the columns of a block's source, and of the sources made from it, will not be read again. */
+    default void release() {}
+}

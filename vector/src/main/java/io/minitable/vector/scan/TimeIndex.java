@@ -1,0 +1,122 @@
+package io.minitable.vector.scan;
+
+import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.IntegerColumn;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A block's rows in order of the leading 24 bits of their times, less the least. The first 12 of those are a row's bucket. The
+ * greatest time is less than 2 to the 63rd after the least. It never changes.
+ */
+final class TimeIndex {
+    private static final int DIGIT_BITS = 12;
+    private static final int BUCKETS = 1 << DIGIT_BITS;
+
+    private final long min;
+    private final int shift;
+    private final char[] starts;
+    private final char[] rows;
+
+    TimeIndex(IntegerColumn times) {
+        min = times.min();
+        shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(times.max() - min) - 2 * DIGIT_BITS);
+        long[] entries = new long[times.rowCount()];
+        times.read(0, entries.length, entries);
+        for (int row = 0; row < entries.length; row++) {
+            entries[row] = leadingBits(entries[row]) << Character.SIZE | row;
+        }
+        long[] byLowDigit = new long[entries.length];
+        var _ = sort(entries, Character.SIZE, byLowDigit);
+        starts = sort(byLowDigit, Character.SIZE + DIGIT_BITS, entries);
+        rows = new char[entries.length];
+        for (int i = 0; i < rows.length; i++) {
+            rows[i] = (char) entries[i];
+        }
+    }
+
+    /** A stable sort by one digit, which gives where each value of that starts. */
+    private static char[] sort(long[] entries, int digitShift, long[] sorted) {
+        char[] starts = new char[BUCKETS + 2];
+        for (long entry : entries) {
+            starts[((int) (entry >>> digitShift) & (BUCKETS - 1)) + 2]++;
+        }
+        for (int digit = 1; digit < starts.length; digit++) {
+            starts[digit] = (char) (starts[digit] + starts[digit - 1]);
+        }
+        for (long entry : entries) {
+            sorted[starts[((int) (entry >>> digitShift) & (BUCKETS - 1)) + 1]++] = entry;
+        }
+        return starts;
+    }
+
+    private long leadingBits(long time) {
+        return (time - min) >>> shift;
+    }
+
+    /** How many rows have leading bits below these. */
+    private int rank(IntegerColumn times, long bits) {
+        int bucket = (int) (bits >>> DIGIT_BITS);
+        if (bucket == BUCKETS) {
+            return rows.length;
+        }
+        int low = starts[bucket];
+        int high = starts[bucket + 1];
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (leadingBits(times.get(rows[middle])) < bits) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** A bitmap of the rows with one of some times that are within the bounds, NULLs as the least. It may be null for none. */
+    long @Nullable [] rowsOf(IntegerColumn times, ValueSet wanted) {
+        int most = 0;
+        for (int run = 0; run < wanted.runs(); run++) {
+            most += starts[(int) (leadingBits(wanted.last(run)) >>> DIGIT_BITS) + 1]
+                    - starts[(int) (leadingBits(wanted.first(run)) >>> DIGIT_BITS)];
+        }
+        long[] bitmap = 2 * most > rows.length ? Bitmaps.all(rows.length) : null;
+        ValueSet flipped = bitmap == null ? wanted : wanted.complement().within(min, times.max());
+        for (int run = 0; run < flipped.runs(); run++) {
+            bitmap = flip(times, flipped.first(run), flipped.last(run), bitmap);
+        }
+        return bitmap;
+    }
+
+    /** Flips the bits of the rows between two times, in a bitmap that it makes if there is none and it needs one. */
+    private long @Nullable [] flip(IntegerColumn times, long first, long last, long @Nullable [] known) {
+        int from = first == min ? 0 : rank(times, leadingBits(first));
+        int to = last == times.max() ? rows.length : rank(times, leadingBits(last) + 1);
+        if (from == to) {
+            return known;
+        }
+        long[] bitmap = known == null ? Bitmaps.none(rows.length) : known;
+        // Rows that share their leading bits with an end may lie on either side of it.
+        while (shift > 0 && first > min && from < to && leadingBits(times.get(rows[from])) == leadingBits(first)) {
+            flipIfBetween(times, rows[from++], first, last, bitmap);
+        }
+        while (shift > 0
+                && last < times.max()
+                && from < to
+                && leadingBits(times.get(rows[to - 1])) == leadingBits(last)) {
+            flipIfBetween(times, rows[--to], first, last, bitmap);
+        }
+        for (int i = from; i < to; i++) {
+            bitmap[rows[i] >>> 6] ^= 1L << rows[i];
+        }
+        return bitmap;
+    }
+
+    private static void flipIfBetween(IntegerColumn times, int row, long first, long last, long[] bitmap) {
+        long time = times.get(row);
+        bitmap[row >>> 6] ^= (first <= time && time <= last ? 1L : 0L) << row;
+    }
+
+    int sizeBytes() {
+        return Character.BYTES * (starts.length + rows.length);
+    }
+}
