@@ -58,7 +58,8 @@ Good and Turing's rule gives the true size of the groups that were seen r times,
 A sparse series is not selected: it shows its gaps, and any stretch of it adds up fairly. Once and twice were not enough: a floor or a top list on a column of pairs shows only lucky pairs, so triples are counted too.
 Groups that are made of the key still have all their groups tested under a cut by a sum, since one unsampled key may outweigh them.
 
-**Lost with the survey.** It knew a unique column from the table, so it refused even one or two such groups, and a few beside large ones. One or two are refused again, since an answer of only lone groups is now refused however few they are. Under eight beside larger groups have only the notice (`aFewGroupsOfAUniqueColumnBesideALargeOne` is expected to fail): they look like a rare status beside a common one.
+**Lost with the survey.** It knew a unique column from the table, so it refused even one or two such groups, and a few beside large ones. One or two are refused again, since an answer of only lone groups is now refused however few they are. Under eight beside larger groups look like a rare status beside a common one, and nothing in the answer can tell. So a small survey came back (`KeySurvey`), but only for answers that rest on one to seven lone groups.
+It applies the same rule to the key's values in the whole table, on √(1,000 × rows) rows, since pairs grow with the square of the share. It also works the other way: one lone group of a column that repeats is answered again.
 A review found that a grand total beside three lone groups hid them too, so each branch of a union and each grouping set is judged by itself.
 
 ## Supports and distinct counts

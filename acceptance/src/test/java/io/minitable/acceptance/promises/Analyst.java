@@ -91,7 +91,10 @@ final class Analyst extends SqlClient {
                     "SELECT tag %% 3, count(*), sum(hits), sum(tag) FROM ledger WHERE k LIKE '%s%%' GROUP BY 1"
                             .formatted(listing.prefix));
         } catch (SQLException refused) {
-            if ("0A000".equals(refused.getSQLState()) && hasOnlyLoneGroups(listing)) {
+            if ("0A000".equals(refused.getSQLState())
+                    && refused.getMessage().contains("one sampled row")
+                    && hasOnlyLoneGroups(listing)) {
+                evidence.count("panels refused for lone groups");
                 return;
             }
             throw refused;

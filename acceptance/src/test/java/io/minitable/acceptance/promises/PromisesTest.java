@@ -76,6 +76,7 @@ class PromisesTest {
                         "reads of the truncated table",
                         "writes behind another to their key"))
                 .allMatch(what -> evidence.counted(what) > 0);
+        assertThat(evidence.counted("panels refused for lone groups")).isLessThan(evidence.counted("panels"));
     }
 
     private Random fork() {

@@ -3,6 +3,7 @@ package io.minitable.query.execute;
 import io.minitable.query.evaluate.Rows;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.sql.emit.EngineValues;
+import io.minitable.sql.estimate.KeySurvey.Verdict;
 import io.minitable.sql.estimate.LoneGroups;
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.tree.Relation;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ final class Answer implements QueryResult {
     private final Execution execution;
     private final Rows rows;
     private final PreparedQuery query;
+    private final Supplier<Verdict> keySurvey;
     private final Cancellation cancellation;
     private final Deque<@Nullable Object[]> ahead = new ArrayDeque<>();
     private final List<Notice> notices = new ArrayList<>();
@@ -43,18 +46,26 @@ final class Answer implements QueryResult {
     private Map<Integer, @Nullable Object> ageColumns = Map.of();
     private boolean isMarkedStale;
 
-    Answer(Execution execution, Relation finalQuery, PreparedQuery query, Cancellation cancellation) {
+    Answer(
+            Execution execution,
+            Relation finalQuery,
+            PreparedQuery query,
+            Supplier<Verdict> keySurvey,
+            Cancellation cancellation) {
         this.execution = execution;
         Probes.run(finalQuery, query, execution);
         this.rows = execution.start(PreparedQuery.unprobed(finalQuery));
         this.query = query;
+        this.keySurvey = keySurvey;
         this.cancellation = cancellation;
     }
 
     /** Until the client has a row, a query that fails can be started again. */
     void computeAhead() {
         readAhead();
-        if (query.estimates().listsBareTotals() && showsLoneGroups()) {
+        if ((query.estimates().listsBareTotals()
+                        || !query.estimates().keySurveys().isEmpty())
+                && showsLoneGroups()) {
             throw Refusal.LONE_ROWS.error();
         }
     }
@@ -71,7 +82,11 @@ final class Answer implements QueryResult {
             }
         }
         LoneGroups shown = LoneGroups.of(rowsByGroup.values());
-        return shown.misleadAmong(shown);
+        return switch (shown.areTooFewToJudge() ? keySurvey.get() : Verdict.UNKNOWN) {
+            case UNIQUE -> true;
+            case REPEATED -> false;
+            case UNKNOWN -> query.estimates().listsBareTotals() && shown.misleadAmong(shown);
+        };
     }
 
     private void readAhead() {

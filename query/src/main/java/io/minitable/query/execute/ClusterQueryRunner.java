@@ -27,6 +27,7 @@ import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.estimate.KeySurvey.Verdict;
 import io.minitable.sql.fragment.ConstantFolder;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.plan.JoinedPlan;
@@ -221,8 +222,12 @@ public final class ClusterQueryRunner implements QueryRunner {
     private Answer ofSource(PreparedQuery query, Execution execution, QueryContext context) {
         Plan plan = query.plan(null);
         feed(execution, new JoinedPlan(plan), query, null, context);
-        var answer =
-                new Answer(execution, PreparedQuery.withAge(plan.finalQuery(), null), query, context.cancellation());
+        var answer = new Answer(
+                execution,
+                PreparedQuery.withAge(plan.finalQuery(), null),
+                query,
+                () -> Verdict.UNKNOWN,
+                context.cancellation());
         if (execution.usesEngine()
                 || plan.reads().stream()
                         .anyMatch(read -> read instanceof Read.Partial partial
@@ -242,8 +247,15 @@ public final class ClusterQueryRunner implements QueryRunner {
                 .finalQuery();
         var age = new AnswerAge(
                 view, context.settings(), finalQuery, allowanceMillis, row -> rowOf(row, context.cancellation()));
-        var answer =
-                new Answer(execution, PreparedQuery.withAge(finalQuery, age.assumed()), query, context.cancellation());
+        var answer = new Answer(
+                execution,
+                PreparedQuery.withAge(finalQuery, age.assumed()),
+                query,
+                () -> Surveyor.ofKeys(
+                        query,
+                        (table, rate) -> view.reading().approximateRows(table.id(), rate),
+                        read -> fetchSample(read, view, context.cancellation())),
+                context.cancellation());
         Freshness certified = answer.certify(age);
 
         if (context.settings().readAt().isEmpty()) {

@@ -2,6 +2,7 @@ package io.minitable.query.execute;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
@@ -9,7 +10,11 @@ import io.minitable.query.evaluate.Rows;
 import io.minitable.query.fetch.Feed;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.estimate.Findings;
+import io.minitable.sql.estimate.KeySurvey;
+import io.minitable.sql.estimate.KeySurvey.Verdict;
+import io.minitable.sql.estimate.LoneGroups;
 import io.minitable.sql.estimate.Survey;
+import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
@@ -18,6 +23,9 @@ import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Table;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,12 +37,13 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the surveys that a query's bounds ask for, at the query's own watermark, and adds to each what the source's tails
- * have beyond its ends. It also finds out whether the argument of a distinct count has few values.
+ * have beyond its ends. It also finds out whether the argument of a distinct count has few values, and whether the key of a group is unique.
  *
  * @param rates the sample of each table that is surveyed, given the most rows that it may have
  */
@@ -128,7 +137,8 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
         Map<Survey, Read.Partial> reads = new LinkedHashMap<>();
         for (Survey survey : query.estimates().inquiry().valueSurveys()) {
             Rate rate = rateForValues(query, survey.scan());
-            reads.put(survey, SurveyRead.ofValues(survey, FEW_VALUES + 1, rate, query.variables()));
+            Read.Partial all = SurveyRead.ofValues(survey, rate, query.variables());
+            reads.put(survey, all.with(all.fragment().withTop(new Fragment.Top(List.of(), List.of(), FEW_VALUES + 1))));
         }
         return reads;
     }
@@ -145,17 +155,50 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
 
     /** If a value was seen only once, the table may have many more, and one group all of those. */
     private static OptionalLong fewValuesIn(Feed feed) {
-        Map<Object, Long> rows = new HashMap<>();
-        try (feed) {
-            for (Feed.Chunk chunk = feed.next(); chunk != null && rows.size() <= FEW_VALUES; chunk = feed.next()) {
-                chunk.rows()
-                        .forEach(row -> rows.merge(
-                                requireNonNull(row[0]), ((Number) requireNonNull(row[1])).longValue(), Long::sum));
-            }
-        }
+        Map<Object, Long> rows = rowsByValue(feed, FEW_VALUES);
         return rows.isEmpty() || rows.size() > FEW_VALUES || rows.containsValue(1L)
                 ? OptionalLong.empty()
                 : OptionalLong.of(rows.size());
+    }
+
+    /** What the tables say of the keys of a query's groups, given how many rows each sample has. */
+    static Verdict ofKeys(
+            PreparedQuery query,
+            ToLongBiFunction<Table.Stored, Rate> sampleRows,
+            Function<Read.Partial, Feed> fetcher) {
+        Verdict verdict = Verdict.UNKNOWN;
+        for (KeySurvey key : query.estimates().keySurveys()) {
+            Scan scan = key.values().scan();
+            Rate own = ownRate(query, scan);
+            // One digit keeps the read the same while the sample changes.
+            var share = new BigDecimal(
+                    KeySurvey.shareOf(sampleRows.applyAsLong((Table.Stored) scan.table(), own)), new MathContext(1));
+            var rate = new Rate(own.percent().multiply(share));
+            try {
+                Feed values = fetcher.apply(SurveyRead.ofValues(key.values(), rate, query.variables()));
+                LoneGroups groups =
+                        LoneGroups.of(rowsByValue(values, Integer.MAX_VALUE).values());
+                verdict = Comparators.min(verdict, key.judge(groups, share.doubleValue()));
+            } catch (MinitableException failure) {
+                throwUnlessOfSurvey(failure);
+            }
+        }
+        return verdict;
+    }
+
+    /** It stops once it has more than so many values. */
+    private static Map<Object, Long> rowsByValue(Feed feed, int most) {
+        Map<Object, Long> rows = new HashMap<>();
+        try (feed) {
+            for (Feed.Chunk chunk = feed.next(); chunk != null && rows.size() <= most; chunk = feed.next()) {
+                chunk.rows()
+                        .forEach(row -> rows.merge(
+                                row[0] instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : requireNonNull(row[0]),
+                                ((Number) requireNonNull(row[1])).longValue(),
+                                Long::sum));
+            }
+        }
+        return rows;
     }
 
     private static Plan plan(Relation rows, PreparedQuery query) {

@@ -344,7 +344,16 @@ final class LocalTables implements AutoCloseable {
             if (isEngineOnly) {
                 execution.useEngine();
             }
-            var answer = new Answer(execution, PreparedQuery.withAge(finalQuery, null), query, cancellation);
+            var answer = new Answer(
+                    execution,
+                    PreparedQuery.withAge(finalQuery, null),
+                    query,
+                    () -> Surveyor.ofKeys(
+                            query,
+                            (table, rate) ->
+                                    entries(table, List.of(KeyRange.ALL), rate).count(),
+                            read -> partial(read, 2)),
+                    cancellation);
             answer.computeAhead();
             answer.noteWeakRows();
             notices = answer.notices();

@@ -194,6 +194,7 @@ class MisleadingEstimatesTest extends OnNumbers {
                 "SELECT copy, sum(id + 1000) FROM numbers GROUP BY copy HAVING sum(id + 1000) < 50000",
                 "SELECT copy, count(*) FROM numbers, generate_series(1, 5) GROUP BY copy ORDER BY copy LIMIT 5",
                 "SELECT copy, count(*) FROM (SELECT copy FROM numbers UNION ALL SELECT -copy FROM numbers) t GROUP BY 1 LIMIT 5",
+                "SELECT copy, count(*) FROM numbers WHERE copy < 1500 GROUP BY 1 UNION ALL SELECT -1, count(*) FROM numbers",
                 "SELECT copy, count(*) FROM numbers WHERE copy < 500 GROUP BY 1 UNION ALL SELECT -1, count(*) FROM numbers",
                 "SELECT copy, count(*) FROM numbers WHERE copy < 500 GROUP BY 1 UNION ALL SELECT copy % 9, count(*) FROM numbers GROUP BY 1",
                 "SELECT copy, count(*) FROM numbers WHERE copy < 500 GROUP BY ROLLUP (1)"
@@ -268,14 +269,23 @@ class MisleadingEstimatesTest extends OnNumbers {
                 0);
     }
 
-    @Test
-    @KnownBug(value = "a few values that occur once are scaled beside a larger group", failsWith = "a lone group")
-    void aFewGroupsOfAUniqueColumnBesideALargeOne() {
+    @ParameterizedTest
+    @ValueSource(strings = {"ORDER BY 2", "ORDER BY 2 LIMIT 10"})
+    void aFewGroupsOfAUniqueColumnBesideALargeOne(String order) {
         assertNearOrRefused(
                 "a lone group",
-                "SELECT count(*), CASE WHEN copy < 500 THEN copy END FROM numbers GROUP BY 2 ORDER BY 2",
+                "SELECT count(*), CASE WHEN copy < 500 THEN copy END FROM numbers GROUP BY 2 " + order,
                 "1%",
                 0);
+    }
+
+    @Test
+    void aLoneGroupOfAValueThatRepeatsInItsTableIsScaled() {
+        Object first =
+                tables.run("SELECT min(copy) FROM numbers", "1%", 1).getFirst().getFirst();
+        String sql = "SELECT count(*), id % 5 FROM numbers WHERE copy <= " + first + " GROUP BY 2";
+
+        assertThat(tables.run(sql, "1%", 2).getFirst().getFirst()).isEqualTo(100L);
     }
 
     @Test

@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
  * @param mayLackRows whether the source may give rows that the sample does not
  * @param listsBareTotals whether it lists groups with scaled totals and no bounds, which {@link LoneGroups} must not mostly be, and no probe sees to that
  * @param seriesLabels the columns that tell its series apart, if its groups are spans of time
+ * @param keySurveys what may be asked of the tables if it lists a few lone groups with such totals
  * @param caveats what the analyst must be told
  * @param steps what was done to each aggregate, for {@code EXPLAIN}
  * @param inquiry what the bounds would like to know. Given the answers, the rewrite gives better ones.
@@ -41,7 +42,7 @@ public record Estimates(
         boolean mayLackRows,
         boolean listsBareTotals,
         Optional<List<Integer>> seriesLabels,
-
+        List<KeySurvey> keySurveys,
         Set<Caveat> caveats,
         List<String> steps,
         Inquiry inquiry,
@@ -96,6 +97,10 @@ public record Estimates(
                 result.shape() != Shape.COMPLETE,
                 scaling.hasBareTotals(result) && !LoneGroups.areProbed(result),
                 LoneGroups.seriesLabels(result, query.columns().size(), scaling),
+                scaling.groupingOf(result)
+                        .filter(groups -> groups.mayBeLone() && !rate.isWhole())
+                        .map(Grouping::surveys)
+                        .orElse(List.of()),
                 rate.isWhole() ? Set.of() : scaling.caveats(),
                 rate.isWhole() ? List.of() : scaling.steps(),
                 inquiry,

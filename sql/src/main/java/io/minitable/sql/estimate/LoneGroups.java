@@ -98,10 +98,16 @@ public record LoneGroups(double groups, double once, double twice, double thrice
         boolean areSinglesFalse =
                 2 * all.twice * MOST_EXCESS <= all.once && all.once >= Math.clamp(all.groups, 1, MANY);
         boolean arePairsFalse = 3 * all.thrice * MOST_EXCESS <= 2 * all.twice && all.twice >= MANY_PAIRS;
-        return groups > 0
-                && once + 2 * twice >= LONG_TAIL * (keys - largest)
-                && ((areSinglesFalse && 2 * (once + twice) >= groups)
-                        || (arePairsFalse && 2 * twice >= groups && once == 0));
+        return areMostlyLone() && (areSinglesFalse || (arePairsFalse && once == 0));
+    }
+
+    private boolean areMostlyLone() {
+        return groups > 0 && 2 * (once + twice) >= groups && once + 2 * twice >= LONG_TAIL * (keys - largest);
+    }
+
+    /** Whether an answer that shows these groups rests on lone ones that are too few to judge, and needs a {@link KeySurvey}. */
+    public boolean areTooFewToJudge() {
+        return areMostlyLone() && once > 0 && once < MANY;
     }
 
     /**

@@ -159,7 +159,10 @@ final class ScaleAggregates {
                 hasBareTotals,
                 isOfKey,
                 !isOfRows || !input.key().isUnique(),
-                isOfKey && isOfRows ? List.of() : LoneGroups.spansAmong(keys, input.relation()));
+                isOfKey && isOfRows ? List.of() : LoneGroups.spansAmong(keys, input.relation()),
+                KeySurvey.of(input.relation(), keys).stream()
+                        .filter(key -> scaling.inquiry().isSampled(key.values().scan()))
+                        .toList());
     }
 
     private boolean hasBareTotals(Aggregation aggregation) {

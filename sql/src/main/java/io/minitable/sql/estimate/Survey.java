@@ -48,7 +48,7 @@ public record Survey(Scan scan, Scalar value, Set<StoredColumn> tails) {
                 : Optional.empty();
     }
 
-    private static Optional<Survey> trace(Relation rows, Scalar value, Set<StoredColumn> tails) {
+    static Optional<Survey> trace(Relation rows, Scalar value, Set<StoredColumn> tails) {
         Set<Variable> columns = Trees.variables(value);
         if (columns.isEmpty() || !rows.columns().containsAll(columns) || !isPlain(value)) {
             return picked(value).flatMap(picked -> trace(rows, picked, tails));

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Rate;
 import io.minitable.sql.estimate.Survey;
-import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
@@ -42,16 +41,15 @@ public final class SurveyRead {
                 .orElseThrow();
     }
 
-    /** Each shard answers with up to so many of its values, each with the number of its rows. */
-    public static Read.Partial ofValues(Survey survey, int most, Rate rate, Variables variables) {
+    /** Each shard answers with its values, each with the number of its rows. */
+    public static Read.Partial ofValues(Survey survey, Rate rate, Variables variables) {
         Scalar hasValue = Scalars.call("not", Scalars.call("is null", survey.value()));
         var reads = new Reads(variables, _ -> new Origin.Sample(rate));
-        Read.Partial read = reads.partialOf(reads.aggregation(
+        return reads.partialOf(reads.aggregation(
                         Pipeline.of(new Filter(survey.scan(), hasValue)).orElseThrow(),
                         List.of(variables.bind("value", survey.value())),
                         List.of(variables.bind("count", Aggregates.countRows(null)))))
                 .orElseThrow();
-        return read.with(read.fragment().withTop(new Fragment.Top(List.of(), List.of(), most)));
     }
 
     public static Histogram.Bin bin(@Nullable Object[] row) {

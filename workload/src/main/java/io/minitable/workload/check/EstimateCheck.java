@@ -29,6 +29,9 @@ final class EstimateCheck {
     /** Servers withhold a distinct count whose bounds are so many times apart. */
     private static final double WITHHELD_SPREAD = 16;
 
+    /** They give any count of fewer sampled values, with a notice. */
+    private static final int WITHHELD_VALUES = 10;
+
     private record Bounds(double low, double high, boolean mustExist, boolean mayBeNull) {
         Bounds(double low, double high, boolean mustExist) {
             this(low, high, mustExist, false);
@@ -175,7 +178,10 @@ final class EstimateCheck {
         int values = seen.cardinality();
         long once = values - repeated.cardinality() + tally.doubtfulRows;
         double most = values + (once + 3 * Math.sqrt((double) once) + 3) * scale;
-        boolean isOpen = once > 0 && most > WITHHELD_SPREAD * values;
+        boolean isOpen = scale > 1
+                && values + tally.doubtfulRows >= WITHHELD_VALUES
+                && once > 0
+                && most > WITHHELD_SPREAD * values;
         return new Bounds(values, Double.MAX_VALUE, tally.rows > 0, isOpen);
     }
 }
