@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import io.minitable.engine.function.Recipes;
 import io.minitable.sql.estimate.Buckets;
 import io.minitable.sql.function.ArrayFunctions;
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.CompareKeys;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
@@ -39,8 +40,8 @@ record ScalarCompiler(Evaluator query, List<Variable> columns) {
                         () -> strict(cast.value(), Conversions.cast(cast.value().type(), cast.type())));
             case Scalar.Raw raw when Buckets.is(raw) -> Functions.bucket(raw, compile(raw.arguments()));
             case Scalar.Raw raw -> template(raw);
-            case Call(String name, List<Scalar> arguments, SqlType type)
-            when name.equals(Templates.CAST) ->
+            case Call(Builtin function, List<Scalar> arguments, SqlType type)
+            when function.isNamed(Templates.CAST) ->
                 strict(arguments.getFirst(), value -> Conversions.engineCast(value, type));
             case Call call
             when PlanFunction.RECIPE_SEQUENCE.is(call) -> Functions.recipe(compile(call.arguments()), query);

@@ -1,5 +1,6 @@
 package io.minitable.sql.digits;
 
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Trees;
@@ -264,12 +265,12 @@ record ExposeNumerics(Scope scope) {
     }
 
     private static Scalar exactSet(Scalar part) {
-        if (!(part instanceof Call(String name, List<Scalar> given, SqlType type)) || !type.isFloating()) {
+        if (!(part instanceof Call(Builtin function, List<Scalar> given, SqlType type)) || !type.isFloating()) {
             return part;
-        } else if (name.equals("unnest")) {
-            return new Call(name, List.of(asText(given.getFirst())), SqlType.TEXT);
+        } else if (function.isNamed("unnest")) {
+            return new Call(function.name(), List.of(asText(given.getFirst())), SqlType.TEXT);
         }
-        return name.equals("generate_series") && !isVolatile(part)
+        return function.isNamed("generate_series") && !isVolatile(part)
                 ? steps(Scalars.call("-", given.get(1), given.getFirst()), given.getLast())
                 : part;
     }

@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;
@@ -116,8 +117,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
     }
 
     static Optional<Probe> at(Relation operator) {
-        if (!(operator instanceof Filter(Relation rows, Call(String name, List<Scalar> parts, var _))
-                && name.equals(MARKER))) {
+        if (!(operator instanceof Filter(Relation rows, Call(Builtin function, List<Scalar> parts, var _))
+                && function.isNamed(MARKER))) {
             return Optional.empty();
         }
         Test test = Test.valueOf(String.valueOf(((Constant) parts.getFirst()).value()));

@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
@@ -89,7 +90,7 @@ record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
 
     /** Whether no two rows share a value of it, NULL aside: it is the key, or a {@code CASE} of the key and NULL. */
     boolean neverRepeats(Scalar value) {
-        if (value instanceof Call(String name, List<Scalar> operands, var _) && name.equals("case")) {
+        if (value instanceof Call(Builtin function, List<Scalar> operands, var _) && function.isNamed("case")) {
             return IntStream.range(0, operands.size())
                     .filter(i -> i % 2 == 1 || i == operands.size() - 1)
                     .mapToObj(operands::get)

@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
@@ -107,14 +108,14 @@ record SampledRows(
     }
 
     private static boolean exclude(Scalar one, Scalar other) {
-        if (one instanceof Call(String operator, List<Scalar> operands, var _)
-                && other instanceof Call(String otherOperator, List<Scalar> others, var _)
+        if (one instanceof Call(Builtin operator, List<Scalar> operands, var _)
+                && other instanceof Call(Builtin otherOperator, List<Scalar> others, var _)
                 && operands.size() == 2
                 && operands.getFirst().equals(others.getFirst())) {
             boolean hasSameBar = operands.equals(others);
-            return switch (operator) {
-                case "=" -> otherOperator.equals(hasSameBar ? "<>" : "=");
-                case "<", "<=" -> otherOperator.startsWith(">") && hasSameBar;
+            return switch (operator.name()) {
+                case "=" -> otherOperator.isNamed(hasSameBar ? "<>" : "=");
+                case "<", "<=" -> otherOperator.name().startsWith(">") && hasSameBar;
                 default -> false;
             };
         }

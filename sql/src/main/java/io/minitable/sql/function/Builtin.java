@@ -6,10 +6,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One overload of a built-in function or operator: its signature, how it is computed, and what planners may assume of it. There
- * is one object for each, which {@link Builtins#of} finds for a call.
+ * is one object for each, which a {@link Scalar.Call} holds.
  */
 public final class Builtin {
     private static final Set<String> VOLATILE = Set.of("random", "gen_random_uuid", "clock_timestamp");
@@ -18,6 +19,8 @@ public final class Builtin {
     private final Overload overload;
     private final Function<List<Scalar>, SqlType> result;
     private final Body body;
+    private JavaBody.Factory java = _ -> null;
+    private boolean needsGateway;
 
     Builtin(String name, Overload overload, Function<List<Scalar>, SqlType> result, Body body) {
         this.name = name;
@@ -26,8 +29,46 @@ public final class Builtin {
         this.body = body;
     }
 
+    /** A function that a rewrite defines for final steps. Users cannot call it, and it is never sent to a shard. */
+    public static Builtin ofFinalStep(
+            String name, boolean strict, Function<Invocation, String> sql, JavaBody.Factory java) {
+        Builtin function = withAnyArguments(name, new Emitted(strict, sql));
+        function.java = java;
+        function.needsGateway = true;
+        Builtins.declare(function);
+        return function;
+    }
+
+    /** What a call holds if it only marks a place for a later rewrite. */
+    static Builtin marker(String name) {
+        return withAnyArguments(name, new Marker());
+    }
+
+    private static Builtin withAnyArguments(String name, Body body) {
+        return new Builtin(
+                name, new Overload(List.of(Overload.Parameter.parse("any")), true), _ -> SqlType.UNKNOWN, body);
+    }
+
     public String name() {
         return name;
+    }
+
+    public boolean isNamed(String candidate) {
+        return name.equals(candidate);
+    }
+
+    /** Whether it was made by {@link #ofFinalStep}. */
+    public boolean needsGateway() {
+        return needsGateway;
+    }
+
+    /** How Java computes a call of this function, or null if it does not. */
+    public @Nullable JavaBody inJava(Scalar.Call call) {
+        return java.of(call);
+    }
+
+    void implement(JavaBody.Factory factory) {
+        java = factory;
     }
 
     /** Its parameters. */
@@ -68,7 +109,25 @@ public final class Builtin {
         return body;
     }
 
+    /** The overloads of a name are equal, since a call's arguments tell them apart. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Builtin function && function.name.equals(name);
+    }
+
+    @Override
+    public int hashCode() {
+        return name.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
     sealed interface Body {}
+
+    record Marker() implements Body {}
 
     /** Written as DuckDB SQL. A strict one is NULL whenever an argument is the constant NULL. */
     record Emitted(boolean strict, Function<Invocation, String> sql) implements Body {}

@@ -1,5 +1,6 @@
 package io.minitable.sql.function;
 
+import com.google.common.base.Preconditions;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.Builtin.Emitted;
@@ -9,11 +10,23 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The allow-list of functions and operators. */
 public final class Builtins {
     private static final Registry REGISTRY = new Registry();
+    private static final Map<String, Builtin> OF_FINAL_STEPS = new ConcurrentHashMap<>();
+
+    /** Choosing among overloads takes microseconds, and every rewrite of a call repeats the choice. */
+    private static final Map<Choice, Builtin> CHOSEN = new ConcurrentHashMap<>();
+
+    private static final int MAX_CHOSEN = 10_000;
+    private static final int MAX_CHOSEN_ARGUMENTS = 8;
+
+    private record Choice(String name, List<PgType> kinds) {}
 
     static {
         LogicFunctions.register(REGISTRY);
@@ -44,9 +57,20 @@ public final class Builtins {
                 .map(first -> first.body() instanceof Folded folded ? folded.kind() : FunctionKind.SCALAR);
     }
 
-    /** The function of a bound call. A marker that some rewrite has left in the tree has none. */
+    /** The function of a bound call. */
     public static Builtin of(Scalar.Call call) {
-        return resolve(call.name(), call.arguments());
+        return call.function();
+    }
+
+    static void declare(Builtin function) {
+        Preconditions.checkState(OF_FINAL_STEPS.putIfAbsent(function.name(), function) == null, function);
+    }
+
+    /** The overload that takes these arguments, or else a marker, which cannot be computed. */
+    public static Builtin find(String name, List<Scalar> arguments) {
+        Builtin function = choose(name, arguments);
+        function = function == null ? OF_FINAL_STEPS.get(name) : function;
+        return function == null ? Builtin.marker(name) : function;
     }
 
     /** The function of a bound aggregate or window. */
@@ -58,10 +82,30 @@ public final class Builtins {
         return resolve(call.name(), arguments);
     }
 
+    /** The same for a call that a user may have written. */
     static Builtin resolve(String name, List<Scalar> arguments) {
-        List<PgType> kinds = Typing.kinds(arguments);
-        return Overload.choose(REGISTRY.named(name), Builtin::overload, kinds, isOperator(name))
-                .orElseThrow(() -> undefined(name, kinds));
+        Builtin function = choose(name, arguments);
+        if (function == null) {
+            throw undefined(name, Typing.kinds(arguments));
+        }
+        return function;
+    }
+
+    private static @Nullable Builtin choose(String name, List<Scalar> arguments) {
+        List<Builtin> overloads = REGISTRY.named(name);
+        if (overloads.isEmpty()) {
+            return null;
+        }
+        var choice = new Choice(name, Typing.kinds(arguments));
+        Builtin function = CHOSEN.get(choice);
+        if (function == null) {
+            function = Overload.choose(overloads, Builtin::overload, choice.kinds, isOperator(name))
+                    .orElse(null);
+            if (function != null && CHOSEN.size() < MAX_CHOSEN && arguments.size() <= MAX_CHOSEN_ARGUMENTS) {
+                CHOSEN.put(choice, function);
+            }
+        }
+        return function;
     }
 
     private static boolean isOperator(String name) {
@@ -80,11 +124,15 @@ public final class Builtins {
 
     /** A number is cast to its type, since DuckDB's functions return wider or narrower ones than PostgreSQL's. */
     public static String sql(Invocation call) {
-        String sql = switch (resolve(call.name(), call.arguments()).body()) {
+        Builtin function = find(call.name(), call.arguments());
+        String sql = switch (function.body()) {
             case Emitted emitted -> emitted.sql().apply(call);
+            case Builtin.Marker _ -> throw undefined(call.name(), Typing.kinds(call.arguments()));
             default -> throw new IllegalStateException(call.name() + " is not a bound scalar function");
         };
-        if (ArrayFunctions.returnsSet(new Scalar.Call(call.name(), call.arguments(), call.type()))) {
+        if (function.needsGateway()) {
+            return "(" + sql + ")";
+        } else if (ArrayFunctions.returnsSet(new Scalar.Call(function, call.arguments(), call.type()))) {
             return "CAST(" + sql + " AS " + Literals.type(call.type()) + "[])";
         }
         return call.type().isInteger() || call.type().is(PgType.NUMERIC) ? Literals.cast(sql, call.type()) : sql;

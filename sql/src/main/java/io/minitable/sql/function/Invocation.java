@@ -9,19 +9,19 @@ import java.util.function.Function;
 
 /** One call that is being written as DuckDB SQL. */
 public record Invocation(String name, List<Scalar> arguments, SqlType type, Function<Scalar, String> printer) {
-    Scalar argument(int index) {
+    public Scalar argument(int index) {
         return arguments.get(index);
     }
 
-    List<String> sql() {
+    public List<String> sql() {
         return arguments.stream().map(printer).toList();
     }
 
-    String fill(String template) {
+    public String fill(String template) {
         return Template.fill(template, sql());
     }
 
-    String join(String separator) {
+    public String join(String separator) {
         return String.join(separator, sql());
     }
 
@@ -47,7 +47,7 @@ public record Invocation(String name, List<Scalar> arguments, SqlType type, Func
                 "Write a constant there.");
     }
 
-    String text(int index) {
+    public String text(int index) {
         return (String) constant(index);
     }
 

@@ -71,6 +71,19 @@ final class Registry {
                         + ")";
     }
 
+    /** Gives Java bodies to overloads that are defined already. The signature has no result: {@code +,-(T, T) T=int4|int8}. */
+    void implement(String signature, JavaBody.Factory factory) {
+        var listed = new Registry();
+        listed.add(signature.replace(")", ") $0"), null, new Builtin.Marker());
+        listed.byName.values().stream()
+                .flatMap(List::stream)
+                .forEach(wanted -> named(wanted.name()).stream()
+                        .filter(function -> function.overload().equals(wanted.overload()))
+                        .findFirst()
+                        .orElseThrow(() -> new IllegalArgumentException(wanted + " in " + signature))
+                        .implement(factory));
+    }
+
     /** A function that the binder replaces by calls of others. */
     void expand(String signature, BiFunction<Typing, List<Scalar>, Scalar> expression) {
         add(signature, null, new Expanded(expression));

@@ -22,6 +22,7 @@ import java.time.InstantSource;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -84,7 +85,9 @@ public final class Typing {
     }
 
     public static List<PgType> kinds(List<? extends Scalar> scalars) {
-        return scalars.stream().map(scalar -> scalar.type().kind()).toList();
+        var kinds = new PgType[scalars.size()];
+        Arrays.setAll(kinds, index -> scalars.get(index).type().kind());
+        return List.of(kinds);
     }
 
     public Scalar call(String name, Scalar... arguments) {

@@ -1,5 +1,6 @@
 package io.minitable.sql.rewrite;
 
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Filter;
@@ -34,12 +35,12 @@ public final class Conditions {
     }
 
     public static Optional<Comparison> comparison(Scalar condition) {
-        if (!(condition instanceof Call(String operator, List<Scalar> operands, SqlType _))) {
+        if (!(condition instanceof Call(Builtin operator, List<Scalar> operands, SqlType _))) {
             return Optional.empty();
         }
-        String mirrored = MIRRORED.get(operator);
+        String mirrored = MIRRORED.get(operator.name());
         if (mirrored != null && operands.getLast() instanceof Constant right && right.value() != null) {
-            return Optional.of(new Comparison(operands.getFirst(), operator, right.value()));
+            return Optional.of(new Comparison(operands.getFirst(), operator.name(), right.value()));
         }
         if (mirrored != null && operands.getFirst() instanceof Constant left && left.value() != null) {
             return Optional.of(new Comparison(operands.getLast(), mirrored, left.value()));

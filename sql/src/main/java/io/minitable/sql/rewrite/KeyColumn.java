@@ -4,6 +4,7 @@ import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -38,10 +39,10 @@ record KeyColumn(Variable variable, ColumnType type) {
     }
 
     private Optional<List<Object>> listedValues(Scalar condition) {
-        if (!(condition instanceof Call(String name, List<Scalar> operands, SqlType _))) {
+        if (!(condition instanceof Call(Builtin function, List<Scalar> operands, SqlType _))) {
             return Optional.empty();
         }
-        if (name.equals("or")) {
+        if (function.isNamed("or")) {
             List<Optional<List<Object>>> alternatives =
                     operands.stream().map(this::listedValues).toList();
             return alternatives.contains(Optional.<List<Object>>empty())
@@ -50,7 +51,7 @@ record KeyColumn(Variable variable, ColumnType type) {
                             .flatMap(values -> values.orElseThrow().stream())
                             .toList());
         }
-        if (name.equals("in")
+        if (function.isNamed("in")
                 && isColumn(operands.getFirst())
                 && operands.stream().skip(1).allMatch(Constant.class::isInstance)) {
             return Optional.of(operands.stream()
@@ -100,15 +101,15 @@ record KeyColumn(Variable variable, ColumnType type) {
     }
 
     private boolean addTextPrefix(Scalar condition, List<Function<List<Object>, Optional<KeyRange>>> limits) {
-        if (!(condition instanceof Call(String name, List<Scalar> operands, SqlType _))
-                || !Set.of("~~", "starts_with", "^@").contains(name)
+        if (!(condition instanceof Call(Builtin function, List<Scalar> operands, SqlType _))
+                || !Set.of("~~", "starts_with", "^@").contains(function.name())
                 || operands.size() != 2
                 || !isColumn(operands.getFirst())
                 || !(operands.getLast() instanceof Constant constant && constant.value() instanceof String text)) {
             return false;
         }
         Matcher pattern = PREFIX_PATTERN.matcher(text);
-        boolean isPattern = name.equals("~~") && pattern.matches();
+        boolean isPattern = function.isNamed("~~") && pattern.matches();
         String start = isPattern ? pattern.group(1).replaceAll("(?s)\\\\(.)", "$1") : text;
         limits.add(prefix -> Optional.of(KeyRange.startingWith(keyOf(prefix, start))));
         return !isPattern || pattern.group(2).equals("%");

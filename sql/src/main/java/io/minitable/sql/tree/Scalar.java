@@ -1,5 +1,7 @@
 package io.minitable.sql.tree;
 
+import io.minitable.sql.function.Builtin;
+import io.minitable.sql.function.Builtins;
 import io.minitable.sql.syntax.Frame;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
@@ -46,10 +48,21 @@ public sealed interface Scalar {
      * {@code is null}, {@code is distinct from}, {@code in} (value, candidates…), {@code case} (condition, result, …,
      * otherwise), {@code coalesce} and {@code array}.
      */
-    record Call(String name, List<Scalar> arguments, SqlType type) implements Scalar {
+    record Call(Builtin function, List<Scalar> arguments, SqlType type) implements Scalar {
+        /** A call of the overload that takes these arguments. */
+        public Call(String name, List<Scalar> arguments, SqlType type) {
+            this(Builtins.find(name, arguments), arguments, type);
+        }
+
+        public String name() {
+            return function.name();
+        }
+
         @Override
+        @SuppressWarnings("ReferenceEquality") // The list is the same if no argument has changed.
         public Call map(UnaryOperator<Scalar> mapper) {
-            return new Call(name, Mapping.all(arguments, mapper), type);
+            List<Scalar> mapped = Mapping.all(arguments, mapper);
+            return mapped == arguments ? this : new Call(name(), mapped, type);
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.minitable.vector.derive;
 import com.google.common.math.LongMath;
 import io.minitable.core.Micros;
 import io.minitable.engine.function.Regions;
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.Quotient;
 import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.tree.Scalar;
@@ -173,8 +174,8 @@ record Grain(long ancient, long modern, long modernFrom) {
 
     /** Whether it is {@code local - date_trunc(unit, local)}, which a zone's {@code date_trunc} takes from the instant. */
     private static boolean isExcessOverLocalUnit(Scalar instant, Scalar excess) {
-        return excess instanceof Call(String minus, List<Scalar> operands, var _)
-                && minus.equals("-")
+        return excess instanceof Call(Builtin minus, List<Scalar> operands, var _)
+                && minus.isNamed("-")
                 && operands.getFirst() instanceof Call local
                 && local.name().equals("to local")
                 && unlabelled(local.arguments().getFirst()).equals(unlabelled(instant))

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -52,29 +53,29 @@ final class LikePattern {
     }
 
     static Optional<LikePattern> of(Scalar expression) {
-        if (expression instanceof Call(String test, List<Scalar> operands, var _)
-                && test.equals(">")
+        if (expression instanceof Call(Builtin test, List<Scalar> operands, var _)
+                && test.isNamed(">")
                 && operands.getLast().equals(Scalars.integer(0))
-                && operands.getFirst() instanceof Call(String function, List<Scalar> arguments, var _)
-                && function.equals("strpos")
+                && operands.getFirst() instanceof Call(Builtin search, List<Scalar> arguments, var _)
+                && search.isNamed("strpos")
                 && arguments.getLast() instanceof Constant(String sought, var _)) {
             Constant pattern = Constant.text("%" + sought.replaceAll("[%_\\\\]", "\\\\$0") + "%");
             return of(new Call("~~", List.of(arguments.getFirst(), pattern), expression.type()));
         }
-        if (!(expression instanceof Call(String name, List<Scalar> arguments, var _)
-                && (name.equals("~~") || name.equals("~~*"))
+        if (!(expression instanceof Call(Builtin function, List<Scalar> arguments, var _)
+                && (function.isNamed("~~") || function.isNamed("~~*"))
                 && arguments.getLast() instanceof Constant(String pattern, var _))) {
             return Optional.empty();
         }
         Scalar text = arguments.getFirst();
-        boolean lowersText = name.equals("~~*");
+        boolean lowersText = function.isNamed("~~*");
         if (text instanceof Call lower && lower.name().equals("lower")) {
             text = lower.arguments().getFirst();
             lowersText = true;
         }
         boolean lowers = lowersText;
         return isColumn(text) && (!lowers || CharMatcher.ascii().matchesAllOf(pattern))
-                ? partsOf(bytesOf(name.equals("~~*") ? Ascii.toLowerCase(pattern) : pattern))
+                ? partsOf(bytesOf(function.isNamed("~~*") ? Ascii.toLowerCase(pattern) : pattern))
                         .map(parts -> new LikePattern(parts, lowers))
                 : Optional.empty();
     }

@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import io.minitable.core.KeyRange;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -130,12 +131,14 @@ final class GroupCache {
 
     /** A later round names the leading groups in the order of their ranks, which changes more often than the groups do. */
     private static Scalar withSortedLists(Scalar condition) {
-        if (condition instanceof Call(String name, List<Scalar> operands, SqlType type)
-                && name.equals("in")
+        if (condition instanceof Call(Builtin function, List<Scalar> operands, SqlType type)
+                && function.isNamed("in")
                 && operands.stream().skip(1).allMatch(Constant.class::isInstance)) {
             Stream<Scalar> sorted = operands.stream().skip(1).sorted(Comparator.comparingInt(Scalar::hashCode));
             return new Call(
-                    name, Stream.concat(Stream.of(operands.getFirst()), sorted).toList(), type);
+                    function.name(),
+                    Stream.concat(Stream.of(operands.getFirst()), sorted).toList(),
+                    type);
         }
         return condition instanceof Call ? condition.map(GroupCache::withSortedLists) : condition;
     }

@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import io.minitable.core.Micros;
 import io.minitable.engine.function.Regions;
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -109,8 +110,8 @@ final class TimeCompiler {
                     ? new Expression.Fixed(days * DAY + micros)
                     : null;
         }
-        if (interval instanceof Call(String name, List<Scalar> ends, var _)
-                && name.equals("-")
+        if (interval instanceof Call(Builtin function, List<Scalar> ends, var _)
+                && function.isNamed("-")
                 && ends.stream().allMatch(end -> isTimestamp(end.type()))) {
             return NumberCompiler.arithmetic(
                     Operator.SUBTRACT, compiler.number(ends.getFirst()), compiler.number(ends.getLast()), TIMESTAMPS);
