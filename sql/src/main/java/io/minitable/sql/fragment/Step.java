@@ -1,16 +1,20 @@
 package io.minitable.sql.fragment;
 
 import com.google.common.collect.Streams;
+import io.minitable.sql.emit.EngineValues;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What happens to the rows that passed a fragment's filter, before they are listed or aggregated. */
 public sealed interface Step {
@@ -79,6 +83,20 @@ public sealed interface Step {
                 return operands.size() == 2
                         ? new Key(operands.getFirst(), false)
                         : new Key(operands.getFirst().children().getFirst(), true);
+            }
+
+            /** Whether it matches the first cell of one of some rows, which are in the engine's forms. */
+            public Scalar isAmong(List<@Nullable Object[]> rows) {
+                List<Scalar> operands = new ArrayList<>(List.of(value));
+                rows.stream()
+                        .filter(row -> row[0] != null)
+                        .forEach(row -> operands.add(EngineValues.exactConstant(row[0], value.type())));
+                Scalar isListed = operands.size() == 1
+                        ? new Constant(false, SqlType.BOOLEAN)
+                        : new Call("in", operands, SqlType.BOOLEAN);
+                return matchesNull && operands.size() <= rows.size()
+                        ? Scalars.call("or", isListed, Scalars.call("is null", value))
+                        : isListed;
             }
 
             /** Whether the side's column matches. */

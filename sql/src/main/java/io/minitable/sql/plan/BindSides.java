@@ -7,13 +7,10 @@ import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Step;
-import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -118,24 +115,11 @@ public final class BindSides {
                             ? join.keys().get(i).value()
                             : EngineValues.exactConstant(rows.getFirst()[i], column.type()));
         }
-        join.keys().forEach(key -> add(new Step.Filter(isAmong(key, rows))));
+        join.keys().forEach(key -> add(new Step.Filter(key.isAmong(rows))));
         return true;
     }
 
     private static List<@Nullable Object> payload(@Nullable Object[] row, int keyCount) {
         return Arrays.asList(row).subList(keyCount, row.length);
-    }
-
-    private static Scalar isAmong(Step.Join.Key key, List<@Nullable Object[]> rows) {
-        List<Scalar> operands = new ArrayList<>(List.of(key.value()));
-        rows.stream()
-                .filter(row -> row[0] != null)
-                .forEach(row -> operands.add(
-                        EngineValues.exactConstant(row[0], key.value().type())));
-        Scalar isListed =
-                operands.size() == 1 ? new Constant(false, SqlType.BOOLEAN) : new Call("in", operands, SqlType.BOOLEAN);
-        return key.matchesNull() && operands.size() <= rows.size()
-                ? Scalars.call("or", isListed, Scalars.call("is null", key.value()))
-                : isListed;
     }
 }
