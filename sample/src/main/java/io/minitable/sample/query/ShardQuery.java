@@ -99,7 +99,8 @@ final class ShardQuery implements PageSource<ShardSession> {
                 results = engines.reuses() && !request.getNoReuse()
                         ? query.runWithReuse(
                                 fragment,
-                                HEAP_BYTES_PER_QUERY_BYTE * request.getQuery().getSerializedSize())
+                                HEAP_BYTES_PER_QUERY_BYTE * request.getQuery().getSerializedSize(),
+                                request.getSubscription())
                         : query.run(fragment);
                 return page(results, PAGE_BYTES);
             });

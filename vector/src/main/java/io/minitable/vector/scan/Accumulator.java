@@ -24,11 +24,11 @@ interface Accumulator {
     /** Adds each group of another, of the same class, to the group here that {@code into} has for it. */
     void merge(Accumulator other, int[] into);
 
-    /** The results of {@code count} groups, leaving out those in the bitmap {@code nulls}. */
-    BlockColumn column(int from, int count, long[] nulls);
+    /** The results of some groups, leaving out those whose places are in the bitmap {@code nulls}. */
+    BlockColumn column(int[] groups, long[] nulls);
 
     /** The memory that making such a column takes, if that is more than a few bytes for each group. */
-    default long columnBytes(int from, int count, long[] nulls) {
+    default long columnBytes(int[] groups, long[] nulls) {
         return 0;
     }
 

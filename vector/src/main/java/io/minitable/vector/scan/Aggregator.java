@@ -64,6 +64,7 @@ final class Aggregator implements Sink {
             batch.copy(rows, from, rows.batchEnd(from));
             grouping.assign(batch, all);
             groups.makeRoom();
+            groups.stamps().touch(all);
             if (removing) {
                 groups.shrink(all);
             }

@@ -160,8 +160,8 @@ final class CoMoments implements Accumulator {
     }
 
     @Override
-    public BlockColumn column(int from, int count, long[] nulls) {
-        return ResultColumns.floats(from, count, nulls, group -> Double.doubleToRawLongBits(result(group * STRIDE)));
+    public BlockColumn column(int[] groups, long[] nulls) {
+        return ResultColumns.floats(groups, nulls, group -> Double.doubleToRawLongBits(result(group * STRIDE)));
     }
 
     @Override

@@ -13,10 +13,10 @@ final class Counts implements Accumulator {
     }
 
     /** For each of some groups, its count less that in another. */
-    long[] less(@Nullable Counts other, int from, int count) {
-        long[] rest = Arrays.copyOfRange(counts, from, from + count);
-        for (int i = 0; other != null && i < count; i++) {
-            rest[i] -= other.counts[from + i];
+    long[] less(@Nullable Counts other, int[] groups) {
+        long[] rest = new long[groups.length];
+        for (int i = 0; i < groups.length; i++) {
+            rest[i] = counts[groups[i]] - (other == null ? 0 : other.counts[groups[i]]);
         }
         return rest;
     }
@@ -69,8 +69,8 @@ final class Counts implements Accumulator {
     }
 
     @Override
-    public BlockColumn column(int from, int count, long[] nulls) {
-        return ResultColumns.integers(from, count, nulls, this::get);
+    public BlockColumn column(int[] groups, long[] nulls) {
+        return ResultColumns.integers(groups, nulls, this::get);
     }
 
     @Override

@@ -98,10 +98,10 @@ final class Extremes implements Accumulator {
     }
 
     @Override
-    public BlockColumn column(int from, int count, long[] nulls) {
+    public BlockColumn column(int[] groups, long[] nulls) {
         return floats
-                ? ResultColumns.floats(from, count, nulls, group -> flipNegative(greatest[group] ^ flip))
-                : ResultColumns.integers(from, count, nulls, group -> greatest[group] ^ flip);
+                ? ResultColumns.floats(groups, nulls, group -> flipNegative(greatest[group] ^ flip))
+                : ResultColumns.integers(groups, nulls, group -> greatest[group] ^ flip);
     }
 
     @Override

@@ -92,8 +92,8 @@ final class FloatSums implements Accumulator {
     }
 
     @Override
-    public BlockColumn column(int from, int count, long[] nulls) {
-        return ResultColumns.floats(from, count, nulls, group -> Double.doubleToRawLongBits(total(group)));
+    public BlockColumn column(int[] groups, long[] nulls) {
+        return ResultColumns.floats(groups, nulls, group -> Double.doubleToRawLongBits(total(group)));
     }
 
     @Override

@@ -45,6 +45,7 @@ final class Groups {
     private final List<Accumulator> accumulators = new ArrayList<>();
     private final List<Result> results = new ArrayList<>();
     private final BitSet shrunk = new BitSet();
+    private final GroupStamps stamps = new GroupStamps();
     private int capacity;
     private boolean hasShrunk;
 
@@ -157,6 +158,16 @@ final class Groups {
         return new Grouping(compiler, keys, pools, table, expectedRows);
     }
 
+    /** Whatever changes the state of a kept group must touch it here. */
+    GroupStamps stamps() {
+        return stamps;
+    }
+
+    /** The state of a {@code VALUE_COUNTS}, by its position among the aggregates. */
+    ValueTallies tallies(int aggregate) {
+        return (ValueTallies) Objects.requireNonNull(results.get(aggregate).state);
+    }
+
     List<Lane> lanes() {
         return lanes;
     }
@@ -170,6 +181,7 @@ final class Groups {
     }
 
     void merge(Groups other) {
+        stamps.disown();
         int[] into = table.addAll(other.table);
         makeRoom();
         for (int i = 0; i < accumulators.size(); i++) {
@@ -274,7 +286,7 @@ final class Groups {
 
     /** Without the pools, which it may share. */
     long sizeBytes() {
-        long bytes = table.sizeBytes();
+        long bytes = table.sizeBytes() + stamps.sizeBytes();
         for (Accumulator accumulator : accumulators) {
             bytes += accumulator.sizeBytes();
         }
@@ -289,29 +301,40 @@ final class Groups {
     List<Frame> frames(MemoryBudget.Account memory) {
         List<Frame> frames = new ArrayList<>();
         for (int from = 0; from < table.size(); from += Block.MAX_ROWS) {
-            var source = new Range(from, Math.min(Block.MAX_ROWS, table.size() - from), memory);
-            long[] rows = keys.isEmpty()
-                    ? Bitmaps.all(1)
-                    : nonZero(lanes.getFirst().rows.less(null, from, source.count));
-            frames.add(new Frame(source, null, rows));
+            int first = from;
+            int[] groups = new int[Math.min(Block.MAX_ROWS, table.size() - from)];
+            Arrays.setAll(groups, i -> first + i);
+            frames.add(frame(groups, memory));
         }
         return frames;
     }
 
-    private final class Range implements Source {
-        private final int from;
-        private final int count;
+    /** Likewise for up to a block's worth of groups. It wants those that have rows. */
+    Frame frame(int[] groups, MemoryBudget.Account memory) {
+        return new Frame(
+                source(groups, memory),
+                null,
+                keys.isEmpty()
+                        ? Bitmaps.all(groups.length)
+                        : nonZero(lanes.getFirst().rows.less(null, groups)));
+    }
+
+    Source source(int[] groups, MemoryBudget.Account memory) {
+        return new Listed(groups, memory);
+    }
+
+    private final class Listed implements Source {
+        private final int[] groups;
         private final MemoryBudget.Account memory;
 
-        Range(int from, int count, MemoryBudget.Account memory) {
+        Listed(int[] groups, MemoryBudget.Account memory) {
             this.memory = memory;
-            this.from = from;
-            this.count = count;
+            this.groups = groups;
         }
 
         @Override
         public int rowCount() {
-            return count;
+            return groups.length;
         }
 
         @Override
@@ -324,23 +347,23 @@ final class Groups {
                 return Computed.of(key(position, nulls(rows, group -> table.isNull(group, position))));
             }
             Result result = results.get(position - keys.size());
-            long[] counts = result.lane.rows.less(result.input == null ? null : result.input.nulls, from, count);
+            long[] counts = result.lane.rows.less(result.input == null ? null : result.input.nulls, groups);
             if (result.state == null) {
-                return Computed.of(IntegerColumn.of(counts, null, count));
+                return Computed.of(IntegerColumn.of(counts, null, groups.length));
             }
-            long[] nulls = Bitmaps.all(count);
+            long[] nulls = Bitmaps.all(groups.length);
             long[] present = nonZero(counts);
             Arrays.setAll(nulls, word -> nulls[word] & ~(rows[word] & present[word]));
-            memory.add(result.state.columnBytes(from, count, nulls));
-            return Computed.of(result.state.column(from, count, nulls));
+            memory.add(result.state.columnBytes(groups, nulls));
+            return Computed.of(result.state.column(groups, nulls));
         }
 
         private long[] nulls(long[] wanted, IntPredicate isNull) {
-            long[] nulls = Bitmaps.all(count);
+            long[] nulls = Bitmaps.all(groups.length);
             for (int word = 0; word < nulls.length; word++) {
                 for (long left = wanted[word]; left != 0; left &= left - 1) {
                     int row = word * Long.SIZE + Long.numberOfTrailingZeros(left);
-                    nulls[word] ^= (isNull.test(from + row) ? 0L : 1L) << row;
+                    nulls[word] ^= (isNull.test(groups[row]) ? 0L : 1L) << row;
                 }
             }
             return nulls;
@@ -351,9 +374,9 @@ final class Groups {
             StringPool pool = pools.get(position);
 
             return switch (Domain.of(keys.get(position))) {
-                case INTEGER -> ResultColumns.integers(from, count, nulls, number);
-                case FLOAT -> ResultColumns.floats(from, count, nulls, number);
-                default -> new IndirectColumn(ResultColumns.integers(from, count, nulls, number), pool.strings());
+                case INTEGER -> ResultColumns.integers(groups, nulls, number);
+                case FLOAT -> ResultColumns.floats(groups, nulls, number);
+                default -> new IndirectColumn(ResultColumns.integers(groups, nulls, number), pool.strings());
             };
         }
     }

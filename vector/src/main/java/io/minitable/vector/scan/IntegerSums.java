@@ -98,8 +98,8 @@ final class IntegerSums implements Accumulator {
     }
 
     @Override
-    public BlockColumn column(int from, int count, long[] nulls) {
-        return ResultColumns.wideIntegers(from, count, nulls, sums, carries);
+    public BlockColumn column(int[] groups, long[] nulls) {
+        return ResultColumns.wideIntegers(groups, nulls, sums, carries);
     }
 
     @Override

@@ -6,46 +6,45 @@ import io.minitable.vector.block.ByteValues;
 import io.minitable.vector.block.FloatColumn;
 import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.PlainColumn;
-import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
-/** Makes the results of some groups into the columns of a source. A group in the bitmap {@code nulls} is not asked for. */
+/** Makes the results of some groups into the columns of a source. A group whose place is in the bitmap {@code nulls} is not asked for. */
 final class ResultColumns {
     private ResultColumns() {}
 
-    static IntegerColumn integers(int from, int count, long[] nulls, IntToLongFunction number) {
-        long[] numbers = new long[count];
-        for (int i = 0; i < count; i++) {
-            numbers[i] = Bitmaps.get(nulls, i) ? 0 : number.applyAsLong(from + i);
+    static IntegerColumn integers(int[] groups, long[] nulls, IntToLongFunction number) {
+        long[] numbers = new long[groups.length];
+        for (int i = 0; i < groups.length; i++) {
+            numbers[i] = Bitmaps.get(nulls, i) ? 0 : number.applyAsLong(groups[i]);
         }
-        return IntegerColumn.of(numbers, nulls, count);
+        return IntegerColumn.of(numbers, nulls, groups.length);
     }
 
     /** Of numbers in {@linkplain WideHalf halves}. */
-    static BlockColumn wideIntegers(int from, int count, long[] nulls, long[] lows, long[] highs) {
+    static BlockColumn wideIntegers(int[] groups, long[] nulls, long[] lows, long[] highs) {
         long any = 0;
-        for (int i = 0; i < count; i++) {
-            any |= Bitmaps.get(nulls, i) ? 0 : highs[from + i];
+        for (int i = 0; i < groups.length; i++) {
+            any |= Bitmaps.get(nulls, i) ? 0 : highs[groups[i]];
         }
         return any == 0
-                ? IntegerColumn.of(Arrays.copyOfRange(lows, from, from + count), nulls, count)
-                : strings(from, count, nulls, group -> WideHalf.cell(lows[group], highs[group]));
+                ? integers(groups, nulls, group -> lows[group])
+                : strings(groups, nulls, group -> WideHalf.cell(lows[group], highs[group]));
     }
 
-    static FloatColumn floats(int from, int count, long[] nulls, IntToLongFunction bits) {
-        double[] numbers = new double[count];
-        for (int i = 0; i < count; i++) {
-            numbers[i] = Bitmaps.get(nulls, i) ? 0 : Double.longBitsToDouble(bits.applyAsLong(from + i));
+    static FloatColumn floats(int[] groups, long[] nulls, IntToLongFunction bits) {
+        double[] numbers = new double[groups.length];
+        for (int i = 0; i < groups.length; i++) {
+            numbers[i] = Bitmaps.get(nulls, i) ? 0 : Double.longBitsToDouble(bits.applyAsLong(groups[i]));
         }
-        return FloatColumn.of(numbers, nulls, count, Double.BYTES);
+        return FloatColumn.of(numbers, nulls, groups.length, Double.BYTES);
     }
 
-    static PlainColumn strings(int from, int count, long[] nulls, IntFunction<byte[]> string) {
-        var strings = new ByteValues(count);
-        for (int i = 0; i < count; i++) {
+    static PlainColumn strings(int[] groups, long[] nulls, IntFunction<byte[]> string) {
+        var strings = new ByteValues(groups.length);
+        for (int i = 0; i < groups.length; i++) {
             if (!Bitmaps.get(nulls, i)) {
-                strings.set(i, string.apply(from + i));
+                strings.set(i, string.apply(groups[i]));
             }
         }
         return PlainColumn.of(strings, false);

@@ -31,17 +31,16 @@ public final class Results {
     /** The next rows, up to about a size. */
     public RowBatch next(int pageBytes) {
         List<ByteString> cells = new ArrayList<>();
-        int rowCount = 0;
+        var page = RowBatch.newBuilder().addAllTypes(types);
         for (long bytes = 0; bytes < pageBytes && pieces.hasNext(); ) {
             RowBatch piece = pieces.next();
             cells.add(piece.getCells());
-            rowCount += piece.getRowCount();
-            bytes += piece.getCells().size();
+            if (piece.hasChanges()) {
+                page.mergeChanges(piece.getChanges());
+            }
+            page.setRowCount(page.getRowCount() + piece.getRowCount());
+            bytes += piece.getCells().size() + piece.getChanges().getSerializedSize();
         }
-        return RowBatch.newBuilder()
-                .addAllTypes(types)
-                .setRowCount(rowCount)
-                .setCells(ByteString.copyFrom(cells))
-                .build();
+        return page.setCells(ByteString.copyFrom(cells)).build();
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.query.Requester;
+import io.minitable.protocol.Subscription;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
@@ -95,6 +96,11 @@ public final class ScanExecutor {
          * @param queryBytes about what the fragment takes in memory
          */
         public Results runWithReuse(Fragment fragment, long queryBytes) {
+            return runWithReuse(fragment, queryBytes, Subscription.getDefaultInstance());
+        }
+
+        /** As above, for a gateway that may want only what has changed. */
+        public Results runWithReuse(Fragment fragment, long queryBytes, Subscription subscription) {
             if (!fragment.aggregated()) {
                 return run(fragment);
             }
@@ -107,6 +113,10 @@ public final class ScanExecutor {
                 Groups earlier = kept.take(scan, fragment, view, window);
                 Groups groups = earlier == null ? aggregate(fragment) : earlier;
                 kept.keep(groups, view, window);
+                if (ChangedGroups.areWanted(subscription, groups)) {
+                    var changes = new ChangedGroups(fragment, groups, account, checkpoint);
+                    return new Results(fragment.results(), changes.since(subscription.getKnown()), earlier != null);
+                }
                 return results(fragment, groups, earlier != null);
             } finally {
                 claim.weigh(queryBytes, scan.spentNanos());

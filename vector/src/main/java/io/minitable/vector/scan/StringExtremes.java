@@ -85,16 +85,16 @@ final class StringExtremes implements Accumulator {
     }
 
     @Override
-    public BlockColumn column(int from, int count, long[] nulls) {
-        return ResultColumns.strings(from, count, nulls, group -> requireNonNull(best[group]));
+    public BlockColumn column(int[] groups, long[] nulls) {
+        return ResultColumns.strings(groups, nulls, group -> requireNonNull(best[group]));
     }
 
     /** The strings are copied into pages, and those into the column. */
     @Override
-    public long columnBytes(int from, int count, long[] nulls) {
+    public long columnBytes(int[] groups, long[] nulls) {
         long bytes = 0;
-        for (int i = 0; i < count; i++) {
-            bytes += Bitmaps.get(nulls, i) ? 0 : sizeOf(best[from + i]);
+        for (int i = 0; i < groups.length; i++) {
+            bytes += Bitmaps.get(nulls, i) ? 0 : sizeOf(best[groups[i]]);
         }
         return 2 * bytes;
     }

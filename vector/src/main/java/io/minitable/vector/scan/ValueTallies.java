@@ -43,6 +43,9 @@ final class ValueTallies implements Accumulator {
 
     private @Nullable Pending pending;
 
+    /** Null until a gateway has a copy of the pairs. */
+    private @Nullable PairLog log;
+
     @SuppressWarnings("ArrayRecordComponent")
     private record ByGroup(int[] starts, long[] values, int[] counts) {}
 
@@ -130,7 +133,35 @@ final class ValueTallies implements Accumulator {
             batch.values[i] = Domain.order(values[i]);
         }
         Arrays.fill(batch.counts, 0, rows.count(), sign);
+        if (log != null) {
+            log.append(rows.groups(), floats ? batch.values : values, sign, rows.count(), mostPairs());
+        }
         add(rows.groups(), floats ? batch.values : values, batch.counts, rows.count());
+    }
+
+    /** At least as many as there are. */
+    long mostPairs() {
+        return Math.min(rowCount, pairs.taken() + runBytes / Integer.BYTES);
+    }
+
+    /** The changes since the first call. */
+    PairLog log() {
+        log = log == null ? new PairLog() : log;
+        return log;
+    }
+
+    /** Null if the values are their own codes. */
+    @Nullable
+    Widener widener() {
+        return wideners == null ? null : wideners.get();
+    }
+
+    /** Gives all the pairs, in no order. */
+    void forEach(PairCounts.Batches batches) {
+        for (int group = 0; group < runs.length; group++) {
+            forEach(group, runs[group], batches);
+        }
+        pairs.forEach(batches);
     }
 
     private void countRows(long more) {
@@ -287,8 +318,12 @@ final class ValueTallies implements Accumulator {
     private void merge(int group, Run run) {
         if (runOf(group).covers(run)) {
             runOf(group).add(run);
-            return;
+        } else {
+            forEach(group, run, this::add);
         }
+    }
+
+    private void forEach(int group, Run run, PairCounts.Batches batches) {
         Pending batch = pending();
         for (int place = run.next(0); place < run.counts.length; place = run.next(place)) {
             int found = 0;
@@ -298,24 +333,25 @@ final class ValueTallies implements Accumulator {
                 found += Integer.signum(run.counts[place]);
             }
             Arrays.fill(batch.groups, 0, found, group);
-            add(batch.groups, batch.values, batch.counts, found);
+            batches.accept(batch.groups, batch.values, batch.counts, found);
         }
     }
 
     @Override
-    public BlockColumn column(int from, int count, long[] nulls) {
+    public BlockColumn column(int[] groups, long[] nulls) {
         ByGroup hashed = sorted();
-        Widener widener = wideners == null ? null : wideners.get();
-        return ResultColumns.strings(from, count, nulls, group -> encode(group, hashed, widener));
+        Widener widener = widener();
+        return ResultColumns.strings(groups, nulls, group -> encode(group, hashed, widener));
     }
 
     /** An entry is copied twice on its way into a column. */
     @Override
-    public long columnBytes(int from, int count, long[] nulls) {
+    public long columnBytes(int[] groups, long[] nulls) {
         int[] starts = sorted().starts;
         long entries = 0;
-        for (int group = from; group < from + count; group++) {
-            entries += Bitmaps.get(nulls, group - from)
+        for (int i = 0; i < groups.length; i++) {
+            int group = groups[i];
+            entries += Bitmaps.get(nulls, i)
                     ? 0
                     : starts[group + 1] - starts[group] + runOf(group).size();
         }
@@ -376,6 +412,9 @@ final class ValueTallies implements Accumulator {
 
     @Override
     public long sizeBytes() {
-        return pairs.sizeBytes() + runBytes + (long) (Long.BYTES + Integer.BYTES) * pairs.taken();
+        return pairs.sizeBytes()
+                + runBytes
+                + (long) (Long.BYTES + Integer.BYTES) * pairs.taken()
+                + (log == null ? 0 : log.sizeBytes());
     }
 }

@@ -66,8 +66,8 @@ final class WideExtremes implements Accumulator {
     }
 
     @Override
-    public BlockColumn column(int from, int count, long[] nulls) {
-        return ResultColumns.wideIntegers(from, count, nulls, lows, highs);
+    public BlockColumn column(int[] groups, long[] nulls) {
+        return ResultColumns.wideIntegers(groups, nulls, lows, highs);
     }
 
     @Override
