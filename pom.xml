@@ -399,7 +399,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx${test.heap} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-Xmx${test.heap} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-modules=jdk.incubator.vector</argLine>
           <!-- Tests start nodes with their own class path, so it has to be a plain one. -->
           <useManifestOnlyJar>false</useManifestOnlyJar>
           <!-- The longest tests, in acceptance.control, then start first, and not beside the shared cluster. -->

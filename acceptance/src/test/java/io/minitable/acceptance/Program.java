@@ -46,6 +46,9 @@ public record Program(Process process, Path outputFile) implements AutoCloseable
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Djava.io.tmpdir=" + folder,
                 "-Xmx1g"));
+        if (arguments.length > 0 && arguments[0].matches("node|bench-panels")) {
+            command.add("--add-modules=jdk.incubator.vector");
+        }
         command.addAll(javaOptions);
         command.add(LabMain.class.getName());
         command.addAll(List.of(arguments));
