@@ -1,0 +1,173 @@
+package io.minitable.vector.scan;
+
+import io.minitable.sql.fragment.Shape;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is kept for the {@linkplain Shape shapes} of recent queries, within a bound on its memory. Any thread may use it.
+ *
+ * <p>Entries differ a million times in size, and hardly in what they save. So those go first that save least for each byte.
+ */
+public final class ShapeCache<V> {
+    static final Duration IDLE_LIMIT = Duration.ofMinutes(15);
+
+    /** The windows that one form is kept for: the last hour, the last day, the day before it, and so on. */
+    private static final int MAX_WINDOWS = 16;
+
+    private static final int ENTRY_BYTES = 2048;
+    private static final long MINUTE_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /** A use this soon after another is taken for a further round of the same query. */
+    private static final long ROUND_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final long maxBytes;
+    private final Map<Key, List<Entry>> entries = new HashMap<>();
+    private long usedBytes;
+    private long evictions;
+    private long trimmedNanos = System.nanoTime();
+
+    private record Key(Object scope, Shape.Form form) {}
+
+    /** A value's place in the cache. One that has been evicted can still be used, but is not found again. */
+    public final class Entry {
+        private final Key key;
+        private final V value;
+        private volatile Shape shape;
+        private long sizeBytes;
+        private long buildNanos;
+        private long usedNanos;
+        private long countedNanos;
+        private int uses;
+        private boolean dropped;
+
+        private Entry(Key key, Shape shape, V value) {
+            this.key = key;
+            this.shape = shape;
+            this.value = value;
+        }
+
+        public V value() {
+            return value;
+        }
+
+        /** Notes its size, and what a query has spent on it. Every claim must be followed by this. */
+        public void weigh(long valueBytes, long spentNanos) {
+            synchronized (ShapeCache.this) {
+                long now = System.nanoTime();
+                if (uses == 0 || now - countedNanos > ROUND_NANOS) {
+                    uses++;
+                    countedNanos = now;
+                }
+                usedNanos = now;
+                buildNanos = Math.max(buildNanos, spentNanos);
+                usedBytes += dropped ? 0 : ENTRY_BYTES + valueBytes - sizeBytes;
+                sizeBytes = ENTRY_BYTES + valueBytes;
+                if (sizeBytes > maxBytes && !dropped) {
+                    drop(this);
+                } else if (usedBytes > maxBytes || now - trimmedNanos > MINUTE_NANOS) {
+                    trim(now);
+                }
+            }
+        }
+
+        /** Dashboards repeat about once a minute, so one that has been idle for several is likely closed. */
+        private double worth(long now) {
+            double idleMinutes = Math.max(1, (double) (now - usedNanos) / MINUTE_NANOS);
+            return Math.min(uses, 4) * (double) buildNanos / sizeBytes / Math.pow(idleMinutes, 4);
+        }
+    }
+
+    public ShapeCache(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /**
+     * The entry whose value is best moved to a shape, if any is near enough.
+     *
+     * @param scope what else must be equal, such as the keys that are read
+     */
+    public @Nullable Entry find(Object scope, Shape shape) {
+        return nearest(shape, windows(new Key(scope, shape.form())));
+    }
+
+    /** Finds that entry, or makes one. From now on it is taken to have this shape. */
+    public Entry claim(Object scope, Shape shape, Supplier<V> maker) {
+        var key = new Key(scope, shape.form());
+        // Comparing shapes may read their joins' sides, so it is done outside the lock for all but the newest entries.
+        List<Entry> seen = windows(key);
+        Entry entry = nearest(shape, seen);
+        synchronized (this) {
+            List<Entry> windows = entries.computeIfAbsent(key, _ -> new ArrayList<>());
+            if (entry == null || entry.dropped) {
+                entry = nearest(
+                        shape,
+                        windows.stream().filter(each -> !seen.contains(each)).toList());
+            }
+            entry = entry == null ? new Entry(key, shape, maker.get()) : entry;
+            entry.shape = shape;
+            windows.remove(entry);
+            windows.addFirst(entry);
+            if (windows.size() > MAX_WINDOWS) {
+                drop(windows.getLast());
+            }
+            return entry;
+        }
+    }
+
+    private synchronized List<Entry> windows(Key key) {
+        return List.copyOf(entries.getOrDefault(key, List.of()));
+    }
+
+    private @Nullable Entry nearest(Shape shape, List<Entry> windows) {
+        return shape.nearest(windows, entry -> entry.shape);
+    }
+
+    /** Leaves a tenth of the room free. Up to half goes first to the entries whose queries may have more rounds. */
+    private void trim(long now) {
+        trimmedNanos = now;
+        List<Entry> best = entries.values().stream()
+                .flatMap(List::stream)
+                .filter(entry -> entry.uses > 0)
+                .sorted(Comparator.comparingDouble(entry -> -entry.worth(now)))
+                .toList();
+        long room = usedBytes > maxBytes ? maxBytes - maxBytes / 10 : maxBytes;
+        List<Entry> rest = new ArrayList<>();
+        for (Entry entry : best) {
+            if (now - entry.usedNanos < ROUND_NANOS && room - entry.sizeBytes > maxBytes / 2) {
+                room -= entry.sizeBytes;
+            } else {
+                rest.add(entry);
+            }
+        }
+        for (Entry entry : rest) {
+            if (entry.sizeBytes <= room && now - entry.usedNanos < IDLE_LIMIT.toNanos()) {
+                room -= entry.sizeBytes;
+            } else {
+                drop(entry);
+            }
+        }
+    }
+
+    private void drop(Entry entry) {
+        entry.dropped = true;
+        usedBytes -= entry.sizeBytes;
+        evictions++;
+        entries.computeIfPresent(
+                entry.key, (_, windows) -> windows.remove(entry) && windows.isEmpty() ? null : windows);
+    }
+
+    public synchronized long sizeBytes() {
+        return usedBytes;
+    }
+
+    public synchronized long evictions() {
+        return evictions;
+    }
+}
