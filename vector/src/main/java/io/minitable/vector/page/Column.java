@@ -121,6 +121,28 @@ public record Column(
         return new Column(type, count, taken, takenNulls, takenHighs, dictionary);
     }
 
+    /**
+     * The same values as a type that is {@linkplain Encoding#areAlike alike}. If they are coded, it is by the given dictionary, to which
+     * their cells are added unless it is their own.
+     */
+    public Column as(SqlType alike, @Nullable Dictionary codes) {
+        if (codes == null || codes.equals(dictionary)) {
+            return alike.equals(type) ? this : new Column(alike, rowCount, values, nulls, highs, dictionary);
+        }
+        Dictionary own = requireNonNull(dictionary);
+        long[] recoded = new long[rowCount];
+        long[] translation = own.size() <= rowCount ? codes.addAll(own) : null;
+        for (int row = 0; row < rowCount; row++) {
+            if (translation != null && !isNull(row)) {
+                recoded[row] = translation[(int) values[row]];
+            } else if (!isNull(row)) {
+                byte[] cell = own.get((int) values[row]);
+                recoded[row] = codes.add(cell, 0, cell.length);
+            }
+        }
+        return new Column(alike, rowCount, recoded, nulls, null, codes);
+    }
+
     /** A copy in the form that a block would store, which is what expressions read. */
     public BlockColumn toBlockColumn() {
         long[] absent = nulls == null ? null : Arrays.copyOf(nulls, Bitmaps.words(rowCount));

@@ -90,6 +90,10 @@ public final class ColumnAppender {
         }
     }
 
+    public long sizeBytes() {
+        return (long) Long.BYTES * values.length + (dictionary == null ? 0 : dictionary.sizeBytes());
+    }
+
     /** The rows so far. More may be added afterwards, which does not change what this one shows. */
     public Column finish() {
         return new Column(type, rowCount, values, nulls, highs, dictionary);

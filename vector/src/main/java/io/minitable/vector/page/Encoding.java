@@ -20,4 +20,9 @@ public enum Encoding {
             default -> CODE;
         };
     }
+
+    /** Whether a number or a cell means the same in both types. */
+    public static boolean areAlike(SqlType one, SqlType other) {
+        return of(one) == of(other) && one.scale() == other.scale();
+    }
 }

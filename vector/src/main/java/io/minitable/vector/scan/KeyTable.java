@@ -1,0 +1,106 @@
+package io.minitable.vector.scan;
+
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.page.Column;
+import io.minitable.vector.page.Encoding;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers the distinct tuples of some {@link Column}s, as a {@link GroupTable} does. A key's codes must all be of one dictionary. */
+public final class KeyTable {
+    private final List<SqlType> types;
+
+    /** Where each key is in a tuple. The high half of a wide numeric follows the low one. */
+    private final int[] positions;
+
+    private final GroupTable table;
+
+    public KeyTable(List<SqlType> types) {
+        this.types = types;
+        this.positions = new int[types.size()];
+        int width = 0;
+        for (int key = 0; key < positions.length; key++) {
+            if (!canHold(types.get(key))) {
+                throw Domain.unsupported();
+            }
+            positions[key] = width;
+            width += Limits.isWide(types.get(key)) ? 2 : 1;
+        }
+        this.table = new GroupTable(width);
+    }
+
+    /** Whether equal values of the type have equal cells. A month equals 30 days, and an array may hold either zero. */
+    public static boolean canHold(SqlType type) {
+        return !type.is(PgType.INTERVAL) && !type.kind().isArray();
+    }
+
+    public int size() {
+        return table.size();
+    }
+
+    /** The number of each row's tuple, which is added if it is new. */
+    public int[] numbersOf(List<Column> keys, int rowCount) {
+        int[] numbers = new int[rowCount];
+        int[] found = new int[Math.min(rowCount, Selection.BATCH_ROWS)];
+        long[] tuples = new long[found.length * table.stride()];
+        var vector = new Vector();
+        for (int from = 0; from < rowCount && !keys.isEmpty(); from += found.length) {
+            int count = Math.min(found.length, rowCount - from);
+            Arrays.fill(tuples, 0);
+            for (int key = 0; key < positions.length; key++) {
+                Column column = keys.get(key);
+                load(vector, column, column.values(), from, count);
+                table.write(vector, positions[key], Encoding.of(types.get(key)) == Encoding.FLOAT, tuples);
+                if (Limits.isWide(types.get(key))) {
+                    load(vector, column, column.highs(), from, count);
+                    table.write(vector, positions[key] + 1, false, tuples);
+                }
+            }
+            table.findAll(tuples, count, found);
+            System.arraycopy(found, 0, numbers, from, count);
+        }
+        return numbers;
+    }
+
+    private static void load(Vector vector, Column column, long @Nullable [] numbers, int from, int count) {
+        vector.reset(count);
+        if (numbers == null) {
+            vector.fill(0);
+        } else {
+            System.arraycopy(numbers, from, vector.values, 0, count);
+        }
+        for (int i = 0; column.nulls() != null && i < count; i++) {
+            if (column.isNull(from + i)) {
+                vector.setNull(i);
+            }
+        }
+    }
+
+    /** One key of the tuples with these numbers. */
+    public Column key(int key, int[] numbers, @Nullable Dictionary dictionary) {
+        int position = positions[key];
+        boolean isWide = Limits.isWide(types.get(key));
+        long[] values = new long[numbers.length];
+        long[] nulls = null;
+        long[] highs = null;
+        for (int i = 0; i < numbers.length; i++) {
+            values[i] = table.key(numbers[i], position);
+            if (table.isNull(numbers[i], position)) {
+                nulls = nulls == null ? Bitmaps.none(numbers.length) : nulls;
+                Bitmaps.set(nulls, i);
+            } else if (isWide && table.key(numbers[i], position + 1) != 0) {
+                highs = highs == null ? new long[numbers.length] : highs;
+                highs[i] = table.key(numbers[i], position + 1);
+            }
+        }
+        return new Column(types.get(key), numbers.length, values, nulls, highs, dictionary);
+    }
+
+    public long sizeBytes() {
+        return table.sizeBytes();
+    }
+}
