@@ -94,6 +94,13 @@ groups:
         annotations:
           summary: Some files of the tablet store on {{ $labels.instance }} have not been verified for a week.
           description: Damage may gather unseen. Lower tablet.scrub_interval.
+      - alert: MinitableExpiryBehind
+        expr: minitable_tablet_expiry_lag_seconds > 6 * 3600
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: Rows on {{ $labels.instance }} outlive their ttl by hours.
+          description: Check the node's date. If it is right, raise ttl_every or tablet.sweep_bytes_per_second.
       - alert: MinitableAnswersOld
         expr: histogram_quantile(0.99, sum by (le) (rate(minitable_gateway_answer_age_seconds_bucket[5m]))) > 2.5
         for: 10m

@@ -9,6 +9,8 @@ import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
+import io.minitable.protocol.SweepRequest;
+import io.minitable.protocol.SweptPage;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Futures;
@@ -246,6 +248,14 @@ public final class Table {
                 response.hasResumeKey()
                         ? KeyRange.between(Key.from(response.getResumeKey()), keys.end())
                         : Optional.empty());
+    }
+
+    /**
+     * For gateways: has a tablet delete one page of rows. It waits while the server is busy with others, unless {@link #interruptedBy}.
+     * It keeps no order with this client's other writes.
+     */
+    public CompletableFuture<SweptPage> sweep(SweepRequest request) {
+        return session.sweep(request, deadline, check);
     }
 
     /** Makes any read of a tablet's leader, with the client's routing and retries. Cancelling it ends the retries. */

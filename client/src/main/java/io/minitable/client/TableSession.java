@@ -5,6 +5,8 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.StoredRow;
+import io.minitable.protocol.SweepRequest;
+import io.minitable.protocol.SweptPage;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
@@ -33,6 +35,7 @@ final class TableSession {
     private final WriteQueues queues;
     private final SendTurns turns;
     private final Servers servers;
+    private final Writer writer;
 
     TableSession(
             long tableId,
@@ -51,6 +54,7 @@ final class TableSession {
         this.queues = new WriteQueues(servers, routes, writer, turns);
         this.turns = turns;
         this.servers = servers;
+        this.writer = writer;
     }
 
     /** Takes note of the forces that the descriptor tells of. */
@@ -140,6 +144,12 @@ final class TableSession {
     CompletableFuture<Map<Key, StoredRow>> read(List<Key> keys, Table.RowSizes sizes) {
         return admission.read(() ->
                 environment.loop().submit(() -> new RowReads(routes, sizes, this::start).read(keys)));
+    }
+
+    CompletableFuture<SweptPage> sweep(SweepRequest request, WriteDeadline deadline, Runnable check) {
+        return admission.read(() -> environment
+                .loop()
+                .submit(() -> new SweepDelivery(servers, routes, writer, deadline, check, request).start()));
     }
 
     CompletableFuture<Optional<String>> knownLeader(KeyRange keys) {

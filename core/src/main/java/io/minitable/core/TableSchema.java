@@ -8,11 +8,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table's columns and primary key. It turns a row, a list of values in column order, into a {@link Key} and a
+ * A table's columns, primary key and expiry. It turns a row, a list of values in column order, into a {@link Key} and a
  * {@link RowValue}, checking every value on the way, and back.
  *
  * <p>A column's position never changes. One that is dropped stays in the list, and is always NULL.
@@ -38,10 +39,15 @@ public final class TableSchema {
     private final int lastDroppedCell;
 
     private final List<ColumnType> keyTypes;
+    private final @Nullable Expiry expiry;
     private final Map<String, Integer> positions = new HashMap<>();
 
     /** Makes a schema whose key is the columns at these positions, which become NOT NULL. */
     public TableSchema(List<Column> columns, List<Integer> keyColumns) {
+        this(columns, keyColumns, null);
+    }
+
+    public TableSchema(List<Column> columns, List<Integer> keyColumns, @Nullable Expiry expiry) {
         this(
                 0,
                 columns,
@@ -49,10 +55,13 @@ public final class TableSchema {
                 IntStream.range(0, columns.size())
                         .filter(i -> !keyColumns.contains(i))
                         .map(i -> columns.get(i).dropped() ? DROPPED : i)
-                        .toArray());
+                        .toArray(),
+                expiry);
     }
 
-    private TableSchema(long tableId, List<Column> columns, List<Integer> keyColumns, int[] cellColumns) {
+    private TableSchema(
+            long tableId, List<Column> columns, List<Integer> keyColumns, int[] cellColumns, @Nullable Expiry expiry) {
+        this.expiry = expiry;
         this.tableId = tableId;
         this.cellColumns = cellColumns;
         this.lastDroppedCell = IntStream.range(0, cellColumns.length)
@@ -77,6 +86,12 @@ public final class TableSchema {
         }
         if (keyColumns.size() + valueColumns.size() != columns.size()) {
             throw SqlState.DUPLICATE_COLUMN.error("a column appears twice in the primary key");
+        }
+        if (expiry != null && !Expiry.suits(columns.get(expiry.column()))) {
+            Column unfit = columns.get(expiry.column());
+            throw SqlState.DATATYPE_MISMATCH.error(
+                    "ttl_column \"" + unfit.name() + "\" has type " + unfit.type(),
+                    "Use a timestamptz, timestamp or date column.");
         }
         for (Column column : columns) {
             if (column.name().equals(COMMIT_TIMESTAMP) || positions.put(column.name(), positions.size()) != null) {
@@ -129,7 +144,7 @@ public final class TableSchema {
         return columns.get(keyColumns.getFirst()).hidden();
     }
 
-    /** The table as its users see it. It reads and writes the same bytes, but its positions are not the servers'. */
+    /** The columns as its users see them. It reads and writes the same bytes, but its positions are not the servers'. */
     public TableSchema withoutDropped() {
         List<Integer> live = liveColumns();
         return new TableSchema(
@@ -138,12 +153,13 @@ public final class TableSchema {
                 keyColumns.stream().map(live::indexOf).toList(),
                 IntStream.of(cellColumns)
                         .map(position -> position == DROPPED ? DROPPED : live.indexOf(position))
-                        .toArray());
+                        .toArray(),
+                null);
     }
 
     /** This schema, whose values only that table takes. */
     public TableSchema ofTable(long id) {
-        return new TableSchema(id, columns, keyColumns, cellColumns);
+        return new TableSchema(id, columns, keyColumns, cellColumns, expiry);
     }
 
     public long tableId() {
@@ -180,13 +196,21 @@ public final class TableSchema {
     public TableSchema withColumn(int position, Column changed) {
         List<Column> altered = new ArrayList<>(columns);
         altered.set(position, changed);
-        return new TableSchema(altered, keyColumns);
+        return new TableSchema(altered, keyColumns, expiry);
     }
 
     public TableSchema withColumn(Column added) {
         List<Column> extended = new ArrayList<>(columns);
         extended.add(added);
-        return new TableSchema(extended, keyColumns);
+        return new TableSchema(extended, keyColumns, expiry);
+    }
+
+    public Optional<Expiry> expiry() {
+        return Optional.ofNullable(expiry);
+    }
+
+    public TableSchema withExpiry(@Nullable Expiry rule) {
+        return new TableSchema(columns, keyColumns, rule);
     }
 
     /** The key with these values, in key order. */
@@ -351,6 +375,18 @@ public final class TableSchema {
             }
         }
         return Arrays.asList(row);
+    }
+
+    /** One value of a row, for less work than {@link #decode}. */
+    public @Nullable Object valueAt(int position, Key key, byte[] value) {
+        RowValue.Cursor cells = new RowValue.Cursor(value);
+        for (int cellColumn : cellColumns) {
+            cells.next();
+            if (cellColumn == position) {
+                return cells.value(columns.get(position));
+            }
+        }
+        return key.values(keyTypes).get(keyColumns.indexOf(position));
     }
 
     private static ByteString bounded(ByteString value) {

@@ -1,5 +1,6 @@
 package io.minitable.engine;
 
+import com.google.common.collect.Streams;
 import io.minitable.core.ArrayCells;
 import io.minitable.core.Cells;
 import io.minitable.core.Column;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -28,6 +30,7 @@ public final class RowLayout {
     private final Field[] keyFields;
     private final Field[] valueFields;
     private final boolean keepsKey;
+    private final @Nullable String numberColumn;
 
     /** A row is walked only as far as its last kept column. */
     private final int valueFieldsRead;
@@ -44,6 +47,12 @@ public final class RowLayout {
 
     /** A layout with the columns at the positions that {@code kept} accepts. */
     public RowLayout(TableSchema schema, IntPredicate kept) {
+        this(schema, kept, null);
+    }
+
+    /** The same, but a {@link #scan} has a last column of this name, which numbers each batch's rows from 0. */
+    public RowLayout(TableSchema schema, IntPredicate kept, @Nullable String numberColumn) {
+        this.numberColumn = numberColumn;
         this.schema = schema;
         this.keyFields = fields(schema, schema.keyColumns(), kept);
         this.valueFields = fields(schema, schema.valueColumns(), kept);
@@ -128,15 +137,15 @@ public final class RowLayout {
 
     /** The rows of some pieces, each of which gives batches from a {@link BatchBuilder}. */
     public RowScan scan(List<Supplier<Iterator<RowBatch>>> pieces) {
-        return new RowScan(withTimestamp(TableSchema.COMMIT_TIMESTAMP, Field::name), types(), pieces);
+        return new RowScan(scanColumns(TableSchema.COMMIT_TIMESTAMP, Field::name, numberColumn), types(), pieces);
     }
 
     private List<String> types() {
-        return withTimestamp("BIGINT", Field::type);
+        return scanColumns("BIGINT", Field::type, numberColumn == null ? null : "BIGINT");
     }
 
-    private List<String> withTimestamp(String first, Function<Field, String> ofField) {
-        return Stream.concat(Stream.of(first), keptFields().stream().map(ofField))
+    private List<String> scanColumns(String first, Function<Field, String> ofField, @Nullable String last) {
+        return Streams.concat(Stream.of(first), keptFields().stream().map(ofField), Stream.ofNullable(last))
                 .toList();
     }
 
@@ -144,11 +153,15 @@ public final class RowLayout {
     public final class BatchBuilder {
         private final RowBatchWriter batch = new RowBatchWriter(types());
         private int column;
+        private long rows;
         private final CellSink sink = (_, raw) -> batch.add(column++, raw);
 
         public void add(Key key, long commitTimestamp, byte[] value) {
             column = 0;
             writeCells(sink, key, commitTimestamp, value);
+            if (numberColumn != null) {
+                sink.addRaw(CellType.BIGINT, rows++);
+            }
         }
 
         public int sizeBytes() {

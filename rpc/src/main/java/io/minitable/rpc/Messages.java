@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.minitable.core.Cells;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Expiry;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -11,14 +12,18 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.ColumnDescriptor;
+import io.minitable.protocol.ExpiryRule;
 import io.minitable.protocol.Failure;
 import io.minitable.protocol.HashSpan;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TabletRoute;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** Converts the core values to messages and back. */
 public final class Messages {
@@ -51,15 +56,35 @@ public final class Messages {
     }
 
     public static SchemaDescriptor of(TableSchema schema) {
-        return SchemaDescriptor.newBuilder()
+        SchemaDescriptor.Builder message = SchemaDescriptor.newBuilder()
                 .addAllColumns(schema.columns().stream().map(Messages::of).toList())
-                .addAllKeyColumns(schema.keyColumns())
+                .addAllKeyColumns(schema.keyColumns());
+        schema.expiry().map(Messages::of).ifPresent(message::setExpiry);
+        return message.build();
+    }
+
+    public static ExpiryRule of(Expiry expiry) {
+        return ExpiryRule.newBuilder()
+                .setColumn(expiry.column())
+                .setMonths(expiry.months())
+                .setMicros(TimeUnit.MICROSECONDS.convert(expiry.time()))
+                .setEveryMicros(TimeUnit.MICROSECONDS.convert(expiry.every()))
                 .build();
+    }
+
+    private static Expiry expiry(ExpiryRule rule) {
+        return new Expiry(
+                rule.getColumn(),
+                rule.getMonths(),
+                Duration.of(rule.getMicros(), ChronoUnit.MICROS),
+                Duration.of(rule.getEveryMicros(), ChronoUnit.MICROS));
     }
 
     public static TableSchema schema(SchemaDescriptor schema) {
         return new TableSchema(
-                schema.getColumnsList().stream().map(Messages::column).toList(), schema.getKeyColumnsList());
+                schema.getColumnsList().stream().map(Messages::column).toList(),
+                schema.getKeyColumnsList(),
+                schema.hasExpiry() ? expiry(schema.getExpiry()) : null);
     }
 
     public static ColumnDescriptor of(Column column) {

@@ -44,6 +44,10 @@ import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
 import io.minitable.tablet.storage.Store;
 import io.minitable.tablet.storage.rocks.RocksStore;
+import io.minitable.tablet.sweep.DeleteService;
+import io.minitable.tablet.sweep.Expirer;
+import io.minitable.tablet.sweep.Filters;
+import io.minitable.tablet.sweep.Sweeper;
 import io.minitable.tablet.tail.TailService;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -111,7 +115,8 @@ public final class TabletRole implements Role {
                 new FileDisk(dataDir.resolve("log")),
                 store,
                 AsideFolder.at(dataDir.resolve("aside")),
-                DefaultEngine.in(workers, environment));
+                DefaultEngine.in(workers, environment),
+                Filters.in(workers));
         BackupService.start(environment, cluster, role.tablets());
         role.serveTails();
         TabletQueryService.start(environment, role.tablets(), workers, role.keeper::readsHang);
@@ -124,22 +129,31 @@ public final class TabletRole implements Role {
 
     /** Starts on any disk and store, such as their twins in memory, and without exact queries. */
     public static TabletRole start(Environment environment, Cluster cluster, Disk log, Store store, AsideFolder aside) {
-        return start(environment, cluster, log, store, aside, DefaultEngine.NONE);
+        return start(environment, cluster, log, store, aside, DefaultEngine.NONE, Filters.NONE);
     }
 
     private static TabletRole start(
-            Environment environment, Cluster cluster, Disk log, Store store, AsideFolder aside, DefaultEngine engine) {
+            Environment environment,
+            Cluster cluster,
+            Disk log,
+            Store store,
+            AsideFolder aside,
+            DefaultEngine engine,
+            Filters filters) {
         TabletSettings settings = TabletSettings.read(environment.settings());
         TabletRole role = new TabletRole(environment, cluster, log, store, aside, settings);
-        role.serve(cluster, settings, engine);
+        role.serve(cluster, settings, engine, filters);
         return role;
     }
 
-    private void serve(Cluster cluster, TabletSettings settings, DefaultEngine engine) {
+    private void serve(Cluster cluster, TabletSettings settings, DefaultEngine engine, Filters filters) {
         Loads loads = new Loads(environment, replicas, keeper.store(), settings.mergeBytes());
         new WriteService(environment, cluster, replicas, loads, engine, this::isDiskFull, settings.pendingWriteBytes())
                 .serve();
         new ReadService(environment, replicas).serve();
+        var sweeper = new Sweeper(environment);
+        new DeleteService(environment, clock, replicas, sweeper, filters).serve();
+        ticker.afterTick(new Expirer(environment, cluster, replicas, sweeper)::check);
         new PinService(environment, cluster.clock(), replicas).serve();
         new AdminService(environment, replicas, host, warmUp, abandonments, recollections, merger, keeper).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());

@@ -6,7 +6,7 @@
  * {@code query} see only committed history.
  *
  * <p>{@code pin} holds tablets at one timestamp for exact queries and for {@code backup}, and {@code tail} keeps the rows with the
- * largest numbers for the bounds of sums.
+ * largest numbers for the bounds of sums. {@code sweep} deletes expired rows, and those of large deletes.
  */
 @NullMarked
 package io.minitable.tablet;

@@ -107,6 +107,21 @@ class RestoreTest {
     }
 
     @Test
+    void aRestoredTableKeepsItsExpiry() throws Exception {
+        backup = folder.resolve("expiring");
+        cluster.execute(
+                "CREATE TABLE other (id int PRIMARY KEY, day date) WITH (ttl_column = 'day', ttl = '9 days', ttl_every = '1 s')",
+                "INSERT INTO other VALUES (1, current_date)",
+                "CALL minitable.backup('" + backup + "')",
+                "DROP TABLE other",
+                restore(),
+                "INSERT INTO other VALUES (2, current_date - 10)");
+
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> cluster.value("SELECT sum(id) FROM other").equals("1"));
+    }
+
+    @Test
     void aDroppedTableIsRestoredByNameBesideOthers() throws Exception {
         cluster.execute("CREATE TABLE other (id int PRIMARY KEY)");
         refuses("55000", restore());

@@ -10,6 +10,7 @@ import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
+import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -149,7 +150,7 @@ final class CatalogWaits {
             return Operation.done();
         }
         long version = alteredVersions.of(requestId, table.get().descriptor()::getAlteredVersion);
-        boolean bindsWrites = bindsOlderWriters(change);
+        boolean bindsWrites = bindsOlderWriters(change) || mayEndExpiry(change);
         Optional<String> obstacle = term.directory().table(table.get().id()).orElseThrow().tablets().stream()
                 .map(TabletEntry::getTablet)
                 .filter(tablet -> !tablet.getFrozen()
@@ -164,7 +165,7 @@ final class CatalogWaits {
         if (obstacle.isPresent() && bindsWrites) {
             throw SqlState.OUTCOME_UNKNOWN.error(
                     "the columns were changed, but " + obstacle.get(),
-                    "Until it has, it may go by the old columns and defaults for Java clients that opened the table before.");
+                    "Until it has, it may go by the old ttl, and by the old columns and defaults for Java clients that opened the table before.");
         }
         return Operation.done(obstacle.orElse(""));
     }
@@ -184,6 +185,14 @@ final class CatalogWaits {
             ColumnDescriptor is = after.get(position);
             return is.getDropped() != was.getDropped() || !is.getDefaultSql().equals(was.getDefaultSql());
         });
+    }
+
+    /** Whether tablets must stop deleting rows by the rule that the table had. */
+    private static boolean mayEndExpiry(AlterTable change) {
+        SchemaDescriptor before = change.getBefore();
+        return before.equals(change.getAfter())
+                || (before.hasExpiry()
+                        && !before.getExpiry().equals(change.getAfter().getExpiry()));
     }
 
     private OperationResponse awaitTablets(long requestId, CatalogChange change, long tableId) {

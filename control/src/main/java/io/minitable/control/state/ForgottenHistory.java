@@ -2,6 +2,7 @@ package io.minitable.control.state;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Expiry;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ColumnDescriptor;
@@ -255,6 +256,13 @@ final class ForgottenHistory {
             for (String name = "_column_" + (position + 1); !names.add(column.getName()); name += "_") {
                 column.setFirstName(Alterations.firstName(column.build())).setName(name);
             }
+        }
+        SchemaDescriptor newer = (isNewer ? remembered : present).getSchema();
+        schema.clearExpiry();
+        if (newer.hasExpiry()
+                && Expiry.suits(
+                        Messages.column(schema.getColumns(newer.getExpiry().getColumn())))) {
+            schema.setExpiry(newer.getExpiry());
         }
         Set<Long> abandoned = new LinkedHashSet<>(present.getAbandonedTabletIdsList());
         abandoned.addAll(remembered.getAbandonedTabletIdsList());

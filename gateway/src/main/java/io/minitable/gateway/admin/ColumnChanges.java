@@ -42,7 +42,9 @@ final class ColumnChanges {
             case Statement.DropColumn drop ->
                 drop.ifExists() && !schema.hasColumn(drop.column())
                         ? skip(schema, drop.column(), "does not exist")
-                        : dropped(schema, schema.positionOf(drop.column()));
+                        : dropped(withoutExpiryBy(schema, drop), schema.positionOf(drop.column()));
+            case Statement.SetOptions set -> ExpiryOptions.set(schema, set.options());
+            case Statement.ResetOptions reset -> ExpiryOptions.reset(schema, reset.names());
             case Statement.RenameColumn rename -> {
                 if (schema.hasColumn(rename.column()) && schema.hasColumn(rename.newName())) {
                     throw SqlState.DUPLICATE_COLUMN.error("column \"" + rename.newName() + "\" already exists");
@@ -70,6 +72,21 @@ final class ColumnChanges {
             throw Errors.unsupported("altering the hidden column \"" + name + "\"");
         }
         return schema.withColumn(position, change.apply(schema.columns().get(position)));
+    }
+
+    private TableSchema withoutExpiryBy(TableSchema schema, Statement.DropColumn drop) {
+        if (schema.expiry()
+                .filter(rule -> rule.column() == schema.positionOf(drop.column()))
+                .isEmpty()) {
+            return schema;
+        }
+        if (!drop.cascade()) {
+            throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
+                    "cannot drop column \"" + drop.column() + "\" because it is the table's ttl_column",
+                    "SET another ttl_column or RESET (ttl) first, or use CASCADE to end the expiry too.");
+        }
+        context.session().notice("drop cascades to the table's ttl: its rows no longer expire");
+        return schema.withExpiry(null);
     }
 
     private static TableSchema dropped(TableSchema schema, int position) {

@@ -75,9 +75,13 @@ public final class Definitions {
 
     private void create(Statement.CreateTable create) {
         String name = StatementContext.userTable(create.table());
-        TableSchema schema = schemaOf(create);
+        TableSchema schema = ExpiryOptions.set(
+                schemaOf(create),
+                create.options().stream().filter(option -> !isSplits(option)).toList());
         Map<String, List<Key>> splits = new HashMap<>();
-        create.options().forEach(option -> splits.put(option.name(), splitKeys(option, schema)));
+        create.options().stream()
+                .filter(Definitions::isSplits)
+                .forEach(option -> splits.put(option.name(), splitKeys(option, schema)));
         Supplier<CompletableFuture<String>> creation = () -> controllers.createTable(
                 name,
                 schema,
@@ -99,13 +103,13 @@ public final class Definitions {
                 : TableSchema.of(columns, create.primaryKey().toArray(String[]::new));
     }
 
+    private static boolean isSplits(Statement.TableOption option) {
+        return List.of(TABLET_SPLITS, SHARD_SPLITS).contains(option.name());
+    }
+
     /** The option's value is an array of values of the key's first column. */
     private List<Key> splitKeys(Statement.TableOption option, TableSchema schema) {
-        if (!List.of(TABLET_SPLITS, SHARD_SPLITS).contains(option.name())) {
-            throw SqlState.INVALID_PARAMETER_VALUE.error(
-                    "unrecognized parameter \"" + option.name() + "\"",
-                    "A table takes " + TABLET_SPLITS + " and " + SHARD_SPLITS + ".");
-        }
+
         PgType type = PgType.of(schema.keyTypes().getFirst()).array();
         List<?> values = (List<?>) TextValues.parse(
                 type, option.value(), context.session().settings().zone());

@@ -2,6 +2,7 @@ package io.minitable.gateway.catalog;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.gateway.admin.ExpiryOptions;
 import io.minitable.gateway.statement.TableOids;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A user's table or view, or a system table, as the catalogs list it.
  *
  * @param key the positions of the primary key's columns; none for a view, a system table or a table that was made without one
+ * @param options each as {@code name=value}
  * @param viewSql the query of a user's view
  */
 record Listed(
@@ -29,6 +31,7 @@ record Listed(
         String name,
         List<Attribute> attributes,
         List<Integer> key,
+        List<String> options,
         @Nullable String viewSql) {
     private static final long FIRST_SYSTEM_OID = 12_000;
 
@@ -70,6 +73,7 @@ record Listed(
                 table.name().name(),
                 attributes,
                 List.of(),
+                List.of(),
                 null);
     }
 
@@ -96,6 +100,9 @@ record Listed(
                         : table.schema().keyColumns().stream()
                                 .map(visible::indexOf)
                                 .toList(),
+                ExpiryOptions.of(table.schema()).entrySet().stream()
+                        .map(option -> option.getKey() + "=" + option.getValue())
+                        .toList(),
                 null);
     }
 
@@ -120,6 +127,7 @@ record Listed(
                 Schema.PUBLIC,
                 view.getName(),
                 attributes,
+                List.of(),
                 List.of(),
                 renames + view.getSql() + ";");
     }

@@ -17,12 +17,12 @@ final class PgRelations {
 
     static final List<SystemTable> TABLES = List.of(
             table("pg_class", """
-          oid oid, relname name, relnamespace oid, relkind char, relam oid, relnatts int2, relhasindex bool,
+          oid oid, relname name, relnamespace oid, relkind char, relam oid, relnatts int2, relhasindex bool, reloptions _text,
           reltype oid=0, reloftype oid=0, relowner oid=10, relfilenode oid=0, reltablespace oid=0, relpages int4=0,
           reltuples float4=-1, relallvisible int4=0, reltoastrelid oid=0, relisshared bool=f, relpersistence char=p,
           relchecks int2=0, relhasrules bool=f, relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f,
           relforcerowsecurity bool=f, relispopulated bool=t, relreplident char=d, relispartition bool=f, relacl _text,
-          reloptions _text, relpartbound text""", view -> SessionView.rowsFor(view.listed(), PgRelations::addClasses)),
+                    relpartbound text""", view -> SessionView.rowsFor(view.listed(), PgRelations::addClasses)),
             table("pg_attribute", """
           attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attnotnull bool,
           atthasdef bool, attstorage char, attstattarget int4=-1, attndims int4=0, attcompression char=,
@@ -108,7 +108,8 @@ final class PgRelations {
                 stored ? "r" : "v",
                 stored ? HEAP_METHOD : 0,
                 (short) table.attributes().size(),
-                table.hasKey()));
+                table.hasKey(),
+                table.options().isEmpty() ? null : table.options()));
         if (table.hasKey()) {
             rows.add(row(
                     table.indexOid(),

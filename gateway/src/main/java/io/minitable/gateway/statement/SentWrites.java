@@ -56,7 +56,7 @@ public final class SentWrites {
     /** 0 for none. */
     private long receipt;
 
-    /** When the receipt came from another session, if it did and has not passed. */
+    /** Since when the receipt has had to be waited out, as one from another session has, unless it has passed. */
     private OptionalLong handedOverNanos = OptionalLong.empty();
 
     SentWrites(ClusterClock clock) {
@@ -76,6 +76,13 @@ public final class SentWrites {
         batches.add(new Batch(table, writes.stream().map(Write::key).toList(), results));
         isLeaseUsed = true;
         return results;
+    }
+
+    /** Notes that writes to keys that are not known here may still take effect. The session's next statement waits out their deadline. */
+    public void addUnknown() {
+        receipt = Math.max(receipt, lease.end());
+        lease = new WriteLease(clock);
+        handedOverNanos = OptionalLong.of(System.nanoTime());
     }
 
     /**

@@ -15,6 +15,7 @@ import io.minitable.query.execute.RowExpressions;
 import io.minitable.sql.bind.BoundWrite;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
@@ -101,6 +102,14 @@ final class RowRule {
     /** Scans the table for the rows that meet the condition. */
     void scan(StatementContext context, Consumer<Change> sink) {
         try (Rows rows = Expressions.select(context, write, write.target(), condition, outputs)) {
+            changes(rows, sink);
+        }
+    }
+
+    /** The same, but it stops at so many rows. */
+    void scan(StatementContext context, long limit, Consumer<Change> sink) {
+        Relation first = new Relation.Limit(new Relation.Filter(write.target(), condition), limit, 0);
+        try (Rows rows = Expressions.select(context, write, first, Scalar.Constant.TRUE, outputs)) {
             changes(rows, sink);
         }
     }

@@ -110,7 +110,14 @@ public final class Writes {
         // A row that was read by its key need not be tested for that key.
         var rule = new RowRule(write, byKeys ? picked.residual() : List.of(condition), assignments, List.of());
         var fromRows = new RowChanges(context, context.source(write.table()), rule);
+        Optional<SweptDelete> sweep = byKeys || mustScan ? Optional.empty() : SweptDelete.of(context, write, fromRows);
         try (Spool changes = Spool.of(context)) {
+            if (sweep.isPresent()) {
+                rule.scan(context, Spool.BATCH_ROWS, changes::add);
+                return changes.count() < Spool.BATCH_ROWS
+                        ? send(changes, fromRows)
+                        : sweep.get().run();
+            }
             if (!byKeys) {
                 rule.scan(context, changes::add);
                 changes.interleave();

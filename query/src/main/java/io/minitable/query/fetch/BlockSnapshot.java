@@ -1,6 +1,7 @@
 package io.minitable.query.fetch;
 
 import io.minitable.client.Table;
+import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import java.time.Duration;
@@ -38,6 +39,11 @@ public final class BlockSnapshot implements AutoCloseable {
     /** A statement's was taken at the session's {@code read_at}, if that is set. A block's gives way to that. */
     boolean isOfStatement() {
         return isOfStatement;
+    }
+
+    /** The ranges, cut where the tablets meet that a statement's snapshot has pinned. */
+    public List<Snapshot.Piece> pieces(long tableId, List<KeyRange> ranges) {
+        return parts.getFirst().pieces(tableId, ranges);
     }
 
     public boolean hasBegun() {

@@ -8,6 +8,8 @@ import io.minitable.protocol.PinRequest;
 import io.minitable.protocol.PinResponse;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
+import io.minitable.protocol.SweepRequest;
+import io.minitable.protocol.SweepResponse;
 import io.minitable.protocol.TabletVersion;
 import io.minitable.protocol.VersionRequest;
 import io.minitable.protocol.WriteRequest;
@@ -25,6 +27,9 @@ public final class TabletMethods {
             Method.live("tablet.version", VersionRequest.parser(), TabletVersion.parser());
     public static final Method<ScanRequest, ScanResponse> SCAN =
             Method.bulk("tablet.scan", ScanRequest.parser(), ScanResponse.parser());
+
+    public static final Method<SweepRequest, SweepResponse> SWEEP =
+            Method.bulk("tablet.sweep", SweepRequest.parser(), SweepResponse.parser());
 
     public static final Method<PinRequest, PinResponse> PIN =
             Method.live("tablet.pin", PinRequest.parser(), PinResponse.parser());

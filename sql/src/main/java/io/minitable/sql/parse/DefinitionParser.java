@@ -23,8 +23,10 @@ import io.minitable.sql.syntax.Statement.DropView;
 import io.minitable.sql.syntax.Statement.GrantRole;
 import io.minitable.sql.syntax.Statement.Rename;
 import io.minitable.sql.syntax.Statement.RenameColumn;
+import io.minitable.sql.syntax.Statement.ResetOptions;
 import io.minitable.sql.syntax.Statement.RoleOptions;
 import io.minitable.sql.syntax.Statement.SetDefault;
+import io.minitable.sql.syntax.Statement.SetOptions;
 import io.minitable.sql.syntax.Statement.SetRoleSetting;
 import io.minitable.sql.syntax.Statement.SetSetting;
 import io.minitable.sql.syntax.Statement.TableOption;
@@ -133,6 +135,13 @@ final class DefinitionParser {
             tokens.refuse("ALTER TABLE ALTER", "constraint");
             tokens.accept("column");
             return alterColumn(tokens.identifier());
+        } else if (tokens.accept("set")) {
+            if (!tokens.at("(")) {
+                throw unsupported("ALTER TABLE SET");
+            }
+            return new SetOptions(tokens.parenthesizedList(this::tableOption));
+        } else if (tokens.accept("reset")) {
+            return new ResetOptions(tokens.parenthesizedList(tokens::identifier));
         } else if (!tokens.accept("add")) {
             throw unsupported("ALTER TABLE");
         }

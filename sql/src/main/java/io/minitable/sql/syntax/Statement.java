@@ -112,6 +112,11 @@ public sealed interface Statement
 
     record DropNotNull(String column) implements Alteration {}
 
+    /** {@code SET (name = value, …)}. */
+    record SetOptions(List<TableOption> options) implements Alteration {}
+
+    record ResetOptions(List<String> names) implements Alteration {}
+
     /** {@code ALTER TABLE} renames a table or a view, and {@code ALTER VIEW} only a view. */
     record Rename(Name relation, boolean ifExists, String newName, boolean viewOnly) implements Definition {}
 

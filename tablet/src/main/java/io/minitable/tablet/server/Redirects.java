@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Tells a client that asked the wrong replica what this node knows. */
-final class Redirects {
+public final class Redirects {
     private static final int MAX_ROUTES = 16;
 
     private Redirects() {}
@@ -19,7 +19,7 @@ final class Redirects {
         return new KeyRange(Collections.min(keys), Collections.max(keys).successor());
     }
 
-    static Redirect to(Replicas replicas, long tableId, long tabletId, KeyRange keys) {
+    public static Redirect to(Replicas replicas, long tableId, long tabletId, KeyRange keys) {
         return Redirect.newBuilder()
                 .addAllRoutes(
                         Stream.concat(Stream.ofNullable(replicas.serving(tabletId)), replicas.serving(tableId, keys))

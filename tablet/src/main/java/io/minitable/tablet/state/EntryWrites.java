@@ -11,6 +11,7 @@ import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.UnfinishedWrites;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.Messages;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.StoredRow;
 import java.util.ArrayList;
@@ -91,6 +92,9 @@ final class EntryWrites {
     }
 
     WriteResult apply(WriteRequest write) {
+        if (write.hasSweptKeys() && !range.encloses(Messages.range(write.getSweptKeys()))) {
+            return new WriteResult.Elsewhere();
+        }
         List<Key> keys = new ArrayList<>(write.getMutationsCount());
         for (Mutation mutation : write.getMutationsList()) {
             keys.add(Key.from(mutation.getKey()));

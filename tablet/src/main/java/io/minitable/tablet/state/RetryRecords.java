@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -128,6 +129,15 @@ final class RetryRecords {
             }
         }
         return Map.of();
+    }
+
+    OptionalInt appliedCount(WriteRequest write) {
+        return client(write).getRequestsList().stream()
+                .filter(request -> request.getSequence() == write.getSequence())
+                .mapToInt(request -> (int) results(request).values().stream()
+                        .filter(result -> result > 0)
+                        .count())
+                .findAny();
     }
 
     private static Map<Integer, Long> results(Request request) {

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -165,7 +166,12 @@ public final class Tablet {
         List<WriteResult> results = new ArrayList<>(command.getWritesCount());
         MinitableException refusal = command.getWritesCount() == 0 ? null : refusalOfWrites();
         for (WriteRequest write : command.getWritesList()) {
-            results.add(refusal == null ? writes.apply(write) : new WriteResult.Refused(refusal));
+            if (write.hasExpiredBy() && !LoggedExpiry.allows(record, write.getExpiredBy())) {
+                results.add(new WriteResult.Refused(
+                        SqlState.NOT_IN_PREREQUISITE_STATE.error("the table's ttl has changed")));
+            } else {
+                results.add(refusal == null ? writes.apply(write) : new WriteResult.Refused(refusal));
+            }
         }
         if (unchangedSince == 0 || !writes.changes().isEmpty()) {
             unchangedSince = writes.last();
@@ -182,7 +188,10 @@ public final class Tablet {
         boolean altered =
                 command.getColumns().getCatalogVersion() > record.getColumns().getCatalogVersion();
         if (altered) {
-            record = record.toBuilder().setColumns(command.getColumns()).build();
+            record = LoggedExpiry.withColumns(record, command.getColumns());
+        }
+        if (command.hasExpiryMark()) {
+            record = record.toBuilder().setExpiryMark(command.getExpiryMark()).build();
         }
 
         if (TableFences.areChangedBy(command)) {
@@ -194,6 +203,7 @@ public final class Tablet {
         boolean recordChanged = branched
                 || firstWritten
                 || altered
+                || command.hasExpiryMark()
                 || TableFences.areChangedBy(command)
                 || command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;
         new ChangeWriter(store, before, stored, tail, watcher).write(writes, batch -> {
@@ -469,6 +479,11 @@ public final class Tablet {
                 .clearInherited()
                 .addAllInherited(lineage.getInheritedList())
                 .build();
+    }
+
+    /** How many mutations were applied under the request's client id and sequence, if that is still remembered. */
+    public OptionalInt appliedCount(WriteRequest write) {
+        return retries.appliedCount(write);
     }
 
     /** What its retry records take in a message. */

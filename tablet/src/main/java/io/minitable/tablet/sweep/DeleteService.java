@@ -1,0 +1,162 @@
+package io.minitable.tablet.sweep;
+
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.SweepRequest;
+import io.minitable.protocol.SweepResponse;
+import io.minitable.protocol.SweptPage;
+import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.NotLeaderException;
+import io.minitable.rpc.cluster.ClusterClock;
+import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.tablet.api.StoredRow;
+import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.replica.Replica;
+import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.server.Redirects;
+import io.minitable.tablet.state.Overrun;
+import io.minitable.tablet.state.WriteResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Deletes the pages of large {@code DELETE}s for gateways. The statement's count must be exact though answers get lost, so a page goes
+ * into the log under the gateway's client id and sequence. An attempt that finds them used answers with the count of the one that did so.
+ */
+public final class DeleteService {
+    private final Environment environment;
+    private final ClusterClock clock;
+    private final Replicas replicas;
+    private final Sweeper sweeper;
+    private final Filters filters;
+
+    public DeleteService(
+            Environment environment, ClusterClock clock, Replicas replicas, Sweeper sweeper, Filters filters) {
+        this.environment = environment;
+        this.clock = clock;
+        this.replicas = replicas;
+        this.sweeper = sweeper;
+        this.filters = filters;
+    }
+
+    public void serve() {
+        environment.rpc().serve(TabletMethods.SWEEP, this::sweep);
+    }
+
+    private CompletableFuture<SweepResponse> sweep(SweepRequest request) {
+        WriteRequest write = request.getWrite();
+        Overrun.requirePlausible(Overrun.carriedBy(write), clock);
+        Replica replica = replicas.serving(write.getTabletId());
+        if (replica == null || replica.tableId() != write.getTableId() || !replica.leading()) {
+            return CompletableFuture.completedFuture(redirect(request));
+        }
+        if (write.getFirstSentTimestamp() == 0) {
+            return CompletableFuture.completedFuture(tooOld(replica));
+        }
+        if (replica.tablet().appliedCount(write).isPresent()) {
+            return CompletableFuture.completedFuture(repeated(request, replica));
+        }
+        if (sweeper.isBusy()) {
+            return CompletableFuture.completedFuture(SweepResponse.newBuilder()
+                    .setBusy(Empty.getDefaultInstance())
+                    .build());
+        }
+        // Two attempts may pick different rows, so neither may pass for a retry of the other.
+        WriteRequest envelope = write.toBuilder()
+                .clearMutations()
+                .setFingerprint(environment.entropy())
+                .build();
+        return sweeper.sweepPage(
+                        replica,
+                        () -> view(request, replica),
+                        Messages.range(request.getKeys()),
+                        request.getPageRows(),
+                        rows -> passing(request, rows),
+                        envelope)
+                .thenApply(swept -> answer(request, replica, swept))
+                .exceptionally(failure -> {
+                    MinitableException error = MinitableException.from(failure);
+                    if (error instanceof NotLeaderException) {
+                        return redirect(request);
+                    }
+                    throw error;
+                });
+    }
+
+    /** A pin ends with its server's process. A statement that has deleted half its rows is better finished without it than failed. */
+    private TabletView view(SweepRequest request, Replica replica) {
+        try {
+            return replicas.pinnedView(request.getPin());
+        } catch (MinitableException _) {
+            return replica.view();
+        }
+    }
+
+    private List<StoredRow> passing(SweepRequest request, List<StoredRow> rows) {
+        List<Scalar> conditions = Fragments.decode(request.getQuery()).filter();
+        return conditions.isEmpty() ? rows : filters.passing(Messages.schema(request.getSchema()), conditions, rows);
+    }
+
+    private SweepResponse answer(SweepRequest request, Replica replica, Sweeper.Swept swept) {
+        return switch (swept.result()) {
+            case WriteResult.Committed _ -> {
+                SweptPage.Builder page = SweptPage.newBuilder()
+                        .setDeletedRows(swept.deletedRows())
+                        .addAllChangedKeys(swept.spared())
+                        .setPageRows(swept.page().nextRows())
+                        .setTimestamp(replica.last());
+                Messages.range(request.getKeys())
+                        .after(swept.page().keys())
+                        .map(Messages::of)
+                        .ifPresent(page::setRest);
+                yield SweepResponse.newBuilder().setPage(page).build();
+            }
+            case WriteResult.SequenceTaken _ -> repeated(request, replica);
+            case WriteResult.TooOld _ -> tooOld(replica);
+            case WriteResult.Late late ->
+                SweepResponse.newBuilder().setLateAt(late.nowMicros()).build();
+            case WriteResult.Elsewhere _ -> redirect(request);
+            case WriteResult.Refused refused -> throw refused.error();
+            case WriteResult.TooEarly _, WriteResult.LeftOut _ ->
+                throw new IllegalStateException("a page was answered with " + swept.result());
+        };
+    }
+
+    /** The tablet remembers the earlier attempt's count, but not its keys. So the next page covers them again, and finds what is left. */
+    private static SweepResponse repeated(SweepRequest request, Replica replica) {
+        int deletedRows = replica.tablet()
+                .appliedCount(request.getWrite())
+                .orElseThrow(() ->
+                        SqlState.OUTCOME_UNKNOWN.error("the tablet no longer knows how many rows a page deleted"));
+        return SweepResponse.newBuilder()
+                .setPage(SweptPage.newBuilder()
+                        .setDeletedRows(deletedRows)
+                        .setRest(request.getKeys())
+                        .setTimestamp(replica.last()))
+                .build();
+    }
+
+    private static SweepResponse tooOld(Replica replica) {
+        return SweepResponse.newBuilder()
+                .setTooOldAt(Math.max(1, replica.last()))
+                .build();
+    }
+
+    private SweepResponse redirect(SweepRequest request) {
+        KeyRange first = KeyRange.only(Key.from(request.getKeys().getStart()));
+        return SweepResponse.newBuilder()
+                .setRedirect(Redirects.to(
+                        replicas,
+                        request.getWrite().getTableId(),
+                        request.getWrite().getTabletId(),
+                        first))
+                .build();
+    }
+}
