@@ -4,13 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.node.RoleName;
+import io.minitable.node.local.LocalNode;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -22,6 +30,11 @@ class OverloadTest {
     /** Minutes of work on the shards. */
     private static final String ENDLESS = "SELECT count(*) FROM numbers TABLESAMPLE BERNOULLI (100)"
             + " WHERE md5(md5(md5(md5(regexp_replace(repeat(id::text, 2000), '(.)(.)', '\\2\\1', 'g'))))) LIKE 'abc%'";
+
+    /** It lacks its last number. */
+    private static final String ENDLESS_IN_THE_EXECUTOR =
+            "SELECT count(*) AS endless FROM numbers TABLESAMPLE BERNOULLI (100),"
+                    + " generate_series(1, 10000 + kind % 1) a, generate_series(0, 10000 + a) b WHERE (a + b) % 7 = ";
 
     private static TestCluster cluster;
 
@@ -43,6 +56,80 @@ class OverloadTest {
         try (Analyst analyst = new Analyst(cluster, 0, "SET minitable.max_staleness = '3s'")) {
             await().atMost(TestCluster.PATIENCE)
                     .untilAsserted(() -> analyst.assertFails(ENDLESS, "53000", "the query has run for"));
+        }
+    }
+
+    /** The work doubles until it takes longer than the limit. */
+    @Test
+    void aBuildThatOutlastsTheStalenessLimitIsFinishedAndRefreshed() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, "SET minitable.max_staleness = '3s'")) {
+            long tookMillis = 0;
+            for (int copies = 10; tookMillis <= 3_000; copies *= 2) {
+                String sql = ENDLESS.replace("2000", Integer.toString(copies)).replace("LIKE 'abc%'", "<> ''");
+                long startNanos = System.nanoTime();
+                assertThat(analyst.number(sql)).isEqualTo(ROWS);
+                tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            }
+        }
+    }
+
+    @Test
+    void aPanelIsRefreshedWhileMoreOfItsUsersQueriesWaitThanMayRun() throws Exception {
+        String panel = "SELECT count(*) FROM numbers TABLESAMPLE BERNOULLI (100) WHERE kind >= 0";
+        LocalNode gateway = cluster.nodes(RoleName.GATEWAY).getFirst();
+        try (Analyst analyst = new Analyst(cluster, 0);
+                ExecutorService sessions = Executors.newVirtualThreadPerTaskExecutor()) {
+            assertThat(analyst.number(panel)).isEqualTo(ROWS);
+            List<Future<Long>> dear = new ArrayList<>();
+            for (int i = 0; i < 40; i++) {
+                String sql = ENDLESS_IN_THE_EXECUTOR + (8 + i);
+                dear.add(sessions.submit(() -> {
+                    try (Analyst other = new Analyst(cluster, 0, "SET minitable.max_staleness = '10min'")) {
+                        return other.number(sql);
+                    }
+                }));
+            }
+            try {
+                await().atMost(TestCluster.PATIENCE)
+                        .until(() -> TestCluster.metric(gateway, "minitable_gateway_sample_waiting") >= 15);
+
+                assertThat(analyst.number(panel)).isEqualTo(ROWS);
+                assertThat(TestCluster.metric(gateway, "minitable_gateway_sample_waiting"))
+                        .isPositive();
+            } finally {
+                await().atMost(TestCluster.PATIENCE).until(() -> {
+                    analyst.run(
+                            "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'SELECT count(*) AS endless%'");
+                    return dear.stream().allMatch(Future::isDone);
+                });
+            }
+        }
+    }
+
+    @Test
+    void aServerThatStallsMakesNoSuspectOfItsQuery() throws Exception {
+        List<LocalNode> servers = cluster.nodes(RoleName.SAMPLE);
+        Predicate<LocalNode> isBusy = server -> TestCluster.metric(server, "minitable_sample_queries_open") > 0;
+        try (Connection analyst = cluster.connect();
+                Statement statement = analyst.createStatement()) {
+            statement.execute("SET minitable.max_staleness = '10min'");
+            var running = new FutureTask<>(() -> statement.execute(ENDLESS_IN_THE_EXECUTOR + "7 AND a > 0"));
+            Thread.startVirtualThread(running);
+            await().atMost(TestCluster.PATIENCE)
+                    .during(Duration.ofMillis(500))
+                    .until(() -> servers.stream().allMatch(isBusy));
+
+            cluster.pause(servers.getFirst());
+            try {
+                await().atMost(TestCluster.PATIENCE)
+                        .during(Duration.ofMillis(500))
+                        .until(() -> TestCluster.metric(servers.getLast(), "minitable_sample_queries_open") >= 2);
+                assertThat(servers.getLast().fetch("/metrics").orElseThrow()).doesNotContain("reason=\"suspect\"");
+            } finally {
+                cluster.resume(servers.getFirst());
+                statement.cancel();
+            }
+            assertThat(running).failsWithin(TestCluster.PATIENCE);
         }
     }
 

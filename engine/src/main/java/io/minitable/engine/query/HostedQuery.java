@@ -3,7 +3,6 @@ package io.minitable.engine.query;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.QuerySession;
 import io.minitable.protocol.QueryPage;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,17 +16,19 @@ final class HostedQuery<S extends QuerySession> {
         this.sessions = sessions;
     }
 
-    /** As {@link #nextPage}, but empty if the page is heavy. */
-    Optional<QueryPage> nextLightPage(PageSource<S> source) {
+    /** A page's route, with the page itself if that is the light lane. */
+    record Routed(PageSource.Route route, @Nullable QueryPage page) {}
+
+    /** Finds the next page's route, and goes on as {@link #nextPage} if it is light. */
+    Routed route(PageSource<S> source) {
+        PageSource.Route route;
         try {
-            if (!isStopped() && source.isHeavy()) {
-                return Optional.empty();
-            }
+            route = isStopped() ? PageSource.Route.LIGHT : source.route();
         } catch (RuntimeException failure) {
             release(source);
             throw failure;
         }
-        return Optional.of(nextPage(source));
+        return new Routed(route, route.lane() == Lane.LIGHT ? nextPage(source) : null);
     }
 
     /** Computes a page, and releases everything unless more pages follow. */

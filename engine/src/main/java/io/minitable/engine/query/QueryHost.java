@@ -16,11 +16,13 @@ import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
 import io.minitable.rpc.methods.QueryMethods;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +33,6 @@ import org.jspecify.annotations.Nullable;
  * died, and also if its cancel was lost or came before it.
  */
 public final class QueryHost<S extends QuerySession> {
-    /** How many of one user's queries may run beside those that have just begun. */
-    private static final int SLOW_LIGHT = 16;
-
-    private static final int SLOW_HEAVY = 32;
 
     /** A first page up to this size is never refused for want of memory. */
     private static final int SMALL_PAGE_BYTES = 64 << 10;
@@ -48,9 +46,8 @@ public final class QueryHost<S extends QuerySession> {
     private final Loop loop;
     private final MemoryAccount memory;
     private final Supplier<S> sessions;
-    private final QuerySlots light;
-    /** Apart, so that light queries never wait behind scans.  */
-    private final QuerySlots heavy;
+    private final Function<Lane, QuerySlots> lanes;
+    private final SharedBuilds builds = new SharedBuilds();
 
     private final int maxQueries;
     private final int maxCursors;
@@ -72,8 +69,8 @@ public final class QueryHost<S extends QuerySession> {
         this.loop = environment.loop();
         this.memory = environment.memory();
         this.sessions = sessions;
-        this.light = new QuerySlots(environment, role + "-query", threads, SLOW_LIGHT);
-        this.heavy = new QuerySlots(environment, role + "-scan", threads, SLOW_HEAVY);
+        Map<Lane, QuerySlots> used = new EnumMap<>(Lane.class);
+        this.lanes = lane -> used.computeIfAbsent(lane, _ -> new QuerySlots(environment, role, lane, threads));
         this.maxQueries = environment.settings().count(role + ".max_queries", 8192);
         this.maxCursors = environment.settings().count(role + ".max_cursors", 128);
         this.timeLimit = environment.settings().duration(role + ".query_time_limit", Duration.ofMinutes(10));
@@ -199,6 +196,7 @@ public final class QueryHost<S extends QuerySession> {
         private final Duration pageLimit;
         private final CompletableFuture<PageSource<S>> source;
         private final HostedQuery<S> hosted = new HostedQuery<>(sessions);
+        private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
         /** The latest page, which is kept for a repeated request. */
         private final Claim kept = memory.claim(Use.REPLIES);
@@ -230,7 +228,7 @@ public final class QueryHost<S extends QuerySession> {
             setIdle(false);
             stopAfter(pageLimit, "canceling statement due to statement timeout");
             askedNanos = loop.nanoTime();
-            latest = source.thenCompose(this::nextPage)
+            latest = source.thenCompose(admitted -> nextPage(admitted, true))
                     .whenComplete((page, _) -> {
                         pageTime.record(loop.nanoTime() - askedNanos, TimeUnit.NANOSECONDS);
                         afterPage(page);
@@ -239,10 +237,36 @@ public final class QueryHost<S extends QuerySession> {
             return latest;
         }
 
-        private CompletableFuture<QueryPage> nextPage(PageSource<S> admitted) {
-            return light.run(requester, () -> hosted.nextLightPage(admitted))
-                    .thenCompose(page -> page.map(CompletableFuture::completedFuture)
-                            .orElseGet(() -> heavy.run(requester, () -> hosted.nextPage(admitted))));
+        /** It waits for another's build only once, since that one's work may turn out not to be kept. */
+        private CompletableFuture<QueryPage> nextPage(PageSource<S> admitted, boolean mayShare) {
+            return lanes.apply(Lane.LIGHT)
+                    .run(requester, () -> hosted.route(admitted))
+                    .thenCompose(routed -> {
+                        Object build = routed.route().build();
+                        if (routed.page() != null) {
+                            return CompletableFuture.completedFuture(routed.page());
+                        } else if (build == null || !mayShare) {
+                            return pageIn(routed.route().lane(), admitted);
+                        }
+                        return builds.joinOrBegin(build)
+                                .map(end -> CompletableFuture.anyOf(end, stopped)
+                                        .thenCompose(_ -> nextPage(admitted, false)))
+                                .orElseGet(() -> pageIn(routed.route().lane(), admitted)
+                                        .whenComplete((_, _) -> builds.end(build)));
+                    });
+        }
+
+        /** A query that is stopped while it waits lets go of its rows at once, in the light lane. */
+        private CompletableFuture<QueryPage> pageIn(Lane lane, PageSource<S> admitted) {
+            QuerySlots slots = lanes.apply(lane);
+            Turns.Turn turn = slots.request(requester);
+            return CompletableFuture.anyOf(turn.begun(), stopped).thenCompose(_ -> {
+                if (turn.begun().isDone()) {
+                    return slots.runIn(turn, () -> hosted.nextPage(admitted));
+                }
+                turn.close();
+                return nextPage(admitted, false);
+            });
         }
 
         private void afterPage(@Nullable QueryPage page) {
@@ -284,6 +308,7 @@ public final class QueryHost<S extends QuerySession> {
 
         void stop(MinitableException reason) {
             hosted.stop(reason);
+            stopped.complete(true);
             if (idle) {
                 release();
             }
@@ -292,7 +317,7 @@ public final class QueryHost<S extends QuerySession> {
         private void release() {
             setIdle(false);
             forget();
-            source.thenCompose(admitted -> light.run(requester, () -> {
+            source.thenCompose(admitted -> lanes.apply(Lane.LIGHT).run(requester, () -> {
                 hosted.release(admitted);
                 return true;
             }));

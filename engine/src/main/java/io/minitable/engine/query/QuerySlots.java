@@ -3,28 +3,30 @@ package io.minitable.engine.query;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Worker;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
-/** Runs queries in their {@link Turns}, each on a thread of its own. Used on the loop. */
+/** Runs the queries of one {@link Lane} in their turns, each on a thread of its own. Used on the loop. */
 final class QuerySlots {
-    private static final Duration SEAT_TIME = Duration.ofMillis(50);
-
     private final Turns turns;
     private final Worker worker;
 
-    /** One user may have {@code slow} queries running beside those that fill the seats. */
-    QuerySlots(Environment environment, String name, int seats, int slow) {
+    QuerySlots(Environment environment, String role, Lane lane, int lightSeats) {
         Loop loop = environment.loop();
-        int room = 2 * (seats + slow);
-        this.turns = new Turns(seats, SEAT_TIME, room, loop::nanoTime, loop::schedule);
-        this.worker = environment.newWorker(name, room);
+        this.turns = lane.newTurns(lightSeats, loop::nanoTime, loop::schedule);
+        this.worker = environment.newWorker(role + "-query-" + lane.label(), turns.room());
     }
 
     <T> CompletableFuture<T> run(Requester requester, Callable<T> task) {
-        return turns.request(requester, 1)
-                .begun()
-                .thenCompose(turn -> worker.call(task).whenComplete((_, _) -> turn.close()));
+        return request(requester).begun().thenCompose(turn -> runIn(turn, task));
+    }
+
+    Turns.Turn request(Requester requester) {
+        return turns.request(requester);
+    }
+
+    /** Runs a task in a turn that has begun, and ends the turn. */
+    <T> CompletableFuture<T> runIn(Turns.Turn turn, Callable<T> task) {
+        return worker.call(task).whenComplete((_, _) -> turn.close());
     }
 }

@@ -20,16 +20,13 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A few <em>seats</em> keep a burst in order, so that it ends sooner on average. A query leaves its seat when it
  *       ends or has run for a while, so nobody waits for the end of a slow one.
- *   <li>A user's <em>load</em> is the weight of their running queries. It may grow only while it is below the room that all
+ *   <li>A user's <em>load</em> is the number of their running queries. It may grow only while it is below the room that all
  *       loads leave. So one user takes half of the room at most, two take a third each, and some is left for a newcomer.
  *   <li>Of the users who may begin a query, the one with the least load goes first. Each user's go in order, except
  *       that each may be passed by a few from sessions whose last query was quick, or else from new sessions in turn.
- *   <li>A query that is known to be dear weighs more than 1. It takes no seat, and a user's dear queries take a third of
- *       the room at most. While some wait, the user may have only a few others running, which could be dear too.
  * </ul>
  */
 public final class Turns {
-    private static final int BESIDE_WAITING_DEAR = 3;
 
     private static final int MAX_OVERTAKES = 8;
     private static final int SEAT_TIMES_OF_A_QUICK_QUERY = 10;
@@ -50,34 +47,30 @@ public final class Turns {
 
     private static final class User {
         private final String name;
-        private final SequencedSet<Turn> ordinary = new LinkedHashSet<>();
-        private final SequencedSet<Turn> dear = new LinkedHashSet<>();
+        private final SequencedSet<Turn> queue = new LinkedHashSet<>();
 
-        /** Those of the ordinary ones that will probably be quick. */
+        /** Those in the queue that will probably be quick. */
         private final SequencedSet<Turn> quick = new LinkedHashSet<>();
 
-        /** Those of the ordinary ones whose session has not ended a query yet. The session that was served last comes last. */
+        /** Those in the queue whose session has not ended a query yet. The session that was served last comes last. */
         private final SequencedMap<Requester, SequencedSet<Turn>> untried = new LinkedHashMap<>();
 
         private int overtakes;
         private int load;
-        private int dearLoad;
 
         User(String name) {
             this.name = name;
         }
 
-        Turn nextOrdinary() {
+        Turn next() {
             if (overtakes >= MAX_OVERTAKES || (quick.isEmpty() && untried.isEmpty())) {
-                return ordinary.getFirst();
+                return queue.getFirst();
             }
             return (quick.isEmpty() ? untried.firstEntry().getValue() : quick).getFirst();
         }
 
         void dequeueToBegin(Turn turn) {
-            if (turn.weight == 1) {
-                overtakes = turn.equals(ordinary.getFirst()) ? 0 : overtakes + 1;
-            }
+            overtakes = turn.equals(queue.getFirst()) ? 0 : overtakes + 1;
             dequeue(turn);
         }
 
@@ -91,11 +84,11 @@ public final class Turns {
                     untried.put(turn.requester, ofSession);
                 }
             }
-            return turn.queue().remove(turn);
+            return queue.remove(turn);
         }
 
         boolean isWaiting() {
-            return !ordinary.isEmpty() || !dear.isEmpty();
+            return !queue.isEmpty();
         }
     }
 
@@ -112,24 +105,19 @@ public final class Turns {
     public final class Turn implements AutoCloseable {
         private final User user;
         private final Requester requester;
-        private final int weight;
+
         private final CompletableFuture<Turn> begun = new CompletableFuture<>();
         private long begunNanos;
         private boolean isClosed;
 
-        private Turn(User user, Requester requester, int weight) {
+        private Turn(User user, Requester requester) {
             this.requester = requester;
             this.user = user;
-            this.weight = weight;
         }
 
         /** Completes on the thread that asked, that ended another turn, or that runs the timer's tasks. */
         public CompletableFuture<Turn> begun() {
             return begun;
-        }
-
-        private SequencedSet<Turn> queue() {
-            return weight > 1 ? user.dear : user.ordinary;
         }
 
         @Override
@@ -140,37 +128,34 @@ public final class Turns {
     }
 
     /** Asks for a turn, which must be closed. */
-    public Turn request(Requester requester, int weight) {
-        Turn turn = enter(requester, weight);
+    public Turn request(Requester requester) {
+        Turn turn = enter(requester);
         beginNext();
         return turn;
     }
 
-    /** The greatest weight that a turn is given. */
-    public int heaviest() {
-        return Math.max(2, room / 3);
+    /** The most that can run at once. */
+    public int room() {
+        return room;
     }
 
     public synchronized int waiting() {
         return waiting;
     }
 
-    /** The weight of the running queries that have left their seats, or never took one. */
-    public synchronized int slowLoad() {
-        vacateSeats();
-        return load - seated.size();
+    public synchronized int running() {
+        return load;
     }
 
-    private synchronized Turn enter(Requester requester, int weight) {
-        var turn =
-                new Turn(users.computeIfAbsent(requester.user(), User::new), requester, Math.min(weight, heaviest()));
-        turn.queue().add(turn);
-        if (turn.weight == 1 && !wasQuickBySession.containsKey(requester)) {
+    private synchronized Turn enter(Requester requester) {
+        var turn = new Turn(users.computeIfAbsent(requester.user(), User::new), requester);
+        turn.user.queue.add(turn);
+        if (!wasQuickBySession.containsKey(requester)) {
             turn.user
                     .untried
                     .computeIfAbsent(requester, _ -> new LinkedHashSet<>())
                     .add(turn);
-        } else if (turn.weight == 1 && wasQuickBySession.getOrDefault(requester, false)) {
+        } else if (wasQuickBySession.getOrDefault(requester, false)) {
             turn.user.quick.add(turn);
         }
         waitingUsers.add(turn.user);
@@ -188,7 +173,7 @@ public final class Turns {
         } else {
             noteTime(turn);
             seated.remove(turn);
-            addLoad(turn, -turn.weight);
+            addLoad(turn, -1);
         }
         if (!turn.user.isWaiting()) {
             waitingUsers.remove(turn.user);
@@ -209,7 +194,6 @@ public final class Turns {
     private void addLoad(Turn turn, int change) {
         load += change;
         turn.user.load += change;
-        turn.user.dearLoad += turn.weight > 1 ? change : 0;
     }
 
     private void beginNext() {
@@ -226,11 +210,9 @@ public final class Turns {
             if (turn.user.isWaiting()) {
                 waitingUsers.add(turn.user);
             }
-            addLoad(turn, turn.weight);
+            addLoad(turn, 1);
             turn.begunNanos = nanoTime.getAsLong();
-            if (turn.weight == 1) {
-                seated.add(turn);
-            }
+            seated.add(turn);
             taken.add(turn);
         }
         if (waiting > 0 && seated.size() == seats && !isTimerSet) {
@@ -270,11 +252,6 @@ public final class Turns {
     }
 
     private @Nullable Turn readyTurnOf(User user) {
-        int free = room - load;
-        if (!user.dear.isEmpty() && user.dearLoad < free && user.dearLoad + user.dear.getFirst().weight <= heaviest()) {
-            return user.dear.getFirst();
-        }
-        boolean hasRoom = user.load < free && (user.dear.isEmpty() || user.load - user.dearLoad < BESIDE_WAITING_DEAR);
-        return hasRoom && !user.ordinary.isEmpty() && seated.size() < seats ? user.nextOrdinary() : null;
+        return user.load < room - load && seated.size() < seats ? user.next() : null;
     }
 }

@@ -18,8 +18,8 @@ class TurnsTest {
     private long nanos;
     private final Turns turns = new Turns(4, SEAT_TIME, 24, () -> nanos, (_, task) -> timers.add(task));
 
-    private List<Turn> request(String user, int weight, int count) {
-        return Stream.generate(() -> turns.request(new Requester(user, 0), weight))
+    private List<Turn> request(String user, int count) {
+        return Stream.generate(() -> turns.request(new Requester(user, 0)))
                 .limit(count)
                 .toList();
     }
@@ -39,7 +39,7 @@ class TurnsTest {
 
     @Test
     void aBurstGoesThroughTheSeatsInOrder() {
-        List<Turn> burst = request("ann", 1, 100);
+        List<Turn> burst = request("ann", 100);
         for (int ended = 0; ended < 96; ended++) {
             assertThat(begun(burst)).isEqualTo(ended + 4);
             assertThat(burst.get(ended + 3).begun()).isDone();
@@ -50,12 +50,12 @@ class TurnsTest {
     @Test
     void aSessionOfQuickQueriesPassesItsLoginsBacklogButCannotStarveIt() {
         var dashboard = new Requester("ann", 1);
-        turns.request(dashboard, 1).close();
-        List<Turn> heavy = request("ann", 1, 100);
+        turns.request(dashboard).close();
+        List<Turn> heavy = request("ann", 100);
         letAnHourPass();
         long running = begun(heavy);
         List<Turn> panels =
-                Stream.generate(() -> turns.request(dashboard, 1)).limit(20).toList();
+                Stream.generate(() -> turns.request(dashboard)).limit(20).toList();
 
         heavy.getFirst().close();
         for (Turn panel : panels.subList(0, 8)) {
@@ -70,9 +70,9 @@ class TurnsTest {
 
     @Test
     void aNewSessionDoesNotWaitForAllOfItsLoginsBacklog() {
-        List<Turn> heavy = request("ann", 1, 100);
+        List<Turn> heavy = request("ann", 100);
         letAnHourPass();
-        Turn first = turns.request(new Requester("ann", 1), 1);
+        Turn first = turns.request(new Requester("ann", 1));
 
         for (Turn slow : heavy.subList(0, 20)) {
             slow.close();
@@ -85,20 +85,19 @@ class TurnsTest {
     @Test
     void itPassesTheSessionsThatAreKnownToBeSlowButNotTheQuickOnes() {
         var dashboard = new Requester("ann", 100);
-        turns.request(dashboard, 1).close();
+        turns.request(dashboard).close();
         List<Requester> slow = LongStream.range(0, 100)
                 .mapToObj(id -> new Requester("ann", id))
                 .toList();
         for (Requester session : slow) {
-            try (Turn _ = turns.request(session, 1)) {
+            try (Turn _ = turns.request(session)) {
                 letAnHourPass();
             }
         }
-        List<Turn> heavy =
-                slow.stream().map(session -> turns.request(session, 1)).toList();
+        List<Turn> heavy = slow.stream().map(session -> turns.request(session)).toList();
         letAnHourPass();
-        Turn first = turns.request(new Requester("ann", 101), 1);
-        Turn panel = turns.request(dashboard, 1);
+        Turn first = turns.request(new Requester("ann", 101));
+        Turn panel = turns.request(dashboard);
 
         heavy.getFirst().close();
         assertThat(panel.begun()).isDone();
@@ -109,50 +108,38 @@ class TurnsTest {
 
     @Test
     void noWaitLetsAUserTakeMoreThanHalfOfTheRoom() {
-        List<Turn> endless = request("ann", 1, 100);
+        List<Turn> endless = request("ann", 100);
         letAnHourPass();
         assertThat(begun(endless)).isEqualTo(12);
-        assertThat(turns.slowLoad()).isEqualTo(12);
-        assertThat(turns.request(new Requester("bob", 0), 1).begun()).isDone();
+        assertThat(turns.running()).isEqualTo(12);
+        assertThat(turns.request(new Requester("bob", 0)).begun()).isDone();
     }
 
     @Test
     void twoUsersWithEndlessQueriesLeaveRoomForAThird() {
-        List<Turn> first = request("ann", 1, 100);
-        List<Turn> second = request("bob", 1, 100);
+        List<Turn> first = request("ann", 100);
+        List<Turn> second = request("bob", 100);
         letAnHourPass();
         assertThat(List.of(begun(first), begun(second))).containsOnly(8L);
-        assertThat(begun(request("cat", 1, 4))).isEqualTo(4);
+        assertThat(begun(request("cat", 4))).isEqualTo(4);
     }
 
     @Test
     void aUserWithLessRunningPassesAnothersBurst() {
-        List<Turn> burst = request("ann", 1, 100);
-        Turn other = turns.request(new Requester("bob", 0), 1);
+        List<Turn> burst = request("ann", 100);
+        Turn other = turns.request(new Requester("bob", 0));
         burst.getFirst().close();
         assertThat(other.begun()).isDone();
         assertThat(begun(burst)).isEqualTo(4);
     }
 
     @Test
-    void dearQueriesRunFewAtATimeBesideAFewOthersOfTheirUser() {
-        List<Turn> dear = request("ann", 4, 10);
-        assertThat(begun(dear)).isEqualTo(2);
-        List<Turn> ordinary = request("ann", 1, 10);
-        letAnHourPass();
-        assertThat(begun(ordinary)).isEqualTo(3);
-        assertThat(begun(request("bob", 1, 4))).isEqualTo(4);
-        dear.getFirst().close();
-        assertThat(begun(dear)).isEqualTo(3);
-    }
-
-    @Test
     void closingTwiceOrWhileWaitingLosesNoRoom() {
-        List<Turn> burst = request("ann", 1, 100);
+        List<Turn> burst = request("ann", 100);
         burst.reversed().forEach(Turn::close);
         burst.forEach(Turn::close);
         assertThat(turns.waiting()).isZero();
-        List<Turn> later = request("ann", 1, 100);
+        List<Turn> later = request("ann", 100);
         letAnHourPass();
         assertThat(begun(later)).isEqualTo(12);
     }

@@ -1,42 +1,47 @@
 package io.minitable.query.execute;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.minitable.core.Rate;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
+import io.minitable.engine.query.Lane;
+import io.minitable.engine.query.SharedBuilds;
 import io.minitable.engine.query.Turns;
 import io.minitable.query.fetch.Cancellation;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Lets a few sample queries at a time go to the shards. In a burst the others wait here, and take their watermarks
- * afterwards, so that their answers are late but not old. The queues are bounded by the gateway's sessions.
+ * Lets a few sample queries of each {@link Lane} run at a time. The others wait here, and take their watermarks afterwards, so that
+ * their answers are late but not old. The queues are bounded by the gateway's sessions.
  */
 final class Admission {
-    private static final Duration SEAT_TIME = Duration.ofMillis(100);
+    /** If every answer that was slow for no fault of its own were computed again, an overload would double itself. */
+    private static final int ANSWERS_FOR_A_SECOND_RUN = 10;
 
-    /** How many of one user's queries may run beside those in the seats. */
-    private static final int SLOW = 16;
+    private static final int MAX_SAVED_ANSWERS = 100 * ANSWERS_FOR_A_SECOND_RUN;
 
-    /** A queue for each tenfold of the rate, so that small samples do not wait behind large ones. */
-    private final TreeMap<Rate, Turns> turnsFromRate = new TreeMap<>();
-
+    private final Map<Lane, Turns> lanes = new EnumMap<>(Lane.class);
+    private final ShapeCosts costs = new ShapeCosts();
+    private final SharedBuilds builds = new SharedBuilds();
+    private final AtomicInteger savedAnswers = new AtomicInteger(MAX_SAVED_ANSWERS);
     private final Duration waitLimit;
 
     Admission(Settings settings, MeterRegistry meters) {
         int seats = settings.count("gateway.sample_queries_at_once", 8);
         this.waitLimit = settings.duration("gateway.sample_wait_limit", Duration.ofMinutes(5));
-        for (String rate : List.of("0.01%", "0.1%", "1%", "10%", "100%")) {
-            var turns = new Turns(seats, SEAT_TIME, 2 * (seats + SLOW), System::nanoTime, Admission::runAfter);
-            turnsFromRate.put(Rate.parse(rate), turns);
+        for (Lane lane : Lane.values()) {
+            Turns turns = lane.newTurns(seats, System::nanoTime, Admission::runAfter);
+            lanes.put(lane, turns);
             Gauge.builder("minitable.gateway.sample.waiting", turns::waiting)
-                    .tag("from_rate", rate)
+                    .tag("lane", lane.label())
                     .description("Sample queries that wait for their turn")
                     .register(meters);
         }
@@ -47,18 +52,49 @@ final class Admission {
                 .execute(task);
     }
 
-    Turns turnsAt(Rate rate) {
-        return Objects.requireNonNullElse(turnsFromRate.floorEntry(rate), turnsFromRate.firstEntry())
-                .getValue();
+    Turns turnsOf(Lane lane) {
+        return requireNonNull(lanes.get(lane));
     }
 
-    /** Blocks until the turn has begun. Fails with 53000 if that takes too long. */
-    void await(Turns.Turn turn, Cancellation cancellation) {
-        if (!cancellation.awaitAny(List.of(turn.begun()), waitLimit)) {
+    ShapeCosts costs() {
+        return costs;
+    }
+
+    SharedBuilds builds() {
+        return builds;
+    }
+
+    /** How many queries are running outside the light lane. */
+    int crowd() {
+        return lanes.values().stream().mapToInt(Turns::running).sum()
+                - turnsOf(Lane.LIGHT).running();
+    }
+
+    void countAnswer() {
+        savedAnswers.updateAndGet(saved -> Math.min(saved + 1, MAX_SAVED_ANSWERS));
+    }
+
+    /** Whether enough answers have been counted to pay for computing one again. */
+    boolean takeSecondRun() {
+        return savedAnswers.getAndUpdate(
+                        saved -> saved < ANSWERS_FOR_A_SECOND_RUN ? saved : saved - ANSWERS_FOR_A_SECOND_RUN)
+                >= ANSWERS_FOR_A_SECOND_RUN;
+    }
+
+    /** Fails with 53000 if a query has waited for too long. */
+    void requireWithinLimit(Duration waited) {
+        if (waited.compareTo(waitLimit) >= 0) {
             throw SqlState.OVERLOADED.error(
-                    "the sample servers are overloaded: this query has waited %d ms for its turn"
-                            .formatted(waitLimit.toMillis()),
+                    "the cluster is overloaded with queries as dear as this one, which has waited %d ms for its turn"
+                            .formatted(waited.toMillis()),
                     "Try again later, or use a smaller sample.");
+        }
+    }
+
+    /** Blocks until the event, for a query that has waited so long already. */
+    void await(CompletableFuture<?> event, Duration waited, Cancellation cancellation) {
+        if (!cancellation.awaitAny(List.of(event), waitLimit.minus(waited))) {
+            requireWithinLimit(waitLimit);
         }
     }
 }

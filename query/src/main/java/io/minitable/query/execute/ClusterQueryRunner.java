@@ -2,26 +2,20 @@ package io.minitable.query.execute;
 
 import static java.util.Objects.requireNonNull;
 
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 import io.minitable.client.MinitableClient;
-import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.Settings;
-import io.minitable.core.SqlState;
 import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.SampleFetcher;
 import io.minitable.query.fetch.SampleView;
-import io.minitable.query.fetch.SourceChanged;
 import io.minitable.query.fetch.SourceReader;
 import io.minitable.query.fetch.Spools;
 import io.minitable.query.fetch.TailFetcher;
 import io.minitable.query.gather.Rounds;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.Histogram;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.WatermarkReader;
@@ -33,7 +27,6 @@ import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
-import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.nio.file.Path;
@@ -41,12 +34,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries on a cluster. A gateway has one. */
 public final class ClusterQueryRunner implements QueryRunner {
-    private static final int MAX_RUNS_FOR_AN_AGE = 3;
 
     private final Cluster cluster;
     private final Engines engines;
@@ -59,9 +50,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final Admission admission;
     private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
-    private final Counter retries;
-    private final Timer answerAge;
-    private final Timer panelTime;
+    private final QueryRun.Meters runMeters;
 
     /** Starts an engine that spills to the directory. */
     public ClusterQueryRunner(Environment environment, Cluster cluster, MinitableClient client, Path directory) {
@@ -78,12 +67,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         this.maxDimensionRows = settings.orZero().count("gateway.dimension_rows", 3_000_000);
         this.tailFetcher = new TailFetcher(environment, cluster.clock(), client);
         this.admission = new Admission(settings, meters);
-        this.answerAge = Histogram.ANSWER_AGE.in(meters);
-        this.panelTime = Histogram.PANEL_TIME.in(meters);
-        this.retries = Counter.builder("minitable.gateway.sample.retries")
-                .description(
-                        "Sample queries started again because no replica of a shard answered, or they took too long in a crowd")
-                .register(meters);
+        this.runMeters = QueryRun.Meters.in(meters);
     }
 
     /** The most that one row of a result may take. */
@@ -93,99 +77,66 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public QueryResult open(BoundQuery bound, QueryContext context) {
-        return open(bound, context, false);
-    }
-
-    private QueryResult open(BoundQuery bound, QueryContext context, boolean testsAddends) {
-        try {
-            return open(prepare(bound, context, testsAddends), context);
-        } catch (MinitableException failure) {
-            if (failure.is(SqlState.SERIALIZATION_FAILURE) && context.snapshot() == null) {
-                // The servers that held its snapshot have restarted.
-                return open(prepare(bound, context, testsAddends), context);
-            }
-            if (testsAddends || !Numbers.isOverflow(failure)) {
-                throw failure;
-            }
-            // Perhaps a sum was infinite because one of its values is.
-            return open(bound, context, true);
+        try (var run = new QueryRun(new Steps(bound, context), runMeters, context)) {
+            return run.answer();
         }
     }
 
-    private Answer open(PreparedQuery query, QueryContext context) {
-        if (query.origins().rates().isEmpty()) {
+    private final class Steps implements QueryRun.Steps {
+        private final BoundQuery bound;
+        private final QueryContext context;
+
+        Steps(BoundQuery bound, QueryContext context) {
+            this.bound = bound;
+            this.context = context;
+        }
+
+        @Override
+        public PreparedQuery prepare(boolean testsAddends) {
+            return ClusterQueryRunner.this.prepare(bound, context, testsAddends);
+        }
+
+        @Override
+        public QueryRun.Samples await(PreparedQuery query) {
+            TailFetcher.Scans tails = tailFetcher.awaitScans(
+                    query.estimates().inquiry(), context.fixedWatermark(), context.cancellation());
+            var choice = new WatermarkChoice(watermarks, query.origins().rates(), context);
+            tails.awaitedWatermark().ifPresent(choice::awaitBriefly);
+            choice.awaitEarlierReads();
+            ShapeCosts.Shape cost = admission
+                    .costs()
+                    .of(QueryShape.of(bound.relation()).shape(), query.origins().largestRate());
+            return new QueryRun.Samples(tails, new SampleAttempts(admission, cost, choice, context));
+        }
+
+        @Override
+        public Answer readSource(PreparedQuery query) {
             return engines.start(context.cancellation(), execution -> ofSource(query, execution, context));
         }
-        return requireNonNull(panelTime.record(() -> openSamples(query, context)));
-    }
 
-    private Answer openSamples(PreparedQuery query, QueryContext context) {
-        // This may wait for tablets to be scanned, so it comes before the watermark starts to age.
-        TailFetcher.Scans tails =
-                tailFetcher.awaitScans(query.estimates().inquiry(), context.fixedWatermark(), context.cancellation());
-        var choice = new WatermarkChoice(watermarks, query.origins().rates(), context);
-        tails.awaitedWatermark().ifPresent(choice::awaitBriefly);
-        return new SampleAttempts(admission, query.origins().largestRate(), choice, context, retries)
-                .run(view -> readAtOneTime(query, tails, view, choice, context));
-    }
-
-    /** The source keeps no old versions. So if it has changed since the watermark, the samples are read again at that change. */
-    private Answer readAtOneTime(
-            PreparedQuery query,
-            TailFetcher.Scans tails,
-            SampleView view,
-            WatermarkChoice choice,
-            QueryContext context) {
-        try {
-            return readSamples(query, tails, view, context);
-        } catch (SourceChanged change) {
-            if (choice.fixed().isPresent() || change.rightWatermark().isEmpty()) {
-                throw change;
-            } else if (context.snapshot() != null) {
-                return readSamples(
-                        query,
-                        tails,
-                        choice.notBefore(view, change.rightWatermark().getAsLong()),
-                        context);
-            }
-            SourceReader.Held held = source.hold(query.possibleReads(view.watermark()), context.cancellation());
-            try (BlockSnapshot snapshot = held.snapshot()) {
-                return readSamples(
-                        query, tails, choice.notBefore(view, held.unchangedSince()), context.readingFrom(snapshot));
-            }
+        @Override
+        public QueryRun.Answered readSamples(QueryRun.SampleRead read) {
+            SampleView view = read.view();
+            return engines.start(context.cancellation(), execution -> {
+                PreparedQuery informed = Surveyor.of(view.reading())
+                        .inform(
+                                read.query(),
+                                read.tails().at(view.watermark()),
+                                survey -> samples.fetch(survey, view, context.cancellation()),
+                                plan -> engines.start(context.cancellation(), local -> Surveyor.run(plan, local)));
+                return ofSamples(
+                        read.hasRoom() ? informed : informed.withoutRoom(),
+                        view,
+                        read.allowanceMillis(),
+                        execution,
+                        read.context());
+            });
         }
-    }
 
-    private Answer readSamples(PreparedQuery query, TailFetcher.Scans tails, SampleView view, QueryContext context) {
-        long allowanceMillis = AnswerAge.FIRST_ALLOWANCE_MILLIS;
-        for (int run = 1; ; run++) {
-            try {
-                return readSamples(query, tails, view, allowanceMillis, context);
-            } catch (AnswerAge.Understated failure) {
-                if (run == MAX_RUNS_FOR_AN_AGE) {
-                    throw failure;
-                }
-                allowanceMillis = failure.allowanceMillis();
-            }
+        @Override
+        public SourceReader.Held hold(List<Read> reads) {
+            return source.hold(reads, context.cancellation());
         }
-    }
-
-    private Answer readSamples(
-            PreparedQuery query, TailFetcher.Scans tails, SampleView view, long allowanceMillis, QueryContext context) {
-        return engines.start(context.cancellation(), execution -> {
-            PreparedQuery informed = Surveyor.of(view.reading())
-                    .inform(
-                            query,
-                            tails.at(view.watermark()),
-                            read -> samples.fetch(read, view, context.cancellation()),
-                            plan -> engines.start(context.cancellation(), local -> Surveyor.run(plan, local)));
-            try {
-                return ofSamples(informed, view, allowanceMillis, execution, context);
-            } catch (Rounds.NoRoom _) {
-                execution.closeFeeds();
-                return ofSamples(informed.withoutRoom(), view, allowanceMillis, execution, context);
-            }
-        });
     }
 
     /** A table may have got its first sample through another gateway a moment ago, so the lack of one is confirmed. */
@@ -237,7 +188,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         return answer;
     }
 
-    private Answer ofSamples(
+    private QueryRun.Answered ofSamples(
             PreparedQuery query, SampleView view, long allowanceMillis, Execution execution, QueryContext context) {
         Relation finalQuery = Sides.feedEither(
                         execution,
@@ -256,13 +207,7 @@ public final class ClusterQueryRunner implements QueryRunner {
                         (table, rate) -> view.reading().approximateRows(table.id(), rate),
                         read -> fetchSample(read, view, context.cancellation())),
                 context.cancellation());
-        Freshness certified = answer.certify(age);
-
-        if (context.settings().readAt().isEmpty()) {
-            remember(view.watermark(), query, answer, context);
-            answerAge.record(certified.ageMillis(), TimeUnit.MILLISECONDS);
-        }
-        return answer;
+        return new QueryRun.Answered(answer, answer.certify(age));
     }
 
     /** The one row of a query that reads no table. */
@@ -291,22 +236,6 @@ public final class ClusterQueryRunner implements QueryRunner {
             if (view != null) {
                 reading.requireAsAt(view.watermark());
             }
-        }
-    }
-
-    private static void remember(long watermark, PreparedQuery query, Answer answer, QueryContext context) {
-        if (watermark < context.seen().highest() && context.settings().markStale()) {
-            answer.warn("this watermark is below that of an earlier read of another table, "
-                    + context.seen().highest());
-        }
-        context.seen()
-                .note(
-                        watermark,
-                        query.origins().rates().keySet().stream()
-                                .map(Table.Stored::id)
-                                .toList());
-        if (context.pin() != null) {
-            context.pin().set(watermark);
         }
     }
 

@@ -1,104 +1,256 @@
 package io.minitable.query.execute;
 
-import io.micrometer.core.instrument.Counter;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import io.minitable.core.MinitableException;
-import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.engine.query.Lane;
 import io.minitable.engine.query.Turns;
-import io.minitable.query.fetch.SampleFetcher;
 import io.minitable.query.fetch.SampleView;
+import io.minitable.query.fetch.ShardWork;
+import io.minitable.query.fetch.Trace;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The attempts at one sample query. Each runs in a turn, at a watermark of its own. A query waits for a sample that is
- * behind, or for servers that are down, outside any turn, so that a stuck table takes none from the others.
+ * Places the attempts at one sample query: it chooses the lane of each, waits for a turn there, and then takes the watermark. A query
+ * waits outside any turn for a sample that is behind, for servers that are down, and for another's build of its shape.
+ *
+ * <p>The light lane is for refreshes, so its queries forbid the shards to build. One that they decline moves to a lane for builds.
  */
-final class SampleAttempts {
+final class SampleAttempts implements AutoCloseable {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
 
-    /** An attempt that took too long in a crowd is followed by one that weighs this much more, and so has less company. */
-    private static final int WEIGHT_FACTOR = 4;
+    /** A build may take this many times the staleness limit, but must end while shards still have the changes since its start. */
+    private static final int LIMITS_FOR_A_BUILD = 6;
+
+    private static final Duration LEAST_GRACE = Duration.ofSeconds(10);
+    private static final Duration MOST_GRACE = Duration.ofSeconds(90);
+
+    /** An answer is computed again only if it is this old, and would become so much younger. */
+    private static final long OLD_MILLIS = 110;
+
+    private static final long LEAST_GAIN_NANOS = Duration.ofMillis(40).toNanos();
+
+    /** Beside so many others, a query may have been slow for no fault of its own. */
+    private static final int CROWD = 4;
 
     private final Admission admission;
-    private final Turns turns;
+    private final ShapeCosts.Shape shape;
     private final WatermarkChoice choice;
     private final QueryContext context;
-    private final Counter retries;
+    private final AtomicBoolean isSuspect = new AtomicBoolean();
+    private Purpose purpose = Purpose.ANSWER;
+    private Duration pause = FIRST_PAUSE;
+    private Duration waited = Duration.ZERO;
+    private @Nullable MinitableException unanswered;
+    private boolean hasJoinedBuild;
 
-    /** The most that ran slowly beside the latest attempt. */
-    private final AtomicInteger crowd = new AtomicInteger();
+    /** These belong to the attempt that is under way. */
+    private Lane lane = Lane.LIGHT;
 
-    private int weight = 1;
+    private Turns.@Nullable Turn turn;
+    private @Nullable SampleView view;
+    private boolean isBuilder;
 
-    SampleAttempts(Admission admission, Rate rate, WatermarkChoice choice, QueryContext context, Counter retries) {
+    private enum Purpose {
+        /** Nothing is known of what the shards keep. */
+        ANSWER,
+        /** A shard lacks the shape. */
+        BUILD,
+        /** There is an answer already, so a younger one is worth no build. */
+        REFRESH
+    }
+
+    SampleAttempts(Admission admission, ShapeCosts.Shape shape, WatermarkChoice choice, QueryContext context) {
         this.admission = admission;
-        this.turns = admission.turnsAt(rate);
+        this.shape = shape;
         this.choice = choice;
         this.context = context;
-        this.retries = retries;
     }
 
-    <T> T run(Function<SampleView, T> attempt) {
-        choice.awaitEarlierReads();
-        MinitableException earlier = null;
-        for (Duration pause = FIRST_PAUSE; ; pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE))) {
-            try {
-                return inTurn(earlier, attempt);
-            } catch (SampleFetcher.Unanswered failure) {
-                boolean isGone =
-                        failure.is(SqlState.TOO_STALE) && choice.fixed().isPresent();
-                if (isGone || failure.equals(earlier) || choice.remaining().compareTo(pause) < 0) {
-                    throw failure;
-                }
-                earlier = failure;
-            } catch (Freshness.Outlasted failure) {
-                if (crowd.get() < WEIGHT_FACTOR * weight || weight >= turns.heaviest()) {
-                    throw failure;
-                }
-                weight *= WEIGHT_FACTOR;
-                choice.renewPatience();
-            }
-            retries.increment();
-            context.cancellation().pause(pause);
+    /** Runs work in the attempt that is under way, or else begins one. */
+    <T> T run(Function<SampleView, T> work) {
+        SampleView current = view == null ? begin() : view;
+        view = current;
+        if (!shape.keepsGatewayBusy()) {
+            return work.apply(current);
+        }
+        // Sessions share a few carrier threads, which nothing takes from a virtual thread that computes.
+        try {
+            return CompletableFuture.supplyAsync(
+                            () -> work.apply(current),
+                            Thread.ofPlatform().name("gateway-dear-query").daemon()::start)
+                    .join();
+        } catch (CompletionException failure) {
+            Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
+            throw failure;
         }
     }
 
-    private <T> T inTurn(@Nullable MinitableException earlier, Function<SampleView, T> attempt) {
-        SampleView view = choice.choose(earlier);
+    private SampleView begin() {
+        WatermarkChoice.Chosen chosen = choice.choose(unanswered);
         if (choice.fixed().isPresent()) {
             // Waiting could only make this watermark older.
-            return attempt.apply(view);
+            return choice.viewAt(chosen, new ShardWork(new ShardWork.Terms(true, Duration.ZERO, grace()), isSuspect));
         }
-        try (Turns.Turn turn = turns.request(context.requester(), weight)) {
-            if (!turn.begun().isDone()) {
-                long sinceNanos = System.nanoTime();
-                admission.await(turn, context.cancellation());
-                view = choice.afterWait(Duration.ofNanos(System.nanoTime() - sinceNanos), view, earlier);
+        Duration waitedBefore = waited;
+        lane = chooseLane();
+        if (lane.isForBuilds() && !hasJoinedBuild) {
+            Optional<CompletableFuture<Boolean>> others = admission.builds().joinOrBegin(shape);
+            isBuilder = others.isEmpty();
+            if (others.isPresent()) {
+                hasJoinedBuild = true;
+                await(others.get());
+                purpose = Purpose.ANSWER;
+                lane = chooseLane();
             }
-            crowd.set(0);
-            return attempt.apply(notingCrowd(view));
+        }
+        turn = admission.turnsOf(lane).request(context.requester());
+        await(turn.begun());
+        chosen = choice.afterWait(waited.minus(waitedBefore), chosen, unanswered);
+        return choice.viewAt(chosen, new ShardWork(terms(), isSuspect));
+    }
+
+    private Lane chooseLane() {
+        Lane build = shape.buildLane();
+        if (purpose == Purpose.BUILD) {
+            return build == Lane.LIGHT ? Lane.UNTRIED : build;
+        } else if (shape.isKnown()) {
+            return shape.repeatLane();
+        }
+        // Another gateway may have had it built, which is worth a round trip to find out before it waits.
+        return admission.turnsOf(build).waiting() > 0 && shape.repeatLane() == Lane.LIGHT ? Lane.LIGHT : build;
+    }
+
+    private ShardWork.Terms terms() {
+        boolean mayBuild = lane != Lane.LIGHT && purpose != Purpose.REFRESH;
+        // A dear repeat cannot be refreshed afterwards, so it must not begin with most of the staleness limit gone.
+        boolean isUrgent =
+                mayBuild && !lane.isForBuilds() && !context.settings().markStale();
+        return new ShardWork.Terms(
+                mayBuild,
+                isUrgent ? context.settings().maxStaleness().dividedBy(2) : Duration.ZERO,
+                mayBuild && lane != Lane.HUGE_REPEAT ? grace() : Duration.ZERO);
+    }
+
+    private Duration grace() {
+        Duration limit = Comparators.min(context.settings().maxStaleness(), MOST_GRACE);
+        return Comparators.min(Comparators.max(limit.multipliedBy(LIMITS_FOR_A_BUILD), LEAST_GRACE), MOST_GRACE);
+    }
+
+    private void await(CompletableFuture<?> event) {
+        if (!event.isDone()) {
+            long sinceNanos = System.nanoTime();
+            admission.await(event, waited, context.cancellation());
+            waited = waited.plusNanos(System.nanoTime() - sinceNanos);
         }
     }
 
-    /** The view's test of freshness is run every few milliseconds while shards work. */
-    private SampleView notingCrowd(SampleView view) {
-        return new SampleView(
-                view.reading(),
-                view.watermark(),
-                view.giveUpNanos(),
-                view.requester(),
-                view.trace(),
-                weight > 1,
-                view.isSuspect(),
-                () -> {
-                    crowd.accumulateAndGet(turns.slowLoad(), Math::max);
-                    view.requireFresh().run();
-                });
+    /** Of the attempt that is under way. */
+    long watermark() {
+        return requireNonNull(view).watermark();
+    }
+
+    /** Moves that attempt on to this timestamp, unless its watermark is there already. */
+    void notBefore(long sourceChange) {
+        view = choice.notBefore(requireNonNull(view), sourceChange);
+    }
+
+    /** Ends an attempt that has given an answer of this age. Says whether another would give a much younger one, and cheaply. */
+    boolean refreshesAfter(long ageMillis) {
+        ShardWork work = requireNonNull(view).work();
+        ShardWork.Spent spent = work.spent();
+        shape.finished(spent);
+        close();
+        admission.countAnswer();
+        long gainNanos = work.elapsedNanos() - shape.repeatNanos();
+        boolean isWorthIt = purpose != Purpose.REFRESH
+                && choice.fixed().isEmpty()
+                && context.trace().equals(Trace.NONE)
+                && ageMillis >= OLD_MILLIS
+                && gainNanos >= Math.max(LEAST_GAIN_NANOS, shape.repeatNanos())
+                && (shape.repeatLane() == Lane.LIGHT
+                        || admission.turnsOf(shape.repeatLane()).waiting() == 0)
+                && (spent.hasBuilt() || (shape.repeatLane() == Lane.LIGHT && admission.takeSecondRun()));
+        purpose = Purpose.REFRESH;
+        choice.renewPatience();
+        return isWorthIt;
+    }
+
+    /** Ends an attempt that a shard has declined. There is always another, until the query has waited for too long. */
+    void declined() {
+        ShardWork work = requireNonNull(view).work();
+        close();
+        if (work.terms().mayBuild()) {
+            waited = waited.plusNanos(work.elapsedNanos());
+            admission.requireWithinLimit(waited);
+            choice.renewPatience();
+        } else {
+            purpose = Purpose.BUILD;
+        }
+    }
+
+    /** Ends an attempt that found no replica of some shard. If there is time for another, it pauses and says so. */
+    boolean retriesUnanswered(MinitableException failure) {
+        close();
+        boolean isGone = failure.is(SqlState.TOO_STALE) && choice.fixed().isPresent();
+        if (isGone || failure.equals(unanswered) || choice.remaining().compareTo(pause) < 0) {
+            return false;
+        }
+        unanswered = failure;
+        context.cancellation().pause(pause);
+        pause = Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE);
+        return true;
+    }
+
+    /** Ends an attempt that has outlasted the staleness limit. Says whether another has less to do, or less company. */
+    boolean retriesOutlasted() {
+        ShardWork work = requireNonNull(view).work();
+        boolean isHopeful = admission.crowd() > CROWD && lane != Lane.HUGE_BUILD && lane != Lane.HUGE_REPEAT;
+        if (work.isWithinGrace()) {
+            ShardWork.Spent spent = work.spent();
+            shape.finished(spent);
+            isHopeful |= spent.repeatNanos() < Math.max(spent.totalNanos(), work.elapsedNanos()) / 2;
+            purpose = Purpose.ANSWER;
+        } else if (work.terms().mayBuild()) {
+            shape.stopped(work.elapsedNanos());
+        } else {
+            // A shard has found that it could not refresh what it kept.
+            isHopeful = true;
+            purpose = Purpose.BUILD;
+        }
+        close();
+        choice.renewPatience();
+        return isHopeful && choice.fixed().isEmpty();
+    }
+
+    /** Notes that the statement was cancelled, perhaps because the attempt under way took too long. */
+    void cancelled() {
+        if (view != null && view.work().terms().mayBuild()) {
+            shape.stopped(view.work().elapsedNanos());
+        }
+    }
+
+    /** Ends the attempt that is under way, if any. */
+    @Override
+    public void close() {
+        view = null;
+        if (turn != null) {
+            turn.close();
+            turn = null;
+        }
+        if (isBuilder) {
+            isBuilder = false;
+            admission.builds().end(shape);
+        }
     }
 }

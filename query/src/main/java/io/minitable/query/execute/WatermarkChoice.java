@@ -6,6 +6,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.query.fetch.SampleView;
+import io.minitable.query.fetch.ShardWork;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the watermark for each attempt at one query. */
@@ -39,7 +39,7 @@ final class WatermarkChoice {
     private final Map<Table.Stored, Rate> rates;
     private final List<Long> tableIds;
     private final QueryContext context;
-    private final AtomicBoolean isSuspect = new AtomicBoolean();
+
     private final ReadSettings settings;
     private final long startNanos = System.nanoTime();
     private long patienceStartNanos = startNanos;
@@ -48,6 +48,9 @@ final class WatermarkChoice {
     private @Nullable WatermarkReading justRead;
 
     private final long patienceNanos;
+
+    /** A watermark, and a reading in which every table has reached it. */
+    record Chosen(WatermarkReading reading, long watermark) {}
 
     WatermarkChoice(WatermarkReader reader, Map<Table.Stored, Rate> rates, QueryContext context) {
         this.reader = reader;
@@ -73,8 +76,8 @@ final class WatermarkChoice {
         patienceStartNanos = System.nanoTime();
     }
 
-    /** The view for a query that has waited for its turn. That time is not held against the servers. */
-    SampleView afterWait(Duration wait, SampleView before, @Nullable MinitableException earlier) {
+    /** The watermark for a query that has waited for its turn. That time is not held against the servers. */
+    Chosen afterWait(Duration wait, Chosen before, @Nullable MinitableException earlier) {
         patienceStartNanos += wait.toNanos();
         return wait.compareTo(NEGLIGIBLE_WAIT) < 0 ? before : choose(earlier);
     }
@@ -132,18 +135,18 @@ final class WatermarkChoice {
     }
 
     /** If an earlier attempt found a shard unreachable, that is the better explanation of a stale watermark. */
-    SampleView choose(@Nullable MinitableException earlier) {
-        SampleView view = choose(justRead == null ? current() : justRead);
+    Chosen choose(@Nullable MinitableException earlier) {
+        Chosen chosen = choose(justRead == null ? current() : justRead);
         justRead = null;
-        Freshness freshness = Freshness.now(view, settings);
+        Freshness freshness = Freshness.now(chosen.reading, chosen.watermark, settings);
         if (earlier != null && freshness.isStale() && !settings.markStale()) {
             throw earlier;
         }
         freshness.requireAccepted(settings);
-        return view;
+        return chosen;
     }
 
-    private SampleView choose(WatermarkReading first) {
+    private Chosen choose(WatermarkReading first) {
         WatermarkReading reading = first;
         long minimum = settings.minWatermark().orElse(Long.MIN_VALUE);
         if (fixed().isPresent()) {
@@ -157,7 +160,7 @@ final class WatermarkChoice {
         }
         // Any of the tables may have been read at its own watermark before, so only the highest is safe.
         long highest = highest(reading);
-        return viewAt(reach(reading, highest, "the other tables' watermark"), highest);
+        return new Chosen(reach(reading, highest, "the other tables' watermark"), highest);
     }
 
     /** The view, or a later one at the timestamp from which the source has had the rows that the query joins. */
@@ -166,20 +169,27 @@ final class WatermarkChoice {
         return sourceChange <= view.watermark()
                 ? view
                 : viewAt(
-                        reach(view.reading(), sourceChange, "the latest change of a joined table that has no sample"),
-                        sourceChange);
+                        new Chosen(
+                                reach(
+                                        view.reading(),
+                                        sourceChange,
+                                        "the latest change of a joined table that has no sample"),
+                                sourceChange),
+                        view.work());
     }
 
-    private SampleView atFixed(WatermarkReading reading, long watermark, long minimum) {
+    private Chosen atFixed(WatermarkReading reading, long watermark, long minimum) {
         if (watermark < minimum) {
             throw SqlState.TOO_STALE.error(
                     "the fixed watermark " + watermark + " is below minitable.min_watermark " + minimum,
                     "End the REPEATABLE READ block, or RESET minitable.read_at or minitable.min_watermark.");
         }
-        return viewAt(reach(reading, watermark, "the watermark asked for"), watermark);
+        return new Chosen(reach(reading, watermark, "the watermark asked for"), watermark);
     }
 
-    private SampleView viewAt(WatermarkReading reading, long watermark) {
+    SampleView viewAt(Chosen chosen, ShardWork work) {
+        WatermarkReading reading = chosen.reading;
+        long watermark = chosen.watermark;
         Freshness first = Freshness.now(reading, watermark, settings);
         return new SampleView(
                 reading,
@@ -187,8 +197,7 @@ final class WatermarkChoice {
                 giveUpNanos(),
                 context.requester(),
                 context.trace(),
-                false,
-                isSuspect,
+                work,
                 () -> Freshness.now(reading, watermark, settings).requireAcceptedSince(first, settings));
     }
 

@@ -10,11 +10,11 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
-import io.minitable.protocol.TypedTerm;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.QueryMethods;
+import io.minitable.sql.fragment.FragmentHashes;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.plan.Read;
 import java.time.Duration;
@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -38,20 +37,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a partial query on one replica of each shard of a sample. A server that was killed cannot be told from one that the query
- * has ended, so the next replica is asked either way, but to run it in its capped worker process.
+ * Runs a partial query on one replica of each shard of a sample. A server that was killed during a scan cannot be told from one
+ * that the scan has ended, so the next replica is asked either way, but to run it in its capped worker process.
  */
 public final class SampleFetcher {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
-    /** A replica that ignores a probe for this long is hedged, and tried last until it answers. */
+    /** Once a replica has ignored a probe for this long, another may answer from what it keeps. */
     private static final Duration SILENT = Duration.ofMillis(100);
 
-    /** So is one that answers probes but no queries. One that is merely busy is not: that would double a burst. */
-    private static final Duration STALLED = Duration.ofSeconds(3);
+    /** After this long it is not just collecting garbage. The other is asked to scan too, and first, until this one answers. */
+    private static final Duration GONE = Duration.ofMillis(400);
 
-    /** A query that a server had for this long before it was hedged may be what has stopped it. */
-    private static final Duration SUSPICIOUS = Duration.ofMillis(250);
+    /** So is it beside one that answers probes but no queries. Never beside a busy one: that would double a burst. */
+    private static final Duration STALLED = Duration.ofSeconds(3);
 
     /** Once the query's patience is used up, this much silence ends it. */
     private static final Duration SILENT_AT_THE_END = Duration.ofMillis(500);
@@ -87,16 +86,25 @@ public final class SampleFetcher {
     }
 
     private static boolean isRetriable(MinitableException failure) {
-        return failure.is(SqlState.UNAVAILABLE) || failure.is(SqlState.TOO_STALE) || failure.is(SqlState.OVERLOADED);
+        return failure.is(QueryMethods.DECLINED)
+                || failure.is(SqlState.UNAVAILABLE)
+                || failure.is(SqlState.TOO_STALE)
+                || failure.is(SqlState.OVERLOADED);
     }
 
     /** Blocks until every shard has answered in full. */
     public Feed fetch(Read.Partial read, SampleView view, Cancellation cancellation) {
+        return view.work().awaiting(() -> askShards(read, view, cancellation));
+    }
+
+    private Feed askShards(Read.Partial read, SampleView view, Cancellation cancellation) {
         List<SampleView.Part> parts = SampleView.parts(
                 view.reading().catalog(), read.table().id(), read.ranges().getFirst());
         PartialQuery query = Fragments.encode(read.fragment());
+        int rotation =
+                new SplittableRandom(Objects.hash(String.valueOf(read.rate()), FragmentHashes.family(query))).nextInt();
         List<ShardRead> reads = IntStream.range(0, parts.size())
-                .mapToObj(i -> new ShardRead(read, query, view, parts.get(i), i))
+                .mapToObj(i -> new ShardRead(read, query, view, parts.get(i), rotation + i))
                 .toList();
         if (reads.size() == 1) {
             return reads.getFirst().run(cancellation);
@@ -156,13 +164,16 @@ public final class SampleFetcher {
         private final List<RemoteQuery> running = new ArrayList<>();
         private final List<MinitableException> failures = new ArrayList<>();
 
-        ShardRead(Read.Partial read, PartialQuery query, SampleView view, SampleView.Part part, int partNumber) {
+        /** The question to the next replica whether it keeps the result. That one stays untried, and a failure means only no. */
+        private @Nullable RemoteQuery lookUp;
+
+        ShardRead(Read.Partial read, PartialQuery query, SampleView view, SampleView.Part part, int rotation) {
             this.read = read;
             this.query = query;
             this.view = view;
             this.part = part;
 
-            this.untried = new ArrayDeque<>(inOrderOfPreference(partNumber));
+            this.untried = new ArrayDeque<>(inOrderOfPreference(rotation));
         }
 
         /**
@@ -170,25 +181,14 @@ public final class SampleFetcher {
          * shards take their servers in turn, so that a popular one does not land on one server. A replica in the gateway's
          * own zone comes first all the same.
          */
-        private List<NodeRef> inOrderOfPreference(int partNumber) {
-            int shape = Objects.hash(
-                    String.valueOf(read.rate()),
-                    Stream.concat(query.getFilterList().stream(), query.getOutputsList().stream())
-                            .flatMap(expression -> expression.getTermsList().stream())
-                            .filter(term -> term.hasColumn() || term.hasFunction())
-                            .map(TypedTerm::toByteString)
-                            .toList());
+        private List<NodeRef> inOrderOfPreference(int rotation) {
             List<NodeRef> replicas = new ArrayList<>(part.shard().getReplicasList());
             replicas.sort(Comparator.comparingLong(NodeRef::getId));
-            Collections.rotate(
-                    replicas,
-                    query.getAggregated() && !view.isDear()
-                            ? new SplittableRandom(shape).nextInt() + partNumber
-                            : ThreadLocalRandom.current().nextInt());
+            Collections.rotate(replicas, rotation);
             replicas.sort(Comparator.comparing(replica -> !view.reading().isNear(replica.getId())));
             Map<Boolean, List<NodeRef>> doubtful = replicas.stream()
                     .collect(Collectors.partitioningBy(replica -> servers.of(replica.getAddress())
-                                    .isSilentFor(SILENT)
+                                    .isSilentFor(GONE)
                             || view.reading()
                                     .isLagging(read.table().id(), part.shard().getId(), replica.getId())));
             return Stream.of(false, true)
@@ -222,7 +222,11 @@ public final class SampleFetcher {
         }
 
         private RemoteQuery askNext() {
-            Liveness.Server server = servers.of(untried.remove().getAddress());
+            return ask(untried.remove(), view.work().terms().mayBuild());
+        }
+
+        private RemoteQuery ask(NodeRef replica, boolean mayBuild) {
+            Liveness.Server server = servers.of(replica.getAddress());
             var request = SampleQueryRequest.newBuilder()
                     .setTableId(read.table().id())
                     .setRate(String.valueOf(read.rate()))
@@ -232,7 +236,9 @@ public final class SampleFetcher {
                     .setQuery(query)
                     .setUser(view.requester().user())
                     .setSession(view.requester().session())
-                    .setIsSuspect(view.isSuspect().get() || isHedgeOfASuspect())
+                    .setIsSuspect(mayBuild && view.work().isSuspect().get())
+                    .setNoBuild(!mayBuild)
+                    .setBeginWithinMillis(view.work().terms().beginWithin().toMillis())
                     .setWaitMillis(untried.isEmpty() ? LAST_WAIT_MILLIS : BRIEF_WAIT_MILLIS);
             running.add(new RemoteQuery(
                     server,
@@ -245,14 +251,12 @@ public final class SampleFetcher {
             return running.getLast();
         }
 
-        private boolean isHedgeOfASuspect() {
-            return running.stream().anyMatch(first -> first.heldFor().compareTo(SUSPICIOUS) >= 0);
-        }
-
         private void note(MinitableException failure) {
             failures.add(failure);
-            if (failure instanceof NoAnswerException lost && lost.mayHaveArrived()) {
-                view.isSuspect().set(true);
+            if (failure instanceof NoAnswerException lost
+                    && lost.mayHaveArrived()
+                    && view.work().terms().mayBuild()) {
+                view.work().isSuspect().set(true);
             }
         }
 
@@ -265,10 +269,13 @@ public final class SampleFetcher {
                     Collections.min(running.stream().map(RemoteQuery::silence).toList());
             boolean isImpatient = System.nanoTime() - view.giveUpNanos() > 0;
             if (!untried.isEmpty()
-                    && (silence.compareTo(SILENT) >= 0
+                    && (silence.compareTo(GONE) >= 0
                             || running.getLast().stall().compareTo(STALLED) >= 0)) {
                 hedges.increment();
                 askNext();
+            } else if (!untried.isEmpty() && lookUp == null && silence.compareTo(SILENT) >= 0) {
+                hedges.increment();
+                lookUp = ask(untried.element(), false);
             } else if (silence.compareTo(isImpatient ? SILENT_AT_THE_END : RemoteQuery.SILENCE_LIMIT) > 0) {
                 running.forEach(silent -> note(silent.silenceError()));
                 throw unanswered();
@@ -288,14 +295,21 @@ public final class SampleFetcher {
                 if (!isAnsweredBy(first)) {
                     throw SqlState.UNAVAILABLE.error("a replica answered for other keys or another time");
                 }
+                long sinceNanos = System.nanoTime();
+                Spools.Spool rows = answered.collect(spools, Long.MAX_VALUE, cancellation);
+                view.work().add(part.shard().getId(), first.getWorkNanos(), first.getBuilt());
+                if (first.getMore()) {
+                    view.work().add(part.shard().getId(), System.nanoTime() - sinceNanos, false);
+                }
                 return answered.traced(
-                        view.trace(),
-                        read,
-                        () -> "shard " + part.shard().getId(),
-                        answered.collect(spools, Long.MAX_VALUE, cancellation));
+                        view.trace(), read, () -> "shard " + part.shard().getId(), rows);
             } catch (MinitableException failure) {
                 cancellation.check();
                 if (!isRetriable(failure)) {
+                    throw failure;
+                } else if (answered.equals(lookUp)) {
+                    return null;
+                } else if (failure.is(QueryMethods.DECLINED)) {
                     throw failure;
                 }
                 failovers.increment();

@@ -9,15 +9,12 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.WatermarkReading;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /**
  * The samples as one attempt at a query sees them.
  *
  * @param giveUpNanos when, on {@link System#nanoTime}, a shard that is still silent counts as unreachable
- * @param isDear whether an earlier attempt took too long, so that no replica can have kept its work
- * @param isSuspect set, for all attempts, once a server has been lost while it had the query
  * @param requireFresh throws once the answer would be refused as stale, so that no server works on for nothing
  */
 public record SampleView(
@@ -26,8 +23,7 @@ public record SampleView(
         long giveUpNanos,
         Requester requester,
         Trace trace,
-        boolean isDear,
-        AtomicBoolean isSuspect,
+        ShardWork work,
         Runnable requireFresh) {
     /** The part of a key range that one shard holds. */
     public record Part(ShardDescriptor shard, KeyRange keys) {}

@@ -1,5 +1,6 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.core.SqlState;
 import io.minitable.protocol.BroadcastBatch;
 import io.minitable.protocol.CancelQueryRequest;
 import io.minitable.protocol.Empty;
@@ -46,6 +47,9 @@ public final class QueryMethods {
                     Method.live(role + ".probe", Empty.parser(), Empty.parser()));
         }
     }
+
+    /** A replica has not run a query, on the terms that its gateway set. The gateway queues it anew, so no user sees this. */
+    public static final SqlState DECLINED = new SqlState("53M02");
 
     private QueryMethods() {}
 }

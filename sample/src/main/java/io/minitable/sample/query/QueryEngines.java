@@ -29,6 +29,7 @@ final class QueryEngines implements AutoCloseable {
     private final Derivations derivations;
     private final ScanPool pool;
     private final ScanExecutor executor;
+    private final FragmentCosts costs = new FragmentCosts();
 
     /** The folder is for scratch files. {@code background} makes so many threads that give way to others. */
     QueryEngines(Settings settings, MeterRegistry meters, Path folder, IntFunction<Executor> background) {
@@ -71,6 +72,10 @@ final class QueryEngines implements AutoCloseable {
 
     ScanExecutor executor() {
         return executor;
+    }
+
+    FragmentCosts costs() {
+        return costs;
     }
 
     ShardSession session() {

@@ -3,7 +3,9 @@ package io.minitable.sample.query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
+import io.minitable.engine.query.Lane;
 import io.minitable.engine.query.PageSource;
 import io.minitable.engine.query.Requester;
 import io.minitable.protocol.QueryPage;
@@ -11,23 +13,32 @@ import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.protocol.WorkerPage;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sample.replica.PinnedRead;
 import io.minitable.sample.replica.ReadGate;
 import io.minitable.sample.store.ColumnShard;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.FragmentHashes;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.scan.Results;
 import io.minitable.vector.scan.ScanExecutor;
 import io.minitable.vector.scan.Unsupported;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One partial query on one shard. The pin is released as soon as the view is open, so no query holds a fold back. */
 final class ShardQuery implements PageSource<ShardSession> {
-    /** A scan of more rows than this takes long. */
-    static final long HEAVY_ROWS = 3_000_000;
+    /** A refresh that is stopped halfway loses the kept groups, so for this long it takes no notice of a cancel. */
+    private static final long REFRESH_GRACE_NANOS = Duration.ofMillis(500).toNanos();
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** Each page of a long result is a round trip. */
     private static final int LATER_PAGE_BYTES = 4 * PAGE_BYTES;
@@ -41,15 +52,18 @@ final class ShardQuery implements PageSource<ShardSession> {
     private final PinnedRead pin;
     private final ColumnShard shard;
     private final Consumer<MinitableException> stopper;
-    private final boolean isLarge;
+    private final long admittedNanos = System.nanoTime();
     private final Supplier<Fragment> fragment;
     private @Nullable ShardView view;
+    private long rowsToScan;
+    private FragmentCosts.@Nullable Entry estimated;
     private ScanExecutor.@Nullable Query execution;
 
     /** Null if DuckDB has the query. */
     private @Nullable Results results;
 
     private boolean pinned = true;
+    private boolean isInDuckDb;
 
     /** Prepares a query that its pin has admitted. */
     ShardQuery(
@@ -64,19 +78,46 @@ final class ShardQuery implements PageSource<ShardSession> {
         this.pin = pin;
         this.shard = (ColumnShard) pin.store();
         this.stopper = stopper;
-        this.isLarge = shard.rowCount(pin.bandIds()) > HEAVY_ROWS;
+
         this.fragment = Suppliers.memoize(() -> Fragments.decode(request.getQuery()));
     }
 
     @Override
-    public boolean isHeavy() {
-        return execution == null && isLarge && engines.executor().rowsToScan(fragment.get(), view()) > HEAVY_ROWS;
+    public Route route() {
+        if (execution != null) {
+            return Route.LIGHT;
+        }
+        FragmentCosts.Entry cost = estimate();
+        Lane lane = request.getIsSuspect() ? Lane.UNTRIED : cost.lane();
+        if (isRefresh()) {
+            return new Route(lane == Lane.UNTRIED ? Lane.LIGHT : lane, null);
+        } else if (lane != Lane.LIGHT && request.getNoBuild()) {
+            throw QueryMethods.DECLINED.error("this replica would have to scan");
+        }
+        boolean isBuild = lane != Lane.LIGHT && cost.isBuild() && reuses();
+        return new Route(lane, isBuild ? new Build(cost, read.keys(), FragmentHashes.shape(request.getQuery())) : null);
+    }
+
+    private FragmentCosts.Entry estimate() {
+        rowsToScan = engines.executor().rowsToScan(fragment.get(), view());
+        estimated = engines.costs().of(request, rowsToScan);
+        return estimated;
+    }
+
+    private record Build(FragmentCosts.Entry family, KeyRange keys, int shape) {}
+
+    private boolean reuses() {
+        return engines.reuses() && !request.getNoReuse() && !request.getIsSuspect();
+    }
+
+    private boolean isRefresh() {
+        return rowsToScan == 0 && reuses();
     }
 
     @Override
     public QueryPage next(ShardSession session) {
         if (execution == null) {
-            return firstPage(session, fragment.get(), view());
+            return measuredFirstPage(session, estimated == null ? estimate() : estimated);
         }
         try {
             return results == null ? page(session.worker().nextPage(PAGE_BYTES)) : page(results, LATER_PAGE_BYTES);
@@ -87,16 +128,59 @@ final class ShardQuery implements PageSource<ShardSession> {
         }
     }
 
+    private QueryPage measuredFirstPage(ShardSession session, FragmentCosts.Entry measured) {
+        long startNanos = System.nanoTime();
+        long waitedMillis = TimeUnit.NANOSECONDS.toMillis(startNanos - admittedNanos);
+        if (request.getBeginWithinMillis() > 0 && waitedMillis > request.getBeginWithinMillis()) {
+            throw QueryMethods.DECLINED.error("the query has waited " + waitedMillis + " ms for its turn on a replica");
+        }
+        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+        // Waiting for a lock or for a share of the cores is no work. All the time in DuckDB is.
+        LongSupplier work = () -> isInDuckDb
+                ? System.nanoTime() - startNanos
+                : Math.max(
+                        THREADS.getCurrentThreadCpuTime() - startCpuNanos,
+                        execution == null ? 0 : execution.spentNanos());
+        QueryPage page;
+        try {
+            page = firstPage(session, fragment.get(), view());
+        } catch (RuntimeException failure) {
+            if (!request.getIsSuspect()) {
+                measured.stopped(work.getAsLong());
+            }
+            throw failure;
+        }
+        long workNanos = work.getAsLong();
+        boolean isBuilt =
+                reuses() && !page.getRefreshed() && engines.executor().rowsToScan(fragment.get(), view()) == 0;
+        if (!request.getIsSuspect()) {
+            measured.finished(workNanos, isBuilt);
+        }
+        session.throwIfCancelled();
+        return page.toBuilder().setWorkNanos(workNanos).setBuilt(isBuilt).build();
+    }
+
+    private Runnable checkpoint(ShardSession session) {
+        long fromNanos = System.nanoTime() + REFRESH_GRACE_NANOS;
+        return isRefresh()
+                ? () -> {
+                    if (session.isCancelled() && System.nanoTime() - fromNanos > 0) {
+                        session.throwIfCancelled();
+                    }
+                }
+                : session::throwIfCancelled;
+    }
+
     private QueryPage firstPage(ShardSession session, Fragment fragment, ShardView rows) {
         ScanExecutor.Query query =
-                engines.executor().open(rows, session.deriver(), Requester.of(request), session::throwIfCancelled);
+                engines.executor().open(rows, session.deriver(), Requester.of(request), checkpoint(session));
         execution = query;
         if (request.getIsSuspect()) {
             return fallBack(session, fragment, rows, new Unsupported("suspect"));
         }
         try {
             return query.despiteShortage(() -> {
-                results = engines.reuses() && !request.getNoReuse()
+                results = reuses()
                         ? query.runWithReuse(
                                 fragment,
                                 HEAP_BYTES_PER_QUERY_BYTE * request.getQuery().getSerializedSize(),
@@ -111,6 +195,7 @@ final class ShardQuery implements PageSource<ShardSession> {
 
     private QueryPage fallBack(ShardSession session, Fragment fragment, ShardView rows, Unsupported cause) {
         results = null;
+        isInDuckDb = true;
         requireNonNull(execution).close();
         session.deriver().forget();
         engines.countFallback(cause);

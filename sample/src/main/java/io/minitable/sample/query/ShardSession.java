@@ -25,6 +25,10 @@ final class ShardSession implements QuerySession {
         return deriver;
     }
 
+    boolean isCancelled() {
+        return cancelled != null;
+    }
+
     void throwIfCancelled() {
         MinitableException reason = cancelled;
         if (reason != null) {

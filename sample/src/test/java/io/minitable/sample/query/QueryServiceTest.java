@@ -144,14 +144,20 @@ class QueryServiceTest {
     }
 
     private CompletableFuture<QueryPage> ask(long id, PartialQuery query, long timeoutMillis) {
-        var request = SampleQueryRequest.newBuilder()
+        return ask(request(id, query).setTimeoutMillis(timeoutMillis));
+    }
+
+    private SampleQueryRequest.Builder request(long id, PartialQuery query) {
+        return SampleQueryRequest.newBuilder()
                 .setQueryId(id)
                 .setRate("100%")
                 .setKeys(Messages.of(KeyRange.ALL))
                 .setWatermark(source.now())
                 .setColumnCount(source.schema().columns().size())
-                .setQuery(query)
-                .setTimeoutMillis(timeoutMillis);
+                .setQuery(query);
+    }
+
+    private CompletableFuture<QueryPage> ask(SampleQueryRequest.Builder request) {
         return process.rpc().call(address, QueryMethods.SAMPLE_QUERY, request.build(), PATIENCE);
     }
 
@@ -205,6 +211,46 @@ class QueryServiceTest {
         assertThat(endless).noneMatch(CompletableFuture::isDone);
         LongStream.range(0, endless.size()).forEach(this::cancel);
         endless.forEach(answer -> assertFails(answer, SqlState.QUERY_CANCELED));
+    }
+
+    @Test
+    void aRefreshPassesMoreBuildsThanCanRunAndThoseEndWhereTheyWait() {
+        writeAndCount();
+        var builds = LongStream.range(0, 60)
+                .mapToObj(id -> ask(request(id, ENDLESS).setNoReuse(true)))
+                .toList();
+        await().atMost(PATIENCE).until(() -> openQueries() == builds.size());
+
+        writeAndCount();
+        cancel(59);
+        assertFails(builds.getLast(), SqlState.QUERY_CANCELED);
+
+        assertThat(builds.subList(0, 59)).noneMatch(CompletableFuture::isDone);
+        LongStream.range(0, builds.size()).forEach(this::cancel);
+    }
+
+    @Test
+    void thoseWhoWaitForOneBuildTakeNoTurnFromAnother() {
+        var askers = LongStream.range(0, 60).mapToObj(id -> ask(id, ENDLESS, 0)).toList();
+        await().atMost(PATIENCE).until(() -> openQueries() == askers.size());
+
+        writeAndCount();
+
+        assertThat(askers).noneMatch(CompletableFuture::isDone);
+        LongStream.range(0, askers.size()).forEach(id -> cancel(askers.size() - 1 - id));
+        askers.forEach(answer -> assertFails(answer, SqlState.QUERY_CANCELED));
+    }
+
+    @Test
+    void aQueryThatMayNotBuildIsDeclinedUntilAnotherHas() {
+        assertFails(ask(request(1, COUNT).setNoBuild(true)), QueryMethods.DECLINED);
+
+        QueryPage built = Futures.await(ask(2, COUNT, 0));
+        QueryPage refreshed = Futures.await(ask(request(3, COUNT).setNoBuild(true)));
+
+        assertThat(built.getWorkNanos()).isPositive();
+        assertThat(List.of(built.getBuilt(), refreshed.getBuilt(), refreshed.getRefreshed()))
+                .containsExactly(true, false, true);
     }
 
     @Test

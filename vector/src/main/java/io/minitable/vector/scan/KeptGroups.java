@@ -23,6 +23,7 @@ final class KeptGroups {
     private final TimeIndexes indexes;
     private volatile ValueSet times;
     private volatile @Nullable Groups groups;
+    private volatile boolean isRefreshing;
     private ShardView.@Nullable Mark mark;
 
     KeptGroups(ValueSet times, TimeIndexes indexes) {
@@ -34,8 +35,9 @@ final class KeptGroups {
         return times;
     }
 
+    /** Also while a query is bringing them up to date. */
     boolean hasGroups() {
-        return groups != null;
+        return isRefreshing || groups != null;
     }
 
     /** Waits for a query that is computing the same, which is quicker than doing so too. */
@@ -46,6 +48,7 @@ final class KeptGroups {
     }
 
     void unlock() {
+        isRefreshing = false;
         lock.unlock();
     }
 
@@ -59,6 +62,7 @@ final class KeptGroups {
     @Nullable
     Groups take(Scan scan, Fragment fragment, ShardView view, Window window) {
         Groups taken = groups;
+        isRefreshing = taken != null;
         groups = null;
         if (taken == null || !taken.areReadable()) {
             return null;

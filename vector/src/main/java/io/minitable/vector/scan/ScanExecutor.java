@@ -143,6 +143,11 @@ public final class ScanExecutor {
             }
         }
 
+        /** The time that its threads have spent on blocks. */
+        public long spentNanos() {
+            return scan.spentNanos();
+        }
+
         private static void check(Fragment fragment) {
             if (fragment.scalars().stream().anyMatch(Scalars::isVolatile)) {
                 throw new Unsupported("volatile");

@@ -1,0 +1,124 @@
+package io.minitable.query.execute;
+
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bound query without its times, which is what a panel's refreshes have in common. Names, views, settings and parameters have been
+ * resolved by then, so two queries of one shape compute the same but for those times.
+ *
+ * <p>{@code ts >= '2027-01-07' AND ts < '2027-01-08'} becomes {@code ts >= $1 AND ts < $2}. Times that are equal share a parameter.
+ * The order of the times and about how far apart they lie belong to the shape, so the last hour and the last month are two.
+ */
+final class QueryShape {
+    /** With more, they are a list of values and no window. The rest stay in the tree. */
+    private static final int MAX_TIMES = 8;
+
+    /** Some tools leave the reading of a time to {@code to_timestamp}. */
+    private static final Pattern WRITTEN_TIME =
+            Pattern.compile("(\\d{4})-(\\d\\d)-(\\d\\d)[ T](\\d\\d):(\\d\\d):(\\d\\d)[\\d.:+Z-]{0,16}");
+
+    private final Relation relation;
+    private final List<Integer> distances = new ArrayList<>();
+    private final int hash;
+
+    /** A shape, and the times that one query has in the places of its parameters. */
+    record Instance(QueryShape shape, List<Constant> times) {}
+
+    private QueryShape(Relation relation, List<Long> seconds) {
+        this.relation = relation;
+        for (int i = 0; i < seconds.size(); i++) {
+            for (int j = 0; j < i; j++) {
+                long distance = seconds.get(i) - seconds.get(j);
+                distances.add(Long.signum(distance) * (Long.SIZE - Long.numberOfLeadingZeros(Math.abs(distance))));
+            }
+        }
+        this.hash = 31 * relation.hashCode() + distances.hashCode();
+    }
+
+    static Instance of(Relation query) {
+        List<Constant> times = new ArrayList<>();
+        List<Long> seconds = new ArrayList<>();
+        Relation timeless = Trees.replaceAll(query, scalar -> {
+            if (!(scalar instanceof Constant constant)) {
+                return scalar;
+            }
+            OptionalLong second = secondOf(constant.value());
+            if (second.isPresent() && times.size() < MAX_TIMES && !times.contains(constant)) {
+                times.add(constant);
+                seconds.add(second.getAsLong());
+            }
+            int index = second.isPresent() ? times.indexOf(constant) : -1;
+            return index < 0 ? scalar : new Scalar.Parameter(index + 1, constant.type());
+        });
+        return new Instance(new QueryShape(timeless, seconds), times);
+    }
+
+    /** Empty unless the value is a time of the years 1 to 9999. Infinity stays in the tree. */
+    private static OptionalLong secondOf(@Nullable Object value) {
+        try {
+            LocalDateTime time = switch (value) {
+                case Instant instant -> LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
+                case LocalDateTime local -> local;
+                case LocalDate date -> date.atStartOfDay();
+                case String text -> timeIn(text);
+                case null, default -> null;
+            };
+            return time == null || time.getYear() < 1 || time.getYear() > 9999
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(time.toEpochSecond(ZoneOffset.UTC));
+        } catch (DateTimeException noTime) {
+            return OptionalLong.empty();
+        }
+    }
+
+    private static @Nullable LocalDateTime timeIn(String text) {
+        Matcher fields = WRITTEN_TIME.matcher(text);
+        if (!fields.matches()) {
+            return null;
+        }
+        int[] field = IntStream.rangeClosed(1, 6)
+                .map(i -> Integer.parseInt(fields.group(i)))
+                .toArray();
+        return LocalDateTime.of(field[0], field[1], field[2], field[3], field[4], field[5]);
+    }
+
+    /** The query, with parameters for its times. */
+    Relation relation() {
+        return relation;
+    }
+
+    /** A hash that is equal for the shapes of one <em>family</em>, which differ only in their constants. */
+    int family() {
+        Relation bare = Trees.replaceAll(
+                relation, scalar -> scalar instanceof Constant constant ? new Constant(null, constant.type()) : scalar);
+        return 31 * bare.hashCode() + distances.hashCode();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof QueryShape shape
+                && hash == shape.hash
+                && distances.equals(shape.distances)
+                && relation.equals(shape.relation);
+    }
+
+    @Override
+    public int hashCode() {
+        return hash;
+    }
+}

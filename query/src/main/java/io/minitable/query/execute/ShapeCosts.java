@@ -1,0 +1,97 @@
+package io.minitable.query.execute;
+
+import com.google.common.cache.CacheBuilder;
+import io.minitable.core.Rate;
+import io.minitable.engine.query.Lane;
+import io.minitable.engine.query.MeasuredCost;
+import io.minitable.query.fetch.ShardWork;
+import java.util.Map;
+
+/**
+ * What the recent {@linkplain QueryShape shapes} have cost, and their families. Only hashes are kept, since a collision does no more
+ * than put a query in the wrong lane. Any thread may call.
+ */
+final class ShapeCosts {
+    /** About 10 MB, with their families. */
+    private static final int MAX_SHAPES = 25_000;
+
+    private final Map<Key, Shape> shapes = CacheBuilder.newBuilder()
+            .maximumSize(MAX_SHAPES)
+            .<Key, Shape>build()
+            .asMap();
+    private final Map<Key, Family> families = CacheBuilder.newBuilder()
+            .maximumSize(MAX_SHAPES)
+            .<Key, Family>build()
+            .asMap();
+
+    private record Key(int hash, Rate rate) {}
+
+    /** What its shapes cost when they are built, and when they are not; and the gateway's own part of either. */
+    private record Family(MeasuredCost build, MeasuredCost repeat, MeasuredCost own) {}
+
+    static final class Shape {
+        private final Family family;
+        private final MeasuredCost repeat = new MeasuredCost();
+
+        private Shape(Family family) {
+            this.family = family;
+        }
+
+        /** Whether this gateway has run it before. */
+        boolean isKnown() {
+            return repeat.nanos().isPresent();
+        }
+
+        /** What it should cost if the shards keep what they can of it. One that was never measured is hoped to be light. */
+        long repeatNanos() {
+            return repeat.nanos().orElseGet(() -> family.repeat.nanos().orElse(0));
+        }
+
+        Lane repeatLane() {
+            return Lane.of(repeatNanos(), false);
+        }
+
+        Lane buildLane() {
+            return family.build.lane(true);
+        }
+
+        boolean keepsGatewayBusy() {
+            return Lane.of(family.own.nanos().orElse(0), false) != Lane.LIGHT;
+        }
+
+        /** A first build is not held against the shape. Later ones are, since then the shards are failing to keep it. */
+        void finished(ShardWork.Spent spent) {
+            boolean isFirst = !isKnown();
+            family.own.add(spent.ownNanos());
+            if (isFirst && spent.hasBuilt()) {
+                repeat.add(Math.min(spent.repeatNanos(), family.repeat.nanos().orElse(Long.MAX_VALUE)));
+            } else {
+                repeat.add(spent.totalNanos());
+                family.repeat.add(spent.totalNanos());
+            }
+            if (spent.hasBuilt()) {
+                family.build.add(spent.totalNanos());
+            } else if (isFirst) {
+                // Another gateway may have had it built.
+                family.build.addLowerBound(spent.totalNanos());
+            }
+        }
+
+        /** It was stopped after so long, before the shards had answered. */
+        void stopped(long nanos) {
+            (isKnown() ? repeat : family.build).addLowerBound(nanos);
+        }
+    }
+
+    Shape of(QueryShape shape, Rate rate) {
+        var key = new Key(shape.hashCode(), rate);
+        Shape known = shapes.get(key);
+        if (known != null) {
+            return known;
+        }
+        Family family = families.computeIfAbsent(
+                new Key(shape.family(), rate),
+                _ -> new Family(new MeasuredCost(), new MeasuredCost(), new MeasuredCost()));
+        return shapes.computeIfAbsent(key, _ -> new Shape(family));
+    }
+}

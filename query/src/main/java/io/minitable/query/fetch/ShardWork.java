@@ -1,0 +1,95 @@
+package io.minitable.query.fetch;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/** The terms on which one attempt at a query asks the shards, and what they have spent on it. Any thread may call. */
+public final class ShardWork {
+    private final Terms terms;
+    private final AtomicBoolean isSuspect;
+    private final long startNanos = System.nanoTime();
+    private final Map<Long, Long> workNanosByShard = new HashMap<>();
+    private final Map<Long, Long> repeatNanosByShard = new HashMap<>();
+    private boolean hasBuilt;
+    private int readsUnderWay;
+    private long awaitedSinceNanos;
+    private long awaitedNanos;
+
+    /**
+     * A shard declines a query that it cannot run on these.
+     *
+     * @param mayBuild false if shards may only refresh what they keep, or do a light scan
+     * @param beginWithin how long the query may wait for its turn on a shard; zero for no limit
+     * @param grace for how long shards work on even if the answer will be stale, since a later attempt can use what they build
+     */
+    public record Terms(boolean mayBuild, Duration beginWithin, Duration grace) {}
+
+    /** {@code isSuspect} is shared by a query's attempts. It is set once a server has been lost while it was scanning for it. */
+    public ShardWork(Terms terms, AtomicBoolean isSuspect) {
+        this.terms = terms;
+        this.isSuspect = isSuspect;
+    }
+
+    public Terms terms() {
+        return terms;
+    }
+
+    AtomicBoolean isSuspect() {
+        return isSuspect;
+    }
+
+    public long elapsedNanos() {
+        return System.nanoTime() - startNanos;
+    }
+
+    public boolean isWithinGrace() {
+        return elapsedNanos() < terms.grace.toNanos();
+    }
+
+    /** Does something that only waits for shards, or for another query that does. */
+    public <T> T awaiting(Supplier<T> wait) {
+        count(1);
+        try {
+            return wait.get();
+        } finally {
+            count(-1);
+        }
+    }
+
+    private synchronized void count(int change) {
+        long now = System.nanoTime();
+        awaitedNanos += readsUnderWay > 0 ? now - awaitedSinceNanos : 0;
+        awaitedSinceNanos = now;
+        readsUnderWay += change;
+    }
+
+    /** Notes one answer of a shard. */
+    public synchronized void add(long shardId, long workNanos, boolean isBuilt) {
+        workNanosByShard.merge(shardId, workNanos, Long::sum);
+        repeatNanosByShard.merge(shardId, isBuilt ? 0 : workNanos, Long::sum);
+        hasBuilt |= isBuilt;
+    }
+
+    /**
+     * What an attempt has cost.
+     *
+     * @param ownNanos the time in which no shard was awaited. It stands for the gateway's CPU, which virtual threads do not report
+     * @param totalNanos that, and the work of the busiest shard
+     * @param repeatNanos the same without the builds
+     */
+    public record Spent(long ownNanos, long totalNanos, long repeatNanos, boolean hasBuilt) {}
+
+    public synchronized Spent spent() {
+        count(0);
+        long ownNanos = awaitedSinceNanos - startNanos - awaitedNanos;
+        return new Spent(ownNanos, ownNanos + most(workNanosByShard), ownNanos + most(repeatNanosByShard), hasBuilt);
+    }
+
+    private static long most(Map<Long, Long> nanosByShard) {
+        return nanosByShard.isEmpty() ? 0 : Collections.max(nanosByShard.values());
+    }
+}
