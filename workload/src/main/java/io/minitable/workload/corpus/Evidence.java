@@ -2,6 +2,7 @@ package io.minitable.workload.corpus;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.minitable.client.Row;
+import io.minitable.core.ArrayText;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -39,6 +40,7 @@ public record Evidence(List<Answer> answers, List<Replaced> replaced) {
         return switch (value) {
             case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
             case BigDecimal number -> number.toPlainString();
+            case List<?> elements -> ArrayText.format(elements, Evidence::text);
             default -> value.toString();
         };
     }
