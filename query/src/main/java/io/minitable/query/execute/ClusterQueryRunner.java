@@ -2,6 +2,7 @@ package io.minitable.query.execute;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.client.MinitableClient;
 import io.minitable.core.Rate;
@@ -34,6 +35,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries on a cluster. A gateway has one. */
@@ -48,6 +51,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final long maxDimensionRows;
     private final TailFetcher tailFetcher;
     private final Admission admission;
+    private final PlanCache planCache;
     private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
     private final QueryRun.Meters runMeters;
@@ -67,6 +71,10 @@ public final class ClusterQueryRunner implements QueryRunner {
         this.maxDimensionRows = settings.orZero().count("gateway.dimension_rows", 3_000_000);
         this.tailFetcher = new TailFetcher(environment, cluster.clock(), client);
         this.admission = new Admission(settings, meters);
+        this.planCache = new PlanCache(
+                settings.orZero()
+                        .bytes("gateway.plan_memory", Runtime.getRuntime().maxMemory() / 16),
+                meters);
         this.runMeters = QueryRun.Meters.in(meters);
     }
 
@@ -85,15 +93,22 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final class Steps implements QueryRun.Steps {
         private final BoundQuery bound;
         private final QueryContext context;
+        private final Supplier<QueryShape.Instance> shape;
 
         Steps(BoundQuery bound, QueryContext context) {
             this.bound = bound;
             this.context = context;
+            this.shape = Suppliers.memoize(() -> QueryShape.of(bound.relation()));
         }
 
         @Override
         public PreparedQuery prepare(boolean testsAddends) {
-            return ClusterQueryRunner.this.prepare(bound, context, testsAddends);
+            Dimensions dimensions = dimensions(context);
+            Function<Catalog, PreparedQuery> preparer =
+                    catalog -> context.settings().sample() == null || testsAddends
+                            ? PreparedQuery.of(bound, context.settings(), catalog, dimensions, testsAddends)
+                            : planCache.prepare(bound, shape.get(), context.settings(), catalog, dimensions);
+            return inLatestCatalog(preparer, context);
         }
 
         @Override
@@ -103,9 +118,8 @@ public final class ClusterQueryRunner implements QueryRunner {
             var choice = new WatermarkChoice(watermarks, query.origins().rates(), context);
             tails.awaitedWatermark().ifPresent(choice::awaitBriefly);
             choice.awaitEarlierReads();
-            ShapeCosts.Shape cost = admission
-                    .costs()
-                    .of(QueryShape.of(bound.relation()).shape(), query.origins().largestRate());
+            ShapeCosts.Shape cost =
+                    admission.costs().of(shape.get().shape(), query.origins().largestRate());
             return new QueryRun.Samples(tails, new SampleAttempts(admission, cost, choice, context));
         }
 
@@ -140,15 +154,12 @@ public final class ClusterQueryRunner implements QueryRunner {
     }
 
     /** A table may have got its first sample through another gateway a moment ago, so the lack of one is confirmed. */
-    private PreparedQuery prepare(BoundQuery bound, QueryContext context, boolean testsAddends) {
-        Dimensions dimensions = dimensions(context);
+    private PreparedQuery inLatestCatalog(Function<Catalog, PreparedQuery> preparer, QueryContext context) {
         Catalog known = cluster.catalog();
-        PreparedQuery query = PreparedQuery.of(bound, context.settings(), known, dimensions, testsAddends);
+        PreparedQuery query = preparer.apply(known);
         Catalog latest =
                 query.origins().hasSmallTable() ? context.cancellation().await(cluster.refreshCatalog()) : known;
-        return latest.version() == known.version()
-                ? query
-                : PreparedQuery.of(bound, context.settings(), latest, dimensions, testsAddends);
+        return latest.version() == known.version() ? query : preparer.apply(latest);
     }
 
     private Dimensions dimensions(QueryContext context) {
@@ -263,7 +274,8 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public List<String> explain(BoundQuery bound, QueryContext context) {
-        PreparedQuery query = prepare(bound, context, false);
+        PreparedQuery query = inLatestCatalog(
+                catalog -> PreparedQuery.of(bound, context.settings(), catalog, dimensions(context), false), context);
         Map<Table.Stored, Rate> rates = query.origins().rates();
         if (rates.isEmpty()) {
             return Explanation.of(query, List.of(), List.of(), new JoinedPlan(query.plan(0L)), cluster.catalog());

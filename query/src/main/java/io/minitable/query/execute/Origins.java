@@ -51,12 +51,16 @@ record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
         if (setting == null) {
             return new Origin.Source();
         }
-        if (catalog.table(table.id())
-                .filter(known -> known.descriptor().getSampleRatesCount() > 0)
-                .isPresent()) {
+        if (hasSample(table, catalog)) {
             return new Origin.Sample(setting);
         }
         return setting.isWhole() ? new Origin.Source() : new Origin.SmallTable();
+    }
+
+    static boolean hasSample(Table.Stored table, Catalog catalog) {
+        return catalog.table(table.id())
+                .filter(known -> known.descriptor().getSampleRatesCount() > 0)
+                .isPresent();
     }
 
     Origins withDimensions(Set<Scan> whole) {

@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * A query whose tables' origins are chosen and whose estimates are rewritten. All that is left depends on the moment.
  *
  * @param withFindings prepares it again, once what its bounds ask is answered
+ * @param reused if it is not null, the trees have parameters in the places of their times
  */
 record PreparedQuery(
         Estimates estimates,
@@ -53,14 +54,25 @@ record PreparedQuery(
         Variables variables,
         Origins origins,
         List<Variable> columns,
-        Function<Findings, PreparedQuery> withFindings) {
+        Function<Findings, PreparedQuery> withFindings,
+        GenericPlan.@Nullable Use reused) {
+    PreparedQuery(
+            Estimates estimates,
+            ExactDigits digits,
+            Variables variables,
+            Origins origins,
+            List<Variable> columns,
+            Function<Findings, PreparedQuery> withFindings) {
+        this(estimates, digits, variables, origins, columns, withFindings, null);
+    }
+
     /** A query that follows one whose sum of floats was not finite tests each of its addends. */
     static PreparedQuery of(
             BoundQuery query, ReadSettings settings, Catalog catalog, Dimensions dimensions, boolean testsAddends) {
         return of(query, settings, catalog, dimensions, testsAddends, Findings.NONE);
     }
 
-    private static PreparedQuery of(
+    static PreparedQuery of(
             BoundQuery query,
             ReadSettings settings,
             Catalog catalog,
@@ -120,7 +132,7 @@ record PreparedQuery(
      * its own copies. They are kept in a table that nothing reads.
      */
     private Relation withCommonTables() {
-        Relation query = digits.relation();
+        Relation query = reused == null ? digits.relation() : reused.times().putInto(digits.relation());
         if (CommonUse.allIn(query).isEmpty()) {
             return query;
         }
@@ -134,11 +146,17 @@ record PreparedQuery(
 
     /** The plan at this watermark. */
     Plan plan(@Nullable Long watermark) {
+        if (reused != null && reused.hasPlan() && !reused.kept().isJoined()) {
+            return reused.plan().plan();
+        }
         return Plan.of(fill(withCommonTables(), "minitable_watermark", watermark), variables, this::originOf);
     }
 
     /** A plan that does more beside the rows by computing some sides first, if there is one. */
     Optional<JoinedPlan> joinedPlan(long watermark) {
+        if (reused != null && reused.hasPlan()) {
+            return reused.kept().isJoined() ? Optional.of(reused.plan()) : Optional.empty();
+        }
         return BroadcastJoins.plan(
                 fill(withCommonTables(), "minitable_watermark", watermark),
                 variables,
@@ -161,7 +179,13 @@ record PreparedQuery(
                 ? new Origin.Sample(sample.rate(), sample.parts(), false)
                 : origin);
         return new PreparedQuery(
-                estimates, digits, variables, new Origins(cramped, origins.dimensions()), columns, withFindings);
+                estimates,
+                digits,
+                variables,
+                new Origins(cramped, origins.dimensions()),
+                columns,
+                withFindings,
+                reused == null ? null : reused.withoutPlan());
     }
 
     private Origin originOf(Scan scan) {

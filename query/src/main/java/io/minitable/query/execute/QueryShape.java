@@ -1,9 +1,11 @@
 package io.minitable.query.execute;
 
+import com.google.protobuf.ByteString;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -28,19 +30,25 @@ final class QueryShape {
     /** With more, they are a list of values and no window. The rest stay in the tree. */
     private static final int MAX_TIMES = 8;
 
+    private static final int BYTES_A_PART = 64;
+
     /** Some tools leave the reading of a time to {@code to_timestamp}. */
     private static final Pattern WRITTEN_TIME =
             Pattern.compile("(\\d{4})-(\\d\\d)-(\\d\\d)[ T](\\d\\d):(\\d\\d):(\\d\\d)[\\d.:+Z-]{0,16}");
 
     private final Relation relation;
     private final List<Integer> distances = new ArrayList<>();
+    private final List<Relation.Scan> scans;
     private final int hash;
+    private final long size;
 
     /** A shape, and the times that one query has in the places of its parameters. */
-    record Instance(QueryShape shape, List<Constant> times) {}
+    record Instance(QueryShape shape, Times times) {}
 
-    private QueryShape(Relation relation, List<Long> seconds) {
+    private QueryShape(Relation relation, List<Long> seconds, long size) {
+        this.size = size;
         this.relation = relation;
+        this.scans = Trees.scans(relation);
         for (int i = 0; i < seconds.size(); i++) {
             for (int j = 0; j < i; j++) {
                 long distance = seconds.get(i) - seconds.get(j);
@@ -53,7 +61,9 @@ final class QueryShape {
     static Instance of(Relation query) {
         List<Constant> times = new ArrayList<>();
         List<Long> seconds = new ArrayList<>();
+        long[] size = {0};
         Relation timeless = Trees.replaceAll(query, scalar -> {
+            size[0] += scalar instanceof Constant literal ? sizeOf(literal.value()) : 1;
             if (!(scalar instanceof Constant constant)) {
                 return scalar;
             }
@@ -65,7 +75,25 @@ final class QueryShape {
             int index = second.isPresent() ? times.indexOf(constant) : -1;
             return index < 0 ? scalar : new Scalar.Parameter(index + 1, constant.type());
         });
-        return new Instance(new QueryShape(timeless, seconds), times);
+        return new Instance(new QueryShape(timeless, seconds, size[0]), new Times(times));
+    }
+
+    private static long sizeOf(@Nullable Object value) {
+        return 1
+                + switch (value) {
+                    case String text -> text.length() / BYTES_A_PART;
+                    case byte[] bytes -> bytes.length / BYTES_A_PART;
+                    case ByteString bytes -> bytes.size() / BYTES_A_PART;
+                    case BigDecimal number -> number.precision() / BYTES_A_PART;
+                    case List<?> elements ->
+                        elements.stream().mapToLong(QueryShape::sizeOf).sum();
+                    case null, default -> 0;
+                };
+    }
+
+    /** The parts of its expressions. A long constant counts as several. */
+    long size() {
+        return size;
     }
 
     /** Empty unless the value is a time of the years 1 to 9999. Infinity stays in the tree. */
@@ -100,6 +128,10 @@ final class QueryShape {
     /** The query, with parameters for its times. */
     Relation relation() {
         return relation;
+    }
+
+    List<Relation.Scan> scans() {
+        return scans;
     }
 
     /** A hash that is equal for the shapes of one <em>family</em>, which differ only in their constants. */

@@ -138,9 +138,25 @@ final class LocalTables implements AutoCloseable {
                 false);
     }
 
+    /** As {@link #surveyed}, by way of a gateway's kept plans. */
+    PreparedQuery surveyed(PlanCache plans, String sql, String rate) {
+        BoundQuery bound = bind(sql);
+        return surveyed(
+                plans.prepare(
+                        bound,
+                        QueryShape.of(bound.relation()),
+                        ReadSettings.DEFAULTS.withSample(Rate.parse(rate)),
+                        new Catalog(catalog.build()),
+                        dimensions),
+                2);
+    }
+
     /** With the tails and surveys that its bounds ask for. */
     PreparedQuery surveyed(String sql, @Nullable String rate, int parts) {
-        PreparedQuery query = prepare(sql, rate);
+        return surveyed(prepare(sql, rate), parts);
+    }
+
+    private PreparedQuery surveyed(PreparedQuery query, int parts) {
         return new Surveyor((_, _) -> surveyRate)
                 .inform(query, tails(query), read -> partial(read, parts), this::runLocally);
     }

@@ -64,6 +64,20 @@ public record Estimates(
         }
     }
 
+    /** All that bears on the answer, apart from the relation. Two rewritings can be compared by it. */
+    public List<Object> conclusions() {
+        return List.of(
+                hasSupport,
+                mayLackRows,
+                listsBareTotals,
+                seriesLabels,
+                keySurveys,
+                caveats,
+                inquiry.questions(),
+                splitScans,
+                sampledTogether);
+    }
+
     /** Whether the sampled rows may yet show that the query must be refused. */
     public boolean mayRefuse() {
         return !Probe.allIn(relation).isEmpty() || Trees.containsScalar(relation, Refusal::mayBeRaisedBy);

@@ -45,6 +45,10 @@ public final class Inquiry {
         return List.copyOf(valueSurveys);
     }
 
+    List<Object> questions() {
+        return List.of(columns, limitedColumns, surveys, valueSurveys);
+    }
+
     Optional<Long> fewValues(Survey survey) {
         valueSurveys.add(survey);
         return Optional.ofNullable(findings.fewValues().get(survey));

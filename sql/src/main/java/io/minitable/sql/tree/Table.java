@@ -25,6 +25,12 @@ public sealed interface Table {
 
     /** A user's table. Its columns are the schema's, in order, and then the hidden commit timestamp. */
     record Stored(String name, long id, TableSchema schema) implements Table {
+        /** It outlasts a version of the catalog, which the schema's does not. */
+        @Override
+        public int hashCode() {
+            return Long.hashCode(id);
+        }
+
         @Override
         public List<Field> columns() {
             List<Field> columns = new ArrayList<>();

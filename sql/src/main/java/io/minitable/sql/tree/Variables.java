@@ -17,6 +17,13 @@ public final class Variables {
         return variables;
     }
 
+    /** Goes on from the same point by itself. */
+    public Variables copy() {
+        var copy = new Variables();
+        copy.nextId = nextId;
+        return copy;
+    }
+
     public Variable create(String name, SqlType type) {
         return new Variable(nextId++, name, type);
     }

@@ -1,0 +1,45 @@
+package io.minitable.query.execute;
+
+import io.minitable.sql.plan.JoinedPlan;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.plan.Side;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
+import java.util.List;
+
+/** The times of one query, which it puts in the places of the parameters in what was planned for its {@link QueryShape}. */
+record Times(List<Constant> values) {
+    /** A tree without a parameter comes back as the same object, so that what was compiled for it is found at once. */
+    Relation putInto(Relation generic) {
+        boolean[] isChanged = {false};
+        Relation filled = Trees.replaceAll(generic, scalar -> {
+            isChanged[0] |= scalar instanceof Scalar.Parameter;
+            return valueOf(scalar);
+        });
+        return isChanged[0] ? filled : generic;
+    }
+
+    JoinedPlan putInto(JoinedPlan generic) {
+        return new JoinedPlan(
+                new Plan(
+                        generic.plan().reads().stream().map(this::putInto).toList(),
+                        putInto(generic.plan().finalQuery())),
+                generic.sides().stream()
+                        .map(side ->
+                                new Side(side.name(), putInto(side.plan()), side.onShards(), side.isOfDimensions()))
+                        .toList());
+    }
+
+    private Read putInto(Read generic) {
+        return generic instanceof Read.Partial partial
+                ? partial.with(partial.fragment().map(scalar -> Trees.replace(scalar, this::valueOf)))
+                : generic;
+    }
+
+    private Scalar valueOf(Scalar part) {
+        return part instanceof Scalar.Parameter parameter ? values.get(parameter.number() - 1) : part;
+    }
+}

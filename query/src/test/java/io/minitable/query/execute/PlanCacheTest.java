@@ -1,0 +1,155 @@
+package io.minitable.query.execute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Kept plans against fresh ones. {@code -Dqueries=2000} runs more. */
+class PlanCacheTest {
+    /** {@code <} and {@code >} in quotes stand for the ends of a window. */
+    private static final List<String> FILTERS = List.of(
+            "fetched BETWEEN '<' AND '>'",
+            "fetched >= TIMESTAMP '<' AND fetched < TIMESTAMP '>' AND lang = 'en'",
+            "fetched >= to_timestamp('<', 'YYYY-MM-DD HH24:MI:SS') AND fetched < to_timestamp('>', 'YYYY-MM-DD HH24:MI:SS')",
+            "fetched > TIMESTAMPTZ '>' - INTERVAL '1 day'",
+            "fetched::date >= TIMESTAMP '<'::date",
+            "(fetched < '<' OR fetched > '>')",
+            "TIMESTAMPTZ '<' < '2026-01-01 12:00:00' AND fetched < '>'",
+            "host < '>' OR fetched IN ('<', '>') OR ok");
+
+    /** {@code #} stands for a filter. */
+    private static final List<String> PANELS = List.of(
+            "SELECT count(*), sum(cost), avg(bytes) FROM docs WHERE #",
+            "SELECT date_trunc('hour', fetched), count(*) FROM docs WHERE # GROUP BY 1 ORDER BY 1",
+            "SELECT lang, count(*) FILTER (WHERE fetched >= '<'), count(DISTINCT lang), count(DISTINCT host) FROM docs WHERE # GROUP BY 1",
+            "SELECT TIMESTAMPTZ '>' - fetched > INTERVAL '5 hours', count(*) FROM docs WHERE # GROUP BY 1",
+            "SELECT host, count(*) FROM docs WHERE # GROUP BY 1 HAVING avg(score) > 20 ORDER BY 2 DESC, 1 LIMIT 3",
+            "SELECT family, sum(bytes), TIMESTAMPTZ '>' FROM docs JOIN langs ON code = lang WHERE # GROUP BY 1",
+            "SELECT url FROM docs WHERE # ORDER BY fetched DESC, url LIMIT 5",
+            "WITH d AS (SELECT lang, count(*) n FROM docs WHERE # GROUP BY 1) SELECT lang, n / (SELECT sum(n) FROM d) FROM d",
+            "SELECT ok, percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) FROM docs WHERE # GROUP BY 1",
+            "SELECT minitable_watermark(), minitable_low(sum(bytes)), minitable_high(count(*)) FROM docs WHERE #",
+            "SELECT ok, count(*) FROM docs WHERE # GROUP BY 1 HAVING min(fetched) < '>'",
+            "SELECT count(DISTINCT CASE WHEN fetched > '<' THEN lang END) FROM docs WHERE #",
+            "SELECT t, n FROM generate_series(date_trunc('hour', TIMESTAMPTZ '<'), '>', '1 hour') t"
+                    + " LEFT JOIN (SELECT date_trunc('hour', fetched) t, count(*) n FROM docs WHERE # GROUP BY 1) d USING (t)",
+            "SELECT count(*), sum(hits) FROM events WHERE site = 3 AND at >= '<' AND at < '>'");
+
+    private static final DateTimeFormatter WRITTEN =
+            DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss").withZone(ZoneOffset.UTC);
+
+    @AutoClose
+    private static LocalTables tables;
+
+    private final PlanCache plans = new PlanCache(4 << 20, new SimpleMeterRegistry());
+
+    @BeforeAll
+    static void load(@TempDir Path directory) {
+        tables = Crawl.load(directory);
+    }
+
+    @AfterEach
+    void reset() {
+        tables.allowDimensions();
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("queries", 3 * PANELS.size()));
+    }
+
+    private static String at(String panel, long seconds) {
+        Instant from = Crawl.START.plusSeconds(seconds);
+        return panel.replace("'<'", "'" + WRITTEN.format(from) + "'")
+                .replace("'>'", "'" + WRITTEN.format(from.plus(Duration.ofDays(1))) + "'");
+    }
+
+    private static List<String> outcome(String sql, Supplier<PreparedQuery> query) {
+        try {
+            return Crawl.comparable(sql, tables.run(query.get(), 2));
+        } catch (MinitableException refusal) {
+            assertThat(refusal.state()).as("%s: %s", sql, refusal).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+            return List.of(refusal.getMessage());
+        }
+    }
+
+    private PreparedQuery thirdRefresh(String panel, String rate) {
+        tables.surveyed(plans, at(panel, 0), rate);
+        tables.surveyed(plans, at(panel, 60), rate);
+        return tables.surveyed(plans, at(panel, 120), rate);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aKeptPlanAnswersAsAFreshOneWhereverItsWindowMoves(int seed) {
+        var random = new SplittableRandom(seed);
+        String panel = PANELS.get(seed % PANELS.size()).replace("#", FILTERS.get(random.nextInt(FILTERS.size())));
+        String rate = random.nextBoolean() ? "50%" : "100%";
+
+        for (int refresh = 0; refresh < 4; refresh++) {
+            String sql = at(panel, refresh == 1 ? 0 : random.nextInt(2 * 86_400));
+            assertThat(outcome(sql, () -> tables.surveyed(plans, sql, rate)))
+                    .as(sql)
+                    .isEqualTo(outcome(sql, () -> tables.surveyed(sql, rate, 2)));
+        }
+    }
+
+    @Test
+    void ordinaryPanelsAreNotPlannedAgain() {
+        for (String panel : PANELS.subList(0, 9)) {
+            for (String filter : FILTERS.subList(0, 4)) {
+                assertThat(thirdRefresh(panel.replace("#", filter), "50%").reused())
+                        .as("%s with %s", panel, filter)
+                        .matches(use -> use != null && use.hasPlan());
+            }
+        }
+    }
+
+    @Test
+    void aPlanThatReadsItsTimesOrItsWatermarkIsMadeAgain() {
+        assertThat(thirdRefresh(PANELS.getLast(), "50%").reused().hasPlan()).isFalse();
+        assertThat(thirdRefresh("SELECT minitable_watermark(), count(*) FROM docs", "50%")
+                        .reused()
+                        .hasPlan())
+                .isFalse();
+    }
+
+    @Test
+    void anotherRateLiteralOrDimensionIsAnotherPlan() {
+        String join = "SELECT count(*) FROM docs JOIN ranks USING (url) WHERE rank < 500";
+        assertThat(thirdRefresh(join, "50%").reused()).isNotNull();
+
+        assertThat(tables.surveyed(plans, join, "25%").reused()).isNull();
+        assertThat(tables.surveyed(plans, join + "0", "50%").reused()).isNull();
+        tables.allowDimensions("ranks");
+        assertThat(tables.surveyed(plans, join, "50%").reused()).isNull();
+    }
+
+    @Test
+    void plansThatAreNotAskedForMakeRoom() {
+        for (int i = 0; i < 1_000; i++) {
+            assertThat(thirdRefresh("SELECT count(*) FROM docs WHERE bytes > " + i, "50%")
+                            .reused())
+                    .isNotNull();
+        }
+
+        assertThat(plans.size()).isBetween(100L, 500L);
+    }
+}
