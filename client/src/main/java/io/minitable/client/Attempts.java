@@ -5,9 +5,13 @@ import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.KeySpan;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Redirect;
+import io.minitable.protocol.TabletRoute;
+import io.minitable.protocol.VersionRequest;
 import io.minitable.rpc.Backoff;
 import io.minitable.rpc.Method;
+import io.minitable.rpc.methods.TabletMethods;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -48,11 +52,32 @@ final class Attempts<R extends MessageLite> {
                 route.target().getAddress());
         OpenCall<R> call =
                 open.computeIfAbsent(place, _ -> new OpenCall<>(servers.loop(), servers.at(place.address), patience));
-        return call.ask(method, request, backoff.remaining(FOREVER)).whenComplete((_, _) -> {
+        CompletableFuture<R> outcome = call.ask(method, request, backoff.remaining(FOREVER));
+        // A call that is given longer may keep its server silent, and is dear to repeat.
+        if (patience.compareTo(PATIENCE) <= 0 && route.tablet().getReplicasCount() > 1) {
+            NodeRef target = route.target();
+            servers.at(place.address).vigil.watch(outcome, () -> isDeposed(route.tablet(), target));
+        }
+        return outcome.whenComplete((_, _) -> {
             if (call.isAnswered()) {
                 open.remove(place);
             }
         });
+    }
+
+    /** Asks the replica after this one whether some other leads the tablet now. Only a leader answers without a redirect. */
+    private CompletableFuture<Boolean> isDeposed(TabletRoute tablet, NodeRef node) {
+        NodeRef other = tablet.getReplicas((tablet.getReplicasList().indexOf(node) + 1) % tablet.getReplicasCount());
+        VersionRequest request = VersionRequest.newBuilder()
+                .setTableId(tablet.getTableId())
+                .setTabletId(tablet.getTabletId())
+                .setKey(tablet.getKeys().getStart())
+                .build();
+        return servers.at(other.getAddress())
+                .call(TabletMethods.VERSION, request, PATIENCE)
+                .thenApply(answer -> !answer.hasRedirect()
+                        || answer.getRedirect().getRoutesList().stream()
+                                .anyMatch(route -> route.getLeaderId() != 0 && route.getLeaderId() != node.getId()));
     }
 
     /** The request has changed, so the answers to those sent so far say nothing about it. */

@@ -21,6 +21,7 @@ final class Servers {
 
     final class Server {
         final String address;
+        final Vigil vigil = new Vigil(loop(), this);
 
         /** What it last asked that writes carry. */
         long ticket;

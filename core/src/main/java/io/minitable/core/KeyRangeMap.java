@@ -105,6 +105,11 @@ public final class KeyRangeMap<V> {
         return new ArrayList<>(partsByStart.values());
     }
 
+    /** A view of the parts that start at the key or after it, in order. */
+    public Iterable<Part<V>> partsFrom(Key start) {
+        return partsByStart.tailMap(start, true).values();
+    }
+
     public KeyRangeMap<V> copy() {
         KeyRangeMap<V> copy = new KeyRangeMap<>();
         copy.partsByStart.putAll(partsByStart);

@@ -89,8 +89,17 @@ public interface ReplicationHost<R> {
      */
     long floor();
 
-    /** Stores a higher floor and tells the peers, at the cost of one sync and one message each for all groups. */
+    /** Raises the floor and tells the peers, in one message each for all groups. Beyond the reserve that takes a sync too. */
     void raiseFloor(long time);
+
+    /** Lets the floor rise to this time without a sync. After a restart it stands there, so keep it just ahead of the clock. */
+    void reserveFloor(long time);
+
+    /**
+     * Has the followers replace a leader as soon as they agree that its node has stalled, long before the usual timeout. That is for
+     * groups whose leaders are cheap to change. All the hosts of one name must call it, or none.
+     */
+    void watchForStalls();
 
     /** The listener runs whenever a {@link Closing#time} may have risen. It must be quick. */
     void onClosing(Runnable listener);

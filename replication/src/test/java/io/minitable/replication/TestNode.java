@@ -119,6 +119,7 @@ final class TestNode {
         store = new LedgerStore(started, history, flushed);
         host = ReplicationHost.start(started, "test", disk, store);
         host.expectNewGroupsFrom(history.nextGroupId);
+        host.watchForStalls();
         host.useArbiters("test", () -> Maps.toMap(arbiters, Locality::ofAddress));
     }
 }

@@ -34,6 +34,7 @@ public final class VirtualNetwork {
     private Conditions conditions = Conditions.HEALTHY;
     private Predicate<Packet> holdRule = _ -> false;
     private Consumer<Packet> observer = _ -> {};
+private Consumer<Packet> tap = _ -> {};
 
     private record Link(String from, String to) {}
 
@@ -147,7 +148,12 @@ public final class VirtualNetwork {
                         requests.stream().filter(_ -> random.nextBoolean()).forEach(Runnable::run));
     }
 
-    /** Shows the observer every packet as it is sent. */
+    /** Shows a tap every packet as it is sent, whatever observers come and go. */
+public void tap(Consumer<Packet> added) {
+tap = tap.andThen(added);
+}
+
+/** Shows the observer every packet as it is sent. */
     public void observe(Consumer<Packet> observer) {
         this.observer = observer;
     }
@@ -175,7 +181,8 @@ public final class VirtualNetwork {
 
     /** Runs the arrival once, twice or never. */
     void carry(Packet packet, Runnable arrival) {
-        observer.accept(packet);
+        tap.accept(packet);
+observer.accept(packet);
         Link link = new Link(packet.from, packet.to);
         if (bytesPerSecond == Long.MAX_VALUE) {
             carry(packet, link, arrival);

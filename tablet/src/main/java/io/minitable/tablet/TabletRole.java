@@ -91,7 +91,8 @@ public final class TabletRole implements Role {
         keeper = new StoreKeeper(environment, store, settings);
         replicas = new Replicas(environment, cluster.clock(), keeper, settings);
         host = ReplicationHost.start(environment, "tablet", log, replicas);
-        ticker = new Ticker(environment.loop(), cluster, replicas, host, settings.tick());
+        ticker = new Ticker(environment.loop(), cluster, replicas, host, settings);
+        host.watchForStalls();
         abandonments = new Abandonments(environment, replicas, keeper, host, aside);
         recollections = new Recollections(environment, cluster, replicas, keeper, abandonments);
         recollections.start();

@@ -16,6 +16,11 @@ import java.util.Optional;
 public final class Reports {
     private static final long LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** About what a report costs the leader's loop, and each replica in it. */
+    private static final long REPORT_MICROS = 60;
+
+    private static final long REPLICA_MICROS = 5;
+
     private final Loop loop;
     private final Map<Long, Heard> byNode = new HashMap<>();
 
@@ -30,6 +35,15 @@ public final class Reports {
         report.getReplicasList().forEach(replica -> byShard.put(replica.getShardId(), replica));
         byNode.values().removeIf(this::isOld);
         byNode.put(report.getNodeId(), new Heard(loop.nanoTime(), report.getCatchingUp(), byShard));
+    }
+
+    /** About how long the loop takes over one report from every server. */
+    long roundMicros() {
+        long micros = 0;
+        for (Heard heard : byNode.values()) {
+            micros += REPORT_MICROS + REPLICA_MICROS * heard.byShard.size();
+        }
+        return micros;
     }
 
     boolean isCatchingUp(NodeRef node) {

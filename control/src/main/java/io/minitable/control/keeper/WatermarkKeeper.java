@@ -47,11 +47,15 @@ public final class WatermarkKeeper implements ControlPlugin {
     /** How long a new leader holds back a watermark from before its time. A table that is stuck has no newer one. */
     private static final Duration HOLD = Duration.ofSeconds(3);
 
+    /** The reports of quick ticks may take the loop's time divided by this. */
+    private static final int LOOP_SHARES = 12;
+
     private final ControlContext context;
     private final Loop loop;
     private final Ledger ledger = new Ledger();
     private final Reports reports;
     private final Doubts doubts;
+    private final Demand demand;
     private final LagMeter lag;
     private final SortedSet<Long> tablesToJudge = new TreeSet<>();
     private final List<Poll> polls = new ArrayList<>();
@@ -70,6 +74,7 @@ public final class WatermarkKeeper implements ControlPlugin {
         this.loop = context.environment().loop();
         this.lag = new LagMeter(context.environment().meters(), "published");
         this.reports = new Reports(loop);
+        this.demand = new Demand(loop);
         this.doubts = new Doubts(context, ledger, reports);
         context.serve(KeeperMethods.REPORT_FRONTIERS, report -> CompletableFuture.completedFuture(take(report)));
         context.serve(KeeperMethods.READ_WATERMARKS, this::read);
@@ -150,13 +155,17 @@ public final class WatermarkKeeper implements ControlPlugin {
     private FrontierReportReply take(FrontierReport report) {
         reports.put(report);
         var _ = doubts.history();
-        FrontierReportReply.Builder reply = FrontierReportReply.newBuilder();
+        FrontierReportReply.Builder reply =
+                FrontierReportReply.newBuilder().setOfferedIntervalMicros(LOOP_SHARES * reports.roundMicros());
         report.getReplicasList().stream()
                 .map(ReplicaReport::getTableId)
                 .distinct()
                 .flatMap(tableId -> context.catalog().table(tableId).stream())
                 .forEach(table -> {
                     tablesToJudge.add(table.id());
+                    if (demand.isRead(table.id())) {
+                        reply.addReadTableIds(table.id());
+                    }
                     if (hasWatermark(table)) {
                         reply.putWatermarks(table.id(), ledger.watermark(table.id()));
                     }
@@ -232,6 +241,9 @@ public final class WatermarkKeeper implements ControlPlugin {
 
     private CompletableFuture<WatermarkReply> read(WatermarkRequest request) {
         doubts.noteReached(request.getReachedMicros());
+        request.getTableIdsList().stream()
+                .filter(id -> context.catalog().table(id).isPresent())
+                .forEach(demand::noteRead);
         return waitFor(pastEarlierLeaders(request))
                 .thenCompose(_ -> waitFor(request))
                 .thenCompose(_ -> context.confirmLeadership())

@@ -73,7 +73,13 @@ final class Burst implements AutoCloseable {
         System.out.printf(
                 "  puts a second: capacity %d, the least in %d s of overload %d. The backlog ended after %d s, with %d repeats."
                         + " Then %d of %d, with %d repeats%n",
-                capacity, WINDOW_SECONDS, least, drainSeconds, failuresBefore, normal, capacity / 2,
+                capacity,
+                WINDOW_SECONDS,
+                least,
+                drainSeconds,
+                failuresBefore,
+                normal,
+                capacity / 2,
                 failures.get() - failuresBefore);
         var _ = offer(0);
     }

@@ -56,7 +56,8 @@ final class Machines {
     /** Drops packets of the connections that others have made to the node. Those that it has made have no port to know them by. */
     void losingPackets(LocalNode node, PhaseTable.Step step) throws IOException, SQLException, InterruptedException {
         if (NetworkInterface.networkInterfaces().count() > 1) {
-            throw new IOException("packets are dropped only in a network namespace that has nothing but loopback. Use bench/failures");
+            throw new IOException(
+                    "packets are dropped only in a network namespace that has nothing but loopback. Use bench/failures");
         }
         String rule = "add rule inet minitable input tcp %%s %d numgen random mod 100 < %d drop;"
                 .formatted(node.slot().port(), LOST_PERCENT);

@@ -22,8 +22,18 @@ final class PhaseTable {
     PhaseTable(Run run) {
         this.run = run;
         System.out.printf(
-                ROW, "milliseconds", "took", "write p99", "write max", "age p50", "age p99", "age max", "probe p50",
-                "probe max", "missed", "biased");
+                ROW,
+                "milliseconds",
+                "took",
+                "write p99",
+                "write max",
+                "age p50",
+                "age p99",
+                "age max",
+                "probe p50",
+                "probe max",
+                "missed",
+                "biased");
     }
 
     void measure(String phase, Step step) throws IOException, SQLException, InterruptedException {

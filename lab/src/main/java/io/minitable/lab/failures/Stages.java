@@ -29,8 +29,8 @@ final class Stages {
     void print() {
         StringBuilder line = new StringBuilder("  cores a node:");
         long nanos = System.nanoTime() - startNanos;
-        cpuNanosBefore.forEach(
-                (role, before) -> line.append(" %s %.2f".formatted(role, (meanCpuNanos(role) - before) / (double) nanos)));
+        cpuNanosBefore.forEach((role, before) ->
+                line.append(" %s %.2f".formatted(role, (meanCpuNanos(role) - before) / (double) nanos)));
         line.append("; a tick's median age:");
         for (String stage : List.of("committed", "applied", "published")) {
             double seconds = metric(cluster.nodes(), "minitable_lag_seconds{", stage, "quantile=\"0.5\"")
@@ -44,7 +44,8 @@ final class Stages {
 
     /** How often an event of replication has happened on those of the nodes that run, since they started. */
     static double events(List<LocalNode> nodes, String event) {
-        return metric(nodes, "minitable_replication_events_total{", '"' + event + '"').sum();
+        return metric(nodes, "minitable_replication_events_total{", '"' + event + '"')
+                .sum();
     }
 
     private static DoubleStream metric(List<LocalNode> nodes, String... parts) {
@@ -56,7 +57,8 @@ final class Stages {
 
     private double meanCpuNanos(RoleName role) {
         return cluster.nodes(role).stream()
-                .flatMap(node -> node.process().flatMap(process -> process.info().totalCpuDuration()).stream())
+                .flatMap(
+                        node -> node.process().flatMap(process -> process.info().totalCpuDuration()).stream())
                 .mapToLong(Duration::toNanos)
                 .average()
                 .orElse(0);

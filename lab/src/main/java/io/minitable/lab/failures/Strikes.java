@@ -45,7 +45,10 @@ final class Strikes {
     }
 
     static final class Options {
-        @Option(names = "--add-sample", paramLabel = "RATE", description = "Backfilled under load. Give it to --cover too.")
+        @Option(
+                names = "--add-sample",
+                paramLabel = "RATE",
+                description = "Backfilled under load. Give it to --cover too.")
         Rate added = Rate.WHOLE;
 
         @Option(names = "--pause-seconds", description = "How long all the sample servers are paused.")
@@ -153,7 +156,8 @@ final class Strikes {
                 .orElseThrow(() -> new SQLException("start the cluster with --zones 3 to lose one"));
         double before = Stages.events(cluster.nodes(), "members_changed");
         List<LocalNode> lost = cluster.nodes().stream()
-                .filter(node -> node.slot().role() != RoleName.GATEWAY && node.zone().orElseThrow().equals(zone))
+                .filter(node -> node.slot().role() != RoleName.GATEWAY
+                        && node.zone().orElseThrow().equals(zone))
                 .toList();
         double byTheLost = Stages.events(lost, "members_changed");
         table.measure("a zone is lost", () -> {
@@ -169,7 +173,8 @@ final class Strikes {
         table.measure("backfill of " + options.added, () -> {
             try (Connection connection = target.connect(PATIENCE);
                     Statement sql = connection.createStatement()) {
-                sql.execute("CALL minitable.create_sample('%s', '%s', wait => true)".formatted(tableName, options.added));
+                sql.execute(
+                        "CALL minitable.create_sample('%s', '%s', wait => true)".formatted(tableName, options.added));
             }
         });
         table.measure("no fault, with " + options.added, this::rest);

@@ -52,6 +52,7 @@ final class Faults {
         RESTART,
         POWER_CUT,
         PAUSE,
+        STALLS,
         PAUSE_SAMPLES,
         ISOLATE,
         CUT_ONE_WAY,
@@ -116,6 +117,7 @@ final class Faults {
             case POWER_CUT ->
                 stop(random.nextBoolean() ? cluster.nodes() : cluster.nodes(node.role()), SimulatedNode::restart);
             case PAUSE -> node.pause();
+            case STALLS -> stallInTurn();
             case PAUSE_SAMPLES -> cluster.nodes(NodeRole.SAMPLE).forEach(SimulatedNode::pause);
             case ISOLATE -> network.isolate(node.name());
             case CUT_ONE_WAY ->
@@ -155,6 +157,19 @@ final class Faults {
             case CORRUPT -> corrupt(node);
         }
         return kind.name().toLowerCase(Locale.ROOT) + " " + node.name();
+    }
+
+    /** Stalls about as long as it takes to replace a leader, so that the old one wakes at every stage of that. */
+    private void stallInTurn() {
+        for (int left = random.nextInt(1, 5); left > 0; left--) {
+            SimulatedNode node = any(cluster.nodes(NodeRole.TABLET), random);
+            if (node.isRunning()) {
+                node.process().pause();
+                world.runFor(Duration.ofMillis(random.nextInt(50, random.nextBoolean() ? 200 : 600)));
+                node.process().resume();
+            }
+            world.runFor(Duration.ofMillis(random.nextInt(100)));
+        }
     }
 
     private String strikeZoneOf(SimulatedNode node) {

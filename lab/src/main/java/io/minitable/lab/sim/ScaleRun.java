@@ -49,6 +49,8 @@ public final class ScaleRun {
 
     /** Every node's log is on this one heap. */
     private static final Map<String, String> SETTINGS = Map.of(
+            "tablet.shortest_tick",
+            "10ms",
             "replication.segment_bytes",
             "256kb",
             "replication.retained_log_bytes",

@@ -42,7 +42,7 @@ class ForwardingFaultsTest {
         SampleScene scene = new SampleScene(1, Map.of(), "100%");
         String oldLeader = scene.leader(X).name();
         scene.network.hold(
-                packet -> packet.from().equals(oldLeader) && carries(packet, ForwardingFaultsTest::hasChanges));
+                packet -> packet.from().equals(oldLeader) && scene.deliveries.carries(packet, ForwardingFaultsTest::hasChanges));
         long put = scene.put(X);
         scene.moveOffLeader(X);
         scene.stopHolding();
@@ -112,7 +112,7 @@ class ForwardingFaultsTest {
             scene.moveOffLeader(32);
         }
         scene.network.hold(packet ->
-                carries(packet, segment -> Messages.range(segment.getKeys()).contains(Key.of(32L))));
+                scene.deliveries.carries(packet, segment -> Messages.range(segment.getKeys()).contains(Key.of(32L))));
         long left = scene.put(0);
         scene.put(32);
         scene.runSeconds(3);
@@ -221,7 +221,7 @@ class ForwardingFaultsTest {
         scene.network.observe(packet -> {
             if (packet.to().equals("s1")
                     && (packet.message() instanceof SnapshotChunk
-                            || carries(packet, ForwardingFaultsTest::hasChanges))) {
+                            || scene.deliveries.carries(packet, ForwardingFaultsTest::hasChanges))) {
                 toPaused.add(packet);
             }
         });
@@ -268,7 +268,7 @@ class ForwardingFaultsTest {
             scene.network.observe(packet -> {
                 boolean awaited = snapshots
                         ? packet.message() instanceof SnapshotChunk
-                        : carries(packet, ForwardingFaultsTest::hasChanges);
+                        : scene.deliveries.carries(packet, ForwardingFaultsTest::hasChanges);
                 sent.addAndGet(awaited ? 1 : 0);
             });
             sent.set(0);
@@ -313,7 +313,7 @@ class ForwardingFaultsTest {
     @Test
     void aTruncatedTableGetsNoneOfTheOldOnesMessagesAndItsWatermarkGoesOn() {
         SampleScene scene = new SampleScene(1, Map.of(), "100%");
-        scene.network.hold(packet -> carries(packet, ForwardingFaultsTest::hasChanges));
+        scene.network.hold(packet -> scene.deliveries.carries(packet, ForwardingFaultsTest::hasChanges));
         scene.put(X);
         scene.runUntil(() -> scene.network.heldCount() >= 2);
         scene.stopHolding();
@@ -357,10 +357,7 @@ class ForwardingFaultsTest {
         scene.finish();
     }
 
-    private static boolean carries(Packet packet, Predicate<Segment> wanted) {
-        return packet.message() instanceof Delivery delivery
-                && delivery.getSegmentsList().stream().anyMatch(wanted);
-    }
+    
 
     private static boolean hasChanges(Segment segment) {
         return segment.getBandsList().stream().anyMatch(band -> band.getChangesCount() > 0);

@@ -27,7 +27,7 @@ enum PlantedBug {
     CLOSING_PAST_AN_ENTRY_IN_FLIGHT(
             "tablet.replica.Proposer", "Math.min(reached, floorsInFlight.getFirst())", "reached"),
     A_FEED_RESTING_THROUGH_AN_ENTRY(
-            "tablet.forward.IdleFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
+            "tablet.forward.ListedFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
     CLOSED_TIME_PASSING_FOR_ENTRIES(
             Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_CHANGES(

@@ -41,7 +41,8 @@ final class SampleScene {
 
     final World world = new World(1);
     final VirtualNetwork network = world.network();
-    final SimulatedCluster cluster;
+    final Deliveries deliveries = new Deliveries(network);
+final SimulatedCluster cluster;
     final Workload workload;
     private final MinitableClient client;
     private final Analyst analyst;

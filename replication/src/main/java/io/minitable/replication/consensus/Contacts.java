@@ -2,8 +2,12 @@ package io.minitable.replication.consensus;
 
 import io.minitable.protocol.GroupBeat;
 import io.minitable.protocol.NodeRef;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** What all the groups of a node share: its generation, its rounds, and a session with each peer. */
@@ -20,6 +24,7 @@ public final class Contacts {
 
     private final Map<Long, Session> sessions = new LinkedHashMap<>();
     private final Map<Long, Long> roundsToEcho = new LinkedHashMap<>();
+    private final Set<Long> suspectIds = new LinkedHashSet<>();
     private long generation;
     private long firstRound;
     private long round;
@@ -48,6 +53,7 @@ public final class Contacts {
         return GroupBeat.newBuilder()
                 .setGeneration(generation)
                 .setRound(round)
+                .addAllSuspectIds(suspectIds)
                 .setEcho(roundsToEcho.getOrDefault(peerId, 0L));
     }
 
@@ -73,6 +79,11 @@ public final class Contacts {
         session.diskSlow = beat.getDiskSlow();
         session.noRoom = beat.getNoRoom();
         session.stuck = beat.getStuck();
+        suspectIds.remove(sender.getId());
+        changed |= !suspectIds.isEmpty()
+                && !session.suspectIds.equals(beat.getSuspectIdsList())
+                && !Collections.disjoint(suspectIds, beat.getSuspectIdsList());
+        session.suspectIds = beat.getSuspectIdsList();
         if (beat.getEcho() > firstRound && beat.getEcho() <= round) {
             session.echo = Math.max(session.echo, beat.getEcho());
         }
@@ -81,11 +92,36 @@ public final class Contacts {
 
     /** Notes that a peer lives, and that its beats are on their way. */
     public void notePulse(long peerId) {
+        suspectIds.remove(peerId);
         Session session = sessions.get(peerId);
         if (session != null) {
             changed |= !isLive(session);
             session.heardTick = ticker.now();
         }
+    }
+
+    /** Takes a peer for stalled until it is next heard, and has the beats say so. Says whether that is news. */
+    public boolean suspect(long peerId) {
+        boolean isNews = suspectIds.add(peerId);
+        changed |= isNews && sessions.values().stream().anyMatch(session -> session.suspectIds.contains(peerId));
+        return isNews;
+    }
+
+    boolean suspects(long peerId) {
+        return suspectIds.contains(peerId);
+    }
+
+    /** Whether this node and enough other voters to elect another take a peer for stalled. One alone may just have a bad link. */
+    boolean isSuspectedByMost(long peerId, List<NodeRef> voters) {
+        if (!suspects(peerId)) {
+            return false;
+        }
+        int count = 1;
+        for (NodeRef voter : voters) {
+            Session session = sessions.get(voter.getId());
+            count += session != null && !suspects(voter.getId()) && session.suspectIds.contains(peerId) ? 1 : 0;
+        }
+        return count > voters.size() / 2;
     }
 
     /** The session of a beat that is out of order, and from which nothing is learned. */

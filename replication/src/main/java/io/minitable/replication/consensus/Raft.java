@@ -107,6 +107,7 @@ public final class Raft {
         switch (role) {
             case Leader leader when leader.hasLostItsVoters() -> resign();
             case Leader leader -> leader.tick();
+            case Follower _ when hasStalledLeader() -> standIfAfter(ticker.now());
             case Follower follower -> standIfAfter(follower.deadlineTick());
             case Candidate candidate -> standIfAfter(candidate.retryTick());
         }
@@ -302,8 +303,13 @@ public final class Raft {
         return new Follower(log, ticker.now(), ELECTION_TICKS + contacts.random.nextInt(SPREAD_TICKS + 1));
     }
 
+    private boolean hasStalledLeader() {
+        return contacts.isSuspectedByMost(leaderId(), log.effectiveMembers().getVotersList());
+    }
+
     private boolean hasLeader() {
         return leaderId() != 0
+                && !contacts.suspects(leaderId())
                 && !(role instanceof Follower follower && ticker.since(follower.heardTick()) >= LOYAL_TICKS);
     }
 

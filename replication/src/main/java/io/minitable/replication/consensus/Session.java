@@ -1,6 +1,7 @@
 package io.minitable.replication.consensus;
 
 import io.minitable.protocol.NodeRef;
+import java.util.List;
 
 /** What the beats of one generation of a peer have said. It holds for every group that has heard from that generation. */
 public final class Session {
@@ -18,6 +19,9 @@ public final class Session {
     boolean diskSlow;
     boolean noRoom;
     boolean stuck;
+
+    /** The nodes that the peer takes for stalled. */
+    List<Long> suspectIds = List.of();
 
     /** The peer has gone on to another generation, so no more beats are expected. */
     boolean ended;

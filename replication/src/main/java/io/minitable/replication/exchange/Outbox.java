@@ -102,6 +102,14 @@ public final class Outbox {
         var _ = batch(target);
     }
 
+    /** Sends a beat, unless an earlier one said that the floor is synced this far. */
+    public void tellFloor(NodeRef target, long time) {
+        Batch batch = batches.get(target.getId());
+        if ((batch == null ? 0 : batch.toldFloor) < time) {
+            greet(target);
+        }
+    }
+
     /** Sends a beat, and asks for one in return. */
     public void ask(NodeRef target) {
         batch(target).asks = true;
@@ -116,6 +124,27 @@ public final class Outbox {
             }
             batch.sentLately = false;
         }
+        sendPulses();
+    }
+
+    /** Greets those of the targets that have been sent nothing for so long, and gives the time until the next one will have been. */
+    public long greetAfter(long silenceNanos, Collection<NodeRef> targets) {
+        long nowNanos = environment.loop().nanoTime();
+        long untilNextNanos = silenceNanos;
+        for (NodeRef target : targets) {
+            Batch batch = batches.get(target.getId());
+            long leftNanos = batch == null ? 0 : batch.sentNanos + silenceNanos - nowNanos;
+            if (leftNanos <= 0) {
+                greet(target);
+            } else {
+                untilNextNanos = Math.min(untilNextNanos, leftNanos);
+            }
+        }
+        sendPulses();
+        return untilNextNanos;
+    }
+
+    private void sendPulses() {
         if (log.hungFor().isZero()) {
             pulses.send();
         }
@@ -220,6 +249,8 @@ public final class Outbox {
         batch.messageBytes = 0;
         batch.asks = false;
         batch.sentLately = true;
+        batch.sentNanos = environment.loop().nanoTime();
+        batch.toldFloor = log.syncedFloor();
         rounds.stamp(message);
         // Beats say that the node takes part. One whose disk hangs cannot, and its peers go on only without one that is
         // silent.
@@ -237,6 +268,8 @@ public final class Outbox {
         boolean asks;
         boolean isDue;
         boolean sentLately;
+        long sentNanos;
+        long toldFloor;
 
         Batch(NodeRef target) {
             this.target = target;

@@ -12,6 +12,7 @@ enum Event {
     JOINED_AS_VOUCHED_FOR,
     /** A silent peer was fenced. */
     FENCED,
+    SUSPECTED,
     /** The process learned that it was restored with its memory. */
     REWOUND,
     MEMBERS_CHANGED,

@@ -75,6 +75,7 @@ public final class Host<R> implements ReplicationHost<R> {
     private final HostMeters meters;
     private final Sources sources;
     private final Inbox inbox;
+    private final StallWatch stalls;
     private final Ticks ticks;
 
     private final Trimmer<R> trimmer;
@@ -108,16 +109,21 @@ public final class Host<R> implements ReplicationHost<R> {
                 replicas.values(),
                 this::rewind,
                 () -> count(Event.FENCED));
-        this.inbox = new Inbox(surroundings, peers, this);
+        this.tickInterval = environment.settings().duration("replication.tick", Duration.ofMillis(50));
         this.ticks = new Ticks(surroundings, replicas);
+        this.stalls = new StallWatch(surroundings, tickInterval, peers::members, () -> {
+            count(Event.SUSPECTED);
+            ticks.hurryIfChanged();
+        });
+        this.inbox = new Inbox(surroundings, peers, this);
         recovery.shared().onSynced(() -> {
-            peers.announceFloor();
+            peers.announceFloor(0);
             closingListener.run();
         });
         this.sources = new Sources(surroundings, replicas::get);
         this.trimmer =
                 new Trimmer<>(surroundings, flusher, logs.values(), replicas, () -> count(Event.ENTRIES_RELOCATED));
-        this.tickInterval = environment.settings().duration("replication.tick", Duration.ofMillis(50));
+
         // Nodes that tick in step would stand for election together, and split the vote.
         environment
                 .loop()
@@ -132,7 +138,10 @@ public final class Host<R> implements ReplicationHost<R> {
         host.restoreReplicas(name);
         Arbiter.start(environment, name, disk);
         environment.rpc().receive(host.methods.batch(), host::receive);
-        environment.rpc().receive(host.methods.pulse(), pulse -> host.peers.notePulse(pulse.getSenderId()));
+        environment.rpc().receive(host.methods.pulse(), pulse -> {
+            host.stalls.hear(pulse.getSenderId());
+            host.peers.notePulse(pulse.getSenderId());
+        });
         environment.rpc().serve(host.methods.fetchEntries(), host.sources::fetchEntries);
         environment.rpc().serve(host.methods.snapshot(), host.sources::snapshot);
         return host;
@@ -304,7 +313,20 @@ public final class Host<R> implements ReplicationHost<R> {
     public void raiseFloor(long time) {
         if (!closed) {
             surroundings.sharedLog().raiseFloor(time);
+            peers.announceFloor(time);
         }
+    }
+
+    @Override
+    public void reserveFloor(long time) {
+        if (!closed) {
+            surroundings.sharedLog().reserveFloor(time);
+        }
+    }
+
+    @Override
+    public void watchForStalls() {
+        stalls.start();
     }
 
     @Override
@@ -350,6 +372,7 @@ public final class Host<R> implements ReplicationHost<R> {
     @Override
     public CompletableFuture<Void> shutDown() {
         closed = true;
+        stalls.stop();
         List<CompletableFuture<Void>> stopped = List.copyOf(replicas.values()).stream()
                 .map(Replica::stopCleanly)
                 .toList();
@@ -470,6 +493,7 @@ public final class Host<R> implements ReplicationHost<R> {
             return;
         }
         try {
+            stalls.hear(batch.getSender().getId());
             inbox.receive(batch);
             ticks.hurryIfChanged();
             closingListener.run();

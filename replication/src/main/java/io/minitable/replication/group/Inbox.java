@@ -45,7 +45,7 @@ final class Inbox {
     private void receive(GroupBatch batch, boolean inStep) {
         NodeRef sender = batch.getSender();
         Contacts contacts = surroundings.contacts();
-        surroundings.sharedLog().raiseFloor(batch.getBeat().getFloor());
+        peers.followFloor(sender, batch.getBeat().getFloor());
         Session session = inStep ? contacts.hear(sender, batch.getBeat()) : contacts.overhear(sender, batch.getBeat());
         FlatMessages.read(batch.getRaft(), (groupId, message) -> {
             if (inStep || !(message instanceof Message.Append)) {

@@ -49,6 +49,7 @@ final class Peers {
     private final Set<Long> fenced;
     private Map<Long, NodeRef> members = Map.of();
     private boolean membersAreStale = true;
+    private long wantedFloor;
     private long announcedFloor;
     private Ticket storedTicket;
 
@@ -126,11 +127,28 @@ final class Peers {
         membersAreStale = true;
     }
 
-    /** If a higher floor has been synced, sends a beat to every node that shares a group with this one. */
-    void announceFloor() {
-        if (surroundings.sharedLog().syncedFloor() > announcedFloor) {
-            announcedFloor = surroundings.sharedLog().syncedFloor();
-            members.values().forEach(outbox::greet);
+    /** The nodes that share a group with this one. */
+    Collection<NodeRef> members() {
+        return members.values();
+    }
+
+    /** Tells all members that the floor has reached this time, once that is synced. Call it again after each sync. */
+    void announceFloor(long time) {
+        wantedFloor = Math.max(wantedFloor, time);
+        long reached = Math.min(wantedFloor, surroundings.sharedLog().syncedFloor());
+        if (reached > announcedFloor) {
+            announcedFloor = reached;
+            members.values().forEach(member -> outbox.tellFloor(member, reached));
+        }
+    }
+
+    /** Takes up a peer's floor. Within the reserve only that peer is told, so a node with a quick tick busies no more than its own peers. */
+    void followFloor(NodeRef peer, long time) {
+        surroundings.sharedLog().raiseFloor(time);
+        if (time <= surroundings.sharedLog().syncedFloor()) {
+            outbox.tellFloor(peer, time);
+        } else {
+            announceFloor(time);
         }
     }
 

@@ -13,11 +13,16 @@ import java.util.stream.Stream;
 final class Ticks {
     private static final int SWEPT_REPLICAS = 128;
 
+    /** A hurry wakes all replicas. After the first of a tick, there are more only up to this many wakings. */
+    private static final int HURRIED_REPLICAS = 2_048;
+
     private final Surroundings surroundings;
     private final Contacts contacts;
     private final NavigableMap<Long, ? extends Replica<?>> replicas;
     private List<Replica<?>> awake = new ArrayList<>();
     private long hurriedTick;
+    private int hurries;
+    private boolean hurrying;
     private long sweptGroupId;
 
     Ticks(Surroundings surroundings, NavigableMap<Long, ? extends Replica<?>> replicas) {
@@ -61,11 +66,20 @@ final class Ticks {
         return awake.stream().filter(replica -> !replica.isStopped());
     }
 
-    /** Once a generation has ended, time stands still for idle groups until they have spoken. Once a tick, they do so at once. */
+    /** Once a generation has ended, time stands still for idle groups until they have spoken. So they do not wait for the next tick. */
     void hurryIfChanged() {
-        if (contacts.hasChanged() && hurriedTick != surroundings.ticker().now()) {
-            hurriedTick = surroundings.ticker().now();
-            surroundings.outbox().atEndOfTurn(() -> run(false));
+        if (!contacts.hasChanged() || hurrying) {
+            return;
+        }
+        hurries = hurriedTick == surroundings.ticker().now() ? hurries : 0;
+        hurriedTick = surroundings.ticker().now();
+        if (hurries * replicas.size() < HURRIED_REPLICAS) {
+            hurries++;
+            hurrying = true;
+            surroundings.outbox().atEndOfTurn(() -> {
+                hurrying = false;
+                run(false);
+            });
         }
     }
 }

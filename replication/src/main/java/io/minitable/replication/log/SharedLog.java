@@ -50,6 +50,7 @@ public final class SharedLog {
     private List<Waiter> waiters = new ArrayList<>();
     private Runnable onSynced = () -> {};
     private long floor;
+    private long reservedFloor;
     private long recordedFloor;
     private long syncedFloor;
     private long wholeRun;
@@ -129,14 +130,24 @@ public final class SharedLog {
         return floor;
     }
 
+    /** The time that the floor has reached, and will have reached again after a crash. */
     public long syncedFloor() {
-        return syncedFloor;
+        return Math.min(floor, syncedFloor);
     }
 
-    /** Stores a higher floor, before any later record. A log that takes no entries stores it only with such a record. */
+    /** Raises the floor, and stores it before any later record unless it is within the reserve. */
     public void raiseFloor(long time) {
-        if (time > floor) {
-            floor = time;
+        floor = Math.max(floor, time);
+        reserveFloor(time);
+    }
+
+    /**
+     * Stores the floor that the next start begins with, so that until then the floor can rise this far without a sync. A log that takes no
+     * entries stores it only with its next record.
+     */
+    public void reserveFloor(long time) {
+        if (time > reservedFloor) {
+            reservedFloor = time;
             if (!isBacklogged()) {
                 lastEntryPosition =
                         append(GroupLogRecord.newBuilder().setGroupId(NO_GROUP)).position();
@@ -290,6 +301,7 @@ public final class SharedLog {
 
     void resume(int firstSegment, long position, long wholeRun, long storedFloor) {
         this.floor = storedFloor;
+        this.reservedFloor = storedFloor;
         this.recordedFloor = storedFloor;
         this.syncedFloor = storedFloor;
         this.wholeRun = wholeRun;
@@ -326,9 +338,9 @@ public final class SharedLog {
             unwritten.add(new Batch(nextPosition, new ArrayList<>()));
         }
         List<GroupLogRecord> records = unwritten.getLast().records();
-        if (floor > recordedFloor || records.isEmpty()) {
-            builder.setFloor(floor);
-            recordedFloor = floor;
+        if (reservedFloor > recordedFloor || records.isEmpty()) {
+            builder.setFloor(reservedFloor);
+            recordedFloor = reservedFloor;
         }
         records.add(builder.setBeginsWrite(records.isEmpty())
                 .setRun(records.isEmpty() ? run : 0)

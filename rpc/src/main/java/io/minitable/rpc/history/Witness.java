@@ -22,20 +22,35 @@ public final class Witness {
     private final int maxBranches;
     private final KeyRangeMap<Seen> seen = new KeyRangeMap<>();
 
+    /** With a track, that has the times. Without one, neighbours that are equal become one part. */
     private record Seen(
             List<Branch> branches,
-            long last,
-            long lastEntry,
-            @Nullable Branch lostBranch) {
+            long fixedLast,
+            long fixedLastEntry,
+            @Nullable Branch lostBranch,
+            @Nullable Track track) {
+        long last() {
+            return track == null ? fixedLast : track.last();
+        }
+
+        long lastEntry() {
+            return track == null ? fixedLastEntry : track.lastEntry();
+        }
+
+        void endTrack() {
+            if (track != null) {
+                track.end();
+            }
+        }
 
         Lineage lineage() {
-            return Lineages.of(branches, last, last - lastEntry);
+            return Lineages.of(branches, last(), last() - lastEntry());
         }
 
         /** A message of the lost history that is still on its way must not bring that history back. */
         Relation relate(Lineage heard) {
             Relation relation = Lineages.compare(lineage(), heard);
-            boolean late = Lineages.tip(heard).equals(lostBranch) && heard.getLast() <= last;
+            boolean late = Lineages.tip(heard).equals(lostBranch) && heard.getLast() <= last();
             return relation == Relation.FORKED && late ? Relation.TOO_EARLY : relation;
         }
     }
@@ -72,7 +87,7 @@ public final class Witness {
     public Witness(List<WitnessedKeys> saved, int maxBranches) {
         this.maxBranches = maxBranches;
         for (WitnessedKeys keys : saved) {
-            seen.put(
+            put(
                     Messages.range(keys.getKeys()),
                     abridged(keys.getLineage(), keys.hasLostBranch() ? keys.getLostBranch() : null));
         }
@@ -108,15 +123,15 @@ public final class Witness {
                 return Verdict.Plain.WITNESS_BEHIND;
             }
         }
-        seen.gaps(keys).forEach(unseen -> seen.put(unseen, abridged(heard, null)));
+        seen.gaps(keys).forEach(unseen -> put(unseen, abridged(heard, null)));
         List<LostWrites> losses = new ArrayList<>();
         for (Part<Seen> part : parts) {
             Seen before = part.value();
             Relation relation = before.relate(heard);
             if (relation == Relation.LATER) {
-                seen.put(part.range(), abridged(Lineages.extend(before.lineage(), heard), before.lostBranch));
+                put(part.range(), abridged(Lineages.extend(before.lineage(), heard), before.lostBranch));
             } else if (relation == Relation.FORKED) {
-                seen.put(part.range(), abridged(heard, before.branches.getLast()));
+                put(part.range(), abridged(heard, before.branches.getLast()));
                 losses.add(loss(part.range(), before.lineage(), heard));
             }
         }
@@ -141,14 +156,14 @@ public final class Witness {
     private void recall(KeyRange keys, Lineage remembered, Recall outcome) {
         List<Part<Seen>> parts = seen.within(keys);
         for (KeyRange unseen : seen.gaps(keys)) {
-            seen.put(unseen, abridged(remembered, null));
+            put(unseen, abridged(remembered, null));
             outcome.adopted.add(unseen);
         }
         for (Part<Seen> part : parts) {
             Lineage known = part.value().lineage();
             switch (Lineages.compare(known, remembered)) {
                 case LATER, TOO_LATE -> {
-                    seen.put(part.range(), abridged(Lineages.extend(known, remembered), part.value().lostBranch));
+                    put(part.range(), abridged(Lineages.extend(known, remembered), part.value().lostBranch));
                     outcome.adopted.add(part.range());
                 }
                 case FORKED -> outcome.losses.add(loss(part.range(), remembered, known));
@@ -162,7 +177,8 @@ public final class Witness {
                 Lineages.abridge(lineage, maxBranches).getBranchesList(),
                 lineage.getLast(),
                 Lineages.lastEntry(lineage),
-                lostBranch);
+                lostBranch,
+                null);
     }
 
     private static LostWrites loss(KeyRange keys, Lineage lost, Lineage present) {
@@ -176,19 +192,46 @@ public final class Witness {
     /** Nearly every message comes from the same leader as the one before, and is about the same keys. */
     private boolean followsOn(KeyRange keys, Lineage heard) {
         Seen before = seen.get(keys.start());
-        return before != null
-                && before.branches.getLast().equals(Lineages.tip(heard))
-                && seen.replace(
-                        keys,
-                        before,
-                        new Seen(
-                                before.branches,
-                                Math.max(before.last, heard.getLast()),
-                                Math.max(before.lastEntry, Lineages.lastEntry(heard)),
-                                before.lostBranch));
+        if (before == null || !before.branches.getLast().equals(Lineages.tip(heard))) {
+            return false;
+        }
+        before.endTrack();
+        return seen.replace(
+                keys,
+                before,
+                new Seen(
+                        before.branches,
+                        Math.max(before.last(), heard.getLast()),
+                        Math.max(before.lastEntry(), Lineages.lastEntry(heard)),
+                        before.lostBranch,
+                        null));
+    }
+
+    /** Follows the track from now on, if the keys are on this branch and at just its times. Otherwise it ends the track. */
+    public void follow(KeyRange keys, Branch branch, Track track) {
+        Part<Seen> part = seen.partAt(keys.start());
+        if (part != null
+                && part.range().encloses(keys)
+                && part.value().branches.getLast().equals(branch)
+                && part.value().last() == track.last()
+                && part.value().lastEntry() == track.lastEntry()) {
+            put(keys, new Seen(part.value().branches, 0, 0, part.value().lostBranch, track));
+        } else {
+            track.end();
+        }
+    }
+
+    private void put(KeyRange keys, Seen value) {
+        endTracks(keys);
+        seen.put(keys, value);
+    }
+
+    private void endTracks(KeyRange keys) {
+        seen.overlapping(keys).forEach(part -> part.value().endTrack());
     }
 
     public void forget(KeyRange keys) {
+        endTracks(keys);
         seen.remove(keys);
     }
 
@@ -196,7 +239,7 @@ public final class Witness {
         return save(seen.parts());
     }
 
-    /** What {@link #save} would give now, to be worked out later on any thread. */
+    /** What {@link #save} would give now, to be worked out later on any thread. It is not for a witness that follows tracks. */
     public Supplier<List<WitnessedKeys>> capture() {
         List<Part<Seen>> parts = seen.parts();
         return () -> save(parts);

@@ -6,6 +6,7 @@ import io.minitable.core.KeyRangeMap;
 import io.minitable.core.KeyRangeMap.Part;
 import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.RowChange;
+import io.minitable.rpc.history.Track;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,7 @@ final class Coverage {
     private final KeyRange keys;
     private final KeyRangeMap<Long> floors = new KeyRangeMap<>();
     /** Covers the same keys as the floors, and is nowhere below them. */
-    private final KeyRangeMap<Long> frontiers = new KeyRangeMap<>();
+    private final Frontiers frontiers;
 
     private final CommonEra era;
 
@@ -43,20 +44,19 @@ final class Coverage {
     /** Coverage as a checkpoint has it. */
     Coverage(KeyRange keys, KeyRangeMap<Long> savedFloors, KeyRangeMap<Long> savedFrontiers) {
         this.keys = keys;
+        this.frontiers = new Frontiers(keys);
         this.era = new CommonEra(keys);
         for (Part<Long> floor : savedFloors.within(keys)) {
             install(floor.range(), floor.value());
-            savedFrontiers.within(floor.range()).forEach(part -> frontiers.put(part.range(), part.value()));
+            savedFrontiers.within(floor.range()).forEach(part -> frontiers.set(part.range(), part.value()));
         }
     }
 
     /** Raises the frontiers that a segment connects to. The caller must store the fresh changes in the same task. */
     Outcome acceptSegment(KeyRange range, long from, long to, ClockEra segmentEra, List<RowChange> changes) {
-        if (window != null && window.slowest.overlaps(range)) {
-            window = null;
-        }
+
         // Each tablet sends a segment for each band at each tick, and nearly all of them follow on from its last.
-        if (from <= to && frontiers.replace(range, from, to)) {
+        if (from <= to && frontiers.raiseExactly(range, from, to)) {
             era.reached(range, segmentEra);
             return new Outcome(changes, List.of());
         }
@@ -68,11 +68,16 @@ final class Coverage {
             if (part.value() < from) {
                 gaps.add(new Gap(part.range(), OptionalLong.of(part.value())));
             } else if (part.value() <= to) {
-                frontiers.put(part.range(), to);
+                frontiers.raise(part.range(), to);
                 era.reached(part.range(), segmentEra);
             }
         }
         return new Outcome(fresh, gaps);
+    }
+
+    /** As {@link Frontiers#follow}. */
+    void follow(KeyRange range, Track track) {
+        frontiers.follow(range, track);
     }
 
     private List<RowChange> aboveFrontiers(long from, List<RowChange> changes) {
@@ -107,7 +112,7 @@ final class Coverage {
 
     void install(KeyRange range, long at) {
         floors.put(range, at);
-        frontiers.put(range, at);
+        frontiers.set(range, at);
         era.forget(range);
         window = null;
     }
@@ -134,16 +139,15 @@ final class Coverage {
 
     /** The highest floor and the lowest frontier among the ranges that have them. */
     Window window() {
+        Part<Long> slowest = frontiers.lowest();
         if (window == null) {
             long floor = Long.MIN_VALUE;
             for (Part<Long> part : floors.parts()) {
                 floor = Math.max(floor, part.value());
             }
-            Part<Long> slowest = new Part<>(keys, Long.MAX_VALUE);
-            for (Part<Long> part : frontiers.parts()) {
-                slowest = part.value() < slowest.value() ? part : slowest;
-            }
             window = new Window(floor, slowest.value(), slowest.range(), floors.gaps(keys));
+        } else if (window.frontier != slowest.value() || !window.slowest.equals(slowest.range())) {
+            window = new Window(window.floor, slowest.value(), slowest.range(), window.missing);
         }
         return window;
     }

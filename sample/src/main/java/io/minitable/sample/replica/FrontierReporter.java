@@ -2,6 +2,7 @@ package io.minitable.sample.replica;
 
 import io.minitable.protocol.BandReport;
 import io.minitable.protocol.FrontierReport;
+import io.minitable.protocol.FrontierReportReply;
 import io.minitable.protocol.ReplicaReport;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
@@ -36,6 +37,7 @@ final class FrontierReporter {
     private final Environment environment;
     private final ControllerChannel controllers;
     private final Replicas replicas;
+    private final Appetite appetite;
 
     /** Whether gateways had better ask the other replicas, whatever the frontiers are. */
     private final BooleanSupplier isSlowToRead;
@@ -55,10 +57,12 @@ final class FrontierReporter {
             ClusterClock clock,
             ControllerChannel controllers,
             Replicas replicas,
+            Appetite appetite,
             BooleanSupplier isSlowToRead) {
         this.environment = environment;
         this.controllers = controllers;
         this.replicas = replicas;
+        this.appetite = appetite;
         this.isSlowToRead = isSlowToRead;
         this.clock = clock;
         this.lag = new LagMeter(environment.meters(), "applied");
@@ -151,6 +155,7 @@ final class FrontierReporter {
         FrontierReport sent = report.build();
         controllers.call(KeeperMethods.REPORT_FRONTIERS, sent, ATTEMPT, TIMEOUT).whenComplete((reply, failure) -> {
             inFlight = false;
+            appetite.follow(failure == null ? reply : FrontierReportReply.getDefaultInstance());
             if (failure == null) {
                 watermarks = reply.getWatermarksMap();
                 served.answered(sent, reply);

@@ -28,17 +28,19 @@ final class Intake {
     private final Environment environment;
     private final Replicas replicas;
     private final SampleMeters meters;
-    private final IdleLists idleLists;
+    private final FeedLists lists;
+    private final Appetite appetite;
     private final long maxWaitingBytes;
     private final AtomicLong waitingSnapshotBytes = new AtomicLong();
     private final AtomicLong waitingCatchUpBytes = new AtomicLong();
     private long busyUntilNanos;
 
-    Intake(Environment environment, Replicas replicas, SampleMeters meters) {
+    Intake(Environment environment, Replicas replicas, SampleMeters meters, Appetite appetite) {
         this.environment = environment;
         this.replicas = replicas;
         this.meters = meters;
-        this.idleLists = new IdleLists(environment.loop());
+        this.lists = new FeedLists(environment.loop(), replicas, this::applyWholly);
+        this.appetite = appetite;
         this.busyUntilNanos = environment.loop().nanoTime();
         this.maxWaitingBytes = environment.settings().bytes("sample.intake_bytes", 32 << 20);
     }
@@ -67,9 +69,20 @@ final class Intake {
                 }
             }
         }
-        reply.setIdleRefused(delivery.hasIdle() && !idleLists.expand(delivery.getIdle(), this::applyWholly));
+        reply.setIdleRefused(delivery.hasIdle() && !lists.apply(delivery.getIdle()));
+        appetite.count(delivery, lists.size(delivery.getIdle().getId()));
+        if (lists.shardIds(delivery.getIdle().getId()).stream().anyMatch(this::isRead)
+                || delivery.getSegmentsList().stream().anyMatch(segment -> isRead(segment.getShardId()))) {
+            reply.setOfferedIntervalMicros(appetite.intervalMicros());
+        }
         replicas.changed();
         return reply.build();
+    }
+
+    private boolean isRead(long shardId) {
+        ShardReplica replica = replicas.find(shardId);
+        OpenReplica open = replica == null ? null : replica.open();
+        return open != null && appetite.isRead(open.tableId());
     }
 
     private boolean applyWholly(Segment segment) {

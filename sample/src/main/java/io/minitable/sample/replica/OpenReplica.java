@@ -20,6 +20,8 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.PackedRows;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.history.Lineages;
+import io.minitable.rpc.history.Track;
 import io.minitable.sample.replica.ShardStore.Snapshot;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -57,6 +59,8 @@ final class OpenReplica {
     private TableSchema schema;
     private long alteredVersion;
     private boolean abandoned;
+    private long eraId;
+    private int generation;
 
     record Band(long id, HashBand hashes, Coverage coverage) {
         boolean isComplete() {
@@ -177,6 +181,7 @@ final class OpenReplica {
     private void forget(long bandId) {
         pins.forEach(pin -> pin.spoilIfReading(bandId, keys));
         bands.remove(bandId);
+        generation++;
     }
 
     /** Takes no more messages or reads, and spoils the reads that are running. */
@@ -221,6 +226,10 @@ final class OpenReplica {
 
     /** Applies one band of a segment, which it {@link #canTake}, and gives the gaps. */
     List<Coverage.Gap> apply(Segment segment, BandChanges band) {
+        if (segment.getEra().getId() != eraId) {
+            eraId = segment.getEra().getId();
+            generation++;
+        }
         Coverage.Outcome outcome = coverage(band.getBandId())
                 .acceptSegment(
                         Messages.range(segment.getKeys()),
@@ -236,6 +245,18 @@ final class OpenReplica {
                 .increment(band.getChangesCount() - outcome.fresh().size());
         meters.gaps().increment(outcome.gaps().size());
         return outcome.gaps();
+    }
+
+    /** Has the witness and the segment's bands follow a track, which goes on from a segment that was just applied. */
+    void follow(Segment segment, Track track) {
+        KeyRange range = Messages.range(segment.getKeys());
+        history.witness().follow(range, Lineages.tip(segment.getLineage()), track);
+        segment.getBandsList().forEach(band -> coverage(band.getBandId()).follow(range, track));
+    }
+
+    /** Changes when no track may go on: a band has gone, or the keys have to show their era again. */
+    int generation() {
+        return generation;
     }
 
     /** Installs the parts that are news of chunks of one band, which share no key and which it {@link #canTake}. */

@@ -33,9 +33,15 @@ public final class SampleServer implements Role {
         HistoryCheck check = new HistoryCheck(environment, cluster, controllers, meters);
         Replicas replicas = new Replicas(environment, storage, meters, check);
         SampleServer server = new SampleServer(environment, replicas, new DiskWatch(environment, storage));
-        Intake intake = new Intake(environment, replicas, meters);
+        Appetite appetite = new Appetite(environment.loop());
+        Intake intake = new Intake(environment, replicas, meters, appetite);
         FrontierReporter reporter = new FrontierReporter(
-                environment, cluster.clock(), controllers, replicas, () -> intake.isCatchingUp() || server.diskHangs());
+                environment,
+                cluster.clock(),
+                controllers,
+                replicas,
+                appetite,
+                () -> intake.isCatchingUp() || server.diskHangs());
         Worker auditor = environment.newBackgroundWorker("sample-audit", 1);
         Audits audits =
                 new Audits(new ReplicaAudit.Tools(environment, controllers, server.admission, auditor), replicas);

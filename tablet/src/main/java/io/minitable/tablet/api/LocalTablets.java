@@ -30,4 +30,15 @@ public interface LocalTablets {
      * or after a few milliseconds without the slow ones; and once more if any of those then catches up.
      */
     void afterTick(Runnable listener);
+
+    /** The time of the latest tick. */
+    long tickMicros();
+
+    TickRates tickRates();
+
+    /** Ticks at one of the {@link #tickRates} from the next tick on. */
+    void tickEvery(long micros);
+
+    /** As {@link #afterTick}, but also for the ticks between the usual ones. */
+    void afterQuickTick(Runnable listener);
 }

@@ -46,12 +46,16 @@ final class DeliveryDraft {
                     .setLineage(lineage)
                     .setEra(era));
         }
-        BandChanges.Builder band = BandChanges.newBuilder().setBandId(feed.id().bandId());
-        changes.changes().forEach(change -> band.addChanges(encode(change)));
-        BandChanges built = band.build();
+        BandChanges built = encode(feed, changes);
         bytes += built.getSerializedSize();
         segments.getLast().addBands(built);
         entries.add(new Entry(feed, sent, new Place(segments.size() - 1, built.getBandId())));
+    }
+
+    static BandChanges encode(Feed feed, Changes changes) {
+        BandChanges.Builder band = BandChanges.newBuilder().setBandId(feed.id().bandId());
+        changes.changes().forEach(change -> band.addChanges(encode(change)));
+        return band.build();
     }
 
     private static RowChange encode(Change change) {

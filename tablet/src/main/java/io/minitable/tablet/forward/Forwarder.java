@@ -31,6 +31,7 @@ public final class Forwarder {
     private final Throttle catchUpThrottle;
     private final Backfill backfill;
     private final LagMeter lag;
+
     private final NavigableMap<Long, Link> links = new TreeMap<>();
 
     private List<LocalTablet> plannedTablets = List.of();
@@ -60,7 +61,9 @@ public final class Forwarder {
     public static Forwarder start(Environment environment, Cluster cluster, LocalTablets tablets) {
         Forwarder forwarder = new Forwarder(environment, cluster, tablets);
         environment.loop().execute(() -> {
-            tablets.afterTick(forwarder::tick);
+            tablets.afterQuickTick(forwarder::tick);
+            // Starting on a tick, not on an answer, lets all the replicas that lack the same rows say so first.
+            tablets.afterTick(forwarder.backfill::advance);
             new LineageReporter(environment, cluster, tablets).start();
         });
         environment.rpc().serve(ShardMethods.SOURCE_ROWS, new SourceRows(forwarder.context)::read);
@@ -103,7 +106,15 @@ public final class Forwarder {
             plannedVersion = cluster.catalog().version();
             plan();
         }
-        links.values().forEach(link -> link.live.send());
+        long usualMicros = context.tablets().tickRates().usualMicros();
+        long quickestMicros = usualMicros;
+        for (Link link : links.values()) {
+            quickestMicros = Math.min(quickestMicros, link.live.intervalMicros());
+        }
+        context.tablets().tickEvery(quickestMicros);
+        for (Link link : links.values()) {
+            link.live.tick(quickestMicros);
+        }
         if (!links.isEmpty()) {
             long oldest = Long.MAX_VALUE;
             for (LocalTablet tablet : leading) {
@@ -111,8 +122,6 @@ public final class Forwarder {
             }
             cluster.clock().maxAgeMicros(oldest).ifPresent(lag::record);
         }
-        // Starting on a tick, not on an answer, lets all the replicas that lack the same rows say so first.
-        backfill.advance();
     }
 
     private void plan() {

@@ -22,7 +22,9 @@ final class LiveStream {
     private final Peer peer;
     private final ForwardContext.Traffic traffic;
     private final Runnable afterAnswer;
-    private final IdleFeeds idle;
+    private final ListedFeeds listed;
+    private long intervalMicros;
+    private long sentTickMicros;
     private boolean inFlight;
     private boolean due;
     private boolean unanswered;
@@ -33,12 +35,13 @@ final class LiveStream {
         this.peer = peer;
         this.traffic = context.traffic("live");
         this.afterAnswer = afterAnswer;
-        this.idle = new IdleFeeds(context, peer);
+        this.listed = new ListedFeeds(context, peer);
+        this.intervalMicros = context.tablets().tickRates().usualMicros();
     }
 
     /** To be called before the peer's feeds change. */
     void wakeAll() {
-        idle.wakeAll();
+        listed.wakeAll();
     }
 
     /** Whether the last message got no answer. */
@@ -46,31 +49,50 @@ final class LiveStream {
         return unanswered;
     }
 
+    /** How often the peer would like a message, as one of the node's tick rates. */
+    long intervalMicros() {
+        return intervalMicros;
+    }
+
+    /** Sends, unless the node ticks at this interval only for another peer. A tick comes again when slow tablets have reached it. */
+    void tick(long quickestMicros) {
+        long tickMicros = context.tablets().tickMicros();
+        if (intervalMicros == quickestMicros
+                || tickMicros == sentTickMicros
+                || tickMicros / intervalMicros != sentTickMicros / intervalMicros) {
+            sentTickMicros = tickMicros;
+            send();
+        }
+    }
+
     /** Sends now, or as soon as the message in flight has been answered. */
-    void send() {
+    private void send() {
         due = inFlight;
         if (inFlight) {
             return;
         }
-        Optional<IdleSegments> resting = idle.draft();
+        Optional<IdleSegments> resting = listed.draft();
         DeliveryDraft draft = draft();
         if (draft.isEmpty() && resting.isEmpty()) {
             return;
         }
-        Delivery.Builder delivery = draft.build().toBuilder();
+        Delivery.Builder delivery = draft.build().toBuilder().setIntervalMicros(intervalMicros);
         resting.ifPresent(delivery::setIdle);
         inFlight = true;
-        traffic.sent(draft.bytes());
+        traffic.sent(draft.bytes() + listed.draftedBytes());
         context.environment()
                 .rpc()
                 .call(peer.address(), ForwardMethods.DELIVER, delivery.build(), TIMEOUT)
                 .whenComplete((reply, failure) -> context.environment().loop().execute(() -> {
                     inFlight = false;
                     unanswered = failure != null && MinitableException.from(failure) instanceof NoAnswerException;
+                    intervalMicros = context.tablets()
+                            .tickRates()
+                            .intervalFor(failure == null ? reply.getOfferedIntervalMicros() : 0);
                     if (failure == null && !reply.getIdleRefused()) {
-                        resting.ifPresent(idle::taken);
+                        resting.ifPresent(listed::taken);
                     } else {
-                        idle.wakeAll();
+                        listed.wakeAll();
                     }
                     if (failure == null) {
                         draft.answered(reply, this::answered);

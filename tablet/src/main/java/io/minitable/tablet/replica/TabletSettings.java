@@ -11,6 +11,7 @@ import java.time.Duration;
  */
 public record TabletSettings(
         Duration tick,
+        Duration shortestTick,
         Duration proposalInterval,
         long changeLogBytes,
         Duration changeLogAge,
@@ -27,6 +28,7 @@ public record TabletSettings(
         long reservedBytes = settings.orZero().bytes("tablet.reserved_disk_bytes", 512L << 20);
         return new TabletSettings(
                 settings.duration("tablet.tick", Duration.ofMillis(50)),
+                settings.duration("tablet.shortest_tick", Duration.ofMillis(10)),
                 settings.orZero().duration("tablet.proposal_interval", Duration.ofMillis(2)),
                 settings.bytes("tablet.change_log_bytes", 1L << 30),
                 settings.duration("tablet.change_log_age", Duration.ofMinutes(15)),

@@ -7,6 +7,7 @@ import io.minitable.rpc.NotLeaderException;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.LocalTablets;
 import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.api.TickRates;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import java.util.List;
@@ -64,6 +65,26 @@ public final class CommittedTablets implements LocalTablets {
     @Override
     public void afterTick(Runnable listener) {
         ticker.afterTick(listener);
+    }
+
+    @Override
+    public long tickMicros() {
+        return ticker.tickMicros();
+    }
+
+    @Override
+    public TickRates tickRates() {
+        return ticker.timer().rates();
+    }
+
+    @Override
+    public void tickEvery(long micros) {
+        ticker.timer().tickEvery(micros);
+    }
+
+    @Override
+    public void afterQuickTick(Runnable listener) {
+        ticker.afterQuickTick(listener);
     }
 
     private Optional<Replica> holder(long tableId, Key key) {

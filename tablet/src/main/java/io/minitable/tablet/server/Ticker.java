@@ -9,8 +9,10 @@ import io.minitable.rpc.Loop;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
+import io.minitable.tablet.api.TickRates;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.replica.TabletSettings;
 import io.minitable.tablet.state.Tablet;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,17 +22,15 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Moves the time of every tablet that is led here, so that idle ones do not hold the watermark. Ticks fall on multiples
  * of the interval on the cluster's clock, so all nodes raise their floors to the same time, and tell each other
  * in one message. A tablet takes that time once its group has closed it, and needs an entry only now and then.
+ *
+ * <p>While analysts read, there are <em>quick</em> ticks between the usual ones. Those only move time.
  */
 public final class Ticker {
-    private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
-    private static final Duration NOTABLY_LATE = Duration.ofMillis(250);
 
     /** How long the listeners wait for a tablet that is slow to reach a tick. */
     private static final Duration GRACE = Duration.ofMillis(15);
@@ -38,7 +38,14 @@ public final class Ticker {
     /** So that one tablet that has lost its majority does not outweigh all the others that are led here. */
     private static final long MAX_LAG_MICROS = Micros.PER_SECOND / 2;
 
-    private static final long LATE_PARTS = 400;
+    /**
+     * The floor is stored this far ahead, so that no tick waits for a sync. A restart begins with that floor. It takes longer than
+     * this, and if it does not, writes wait out so small a lead.
+     */
+    private static final long RESERVE_MICROS = 75_000;
+
+    private static final long LEAST_RESERVE_MICROS = 30_000;
+
     private static final long IDLE_MICROS = Micros.PER_SECOND / 2;
     private static final int CHORE_TICKS = 200;
 
@@ -46,7 +53,9 @@ public final class Ticker {
     private final Cluster cluster;
     private final Replicas replicas;
     private final ReplicationHost<?> host;
-    private final long intervalMicros;
+    private final TickTimer timer;
+    private final long usualMicros;
+    private final List<Runnable> quickListeners = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
 
     private final RestingTablets resting = new RestingTablets(this::noteAwake);
@@ -62,25 +71,44 @@ public final class Ticker {
     private int doubts;
     private long ticks;
     private long tickMicros;
+    private long usualTickMicros;
+    private long reservedMicros;
+    private boolean owesUsualTick;
+    private boolean isUsualTick;
     private long tickNanos;
     private long checkedCatalogVersion;
     private List<Replica> checkedReplicas = List.of();
     private Loop.@Nullable Timer announcement;
     private long commitNanos;
     private long commits;
-    private long worstDelayNanos;
 
     /** How slow the node has been over some time. */
     public record Delays(long meanCommitMicros, long worstTimerMicros) {}
 
-    public Ticker(Loop loop, Cluster cluster, Replicas replicas, ReplicationHost<?> host, Duration interval) {
+    public Ticker(Loop loop, Cluster cluster, Replicas replicas, ReplicationHost<?> host, TabletSettings settings) {
         this.loop = loop;
         this.cluster = cluster;
         this.replicas = replicas;
         this.host = host;
         replicas.time().follow(host::floor);
         host.onClosing(this::close);
-        this.intervalMicros = Math.max(1000, TimeUnit.MICROSECONDS.convert(interval));
+        this.timer = new TickTimer(
+                loop, cluster.clock(), TickRates.of(settings.tick(), settings.shortestTick()), this::tick);
+        this.usualMicros = timer.rates().usualMicros();
+        // A new leader needs a tick for its first entry and another to forward, and the watermark waits for both.
+        replicas.onChange(timer::hurry);
+    }
+
+    TickTimer timer() {
+        return timer;
+    }
+
+    long tickMicros() {
+        return tickMicros;
+    }
+
+    void afterQuickTick(Runnable listener) {
+        quickListeners.add(listener);
     }
 
     public void afterTick(Runnable listener) {
@@ -88,46 +116,35 @@ public final class Ticker {
     }
 
     public void start() {
-        long untilTick = intervalMicros - cluster.clock().lowerBoundMicros() % intervalMicros;
-        // A clock that was just set back a little, or that stands still, must not give the same tick twice.
-        long micros = untilTick < intervalMicros / 4 ? untilTick + intervalMicros : untilTick;
-        // The lower bound runs a little slow, and has to pass the multiple.
-        long delayNanos = TimeUnit.MICROSECONDS.toNanos(micros + micros / LATE_PARTS);
-        long dueNanos = loop.nanoTime() + delayNanos;
-        loop.schedule(Duration.ofNanos(delayNanos), () -> {
-            noteDelay(loop.nanoTime() - dueNanos);
-            tick();
-            start();
-        });
-    }
-
-    private void noteDelay(long nanos) {
-        worstDelayNanos = Math.max(worstDelayNanos, nanos);
-        if (nanos > NOTABLY_LATE.toNanos()) {
-            LOG.warn(
-                    "The loop was held up for {} ms: by a long task, a collection of garbage, or a pause of the machine",
-                    TimeUnit.NANOSECONDS.toMillis(nanos));
-        }
+        timer.start();
     }
 
     private void tick() {
         long era = bounds.era();
+        long before = bounds.lowerMicros();
         bounds = replicas.time().read();
-        boolean chores = ++ticks % CHORE_TICKS == 0;
+        // A clock that stands still has only usual ticks.
+        isUsualTick =
+                bounds.lowerMicros() / usualMicros != usualTickMicros / usualMicros || bounds.lowerMicros() == before;
+        owesUsualTick |= isUsualTick;
+        boolean chores = isUsualTick && ++ticks % CHORE_TICKS == 0;
         boolean checksCatalog = isCaptureInDoubt();
         noteReached(lagging);
         behind.forEach(this::noteEarlierMisses);
-        resting.wakeBefore(chores || checksCatalog || era != bounds.era() ? Long.MAX_VALUE : tickMicros);
-        long pastMicros = bounds.lowerMicros() % intervalMicros;
-        tickMicros = bounds.lowerMicros() - (pastMicros < intervalMicros / 4 ? pastMicros : 0);
-        tickNanos = loop.nanoTime();
-        host.raiseFloor(tickMicros);
+        if (chores || checksCatalog || era != bounds.era()) {
+            resting.wakeBefore(Long.MAX_VALUE);
+        } else if (isUsualTick) {
+            resting.wakeBefore(usualTickMicros);
+        }
+        raiseFloor();
         wakeIfInDoubt();
         List<Replica> awake = checksCatalog ? replicas.leading() : List.copyOf(active);
         active.clear();
         behind.clear();
         for (Replica replica : awake) {
-            replica.proposer().drain();
+            if (isUsualTick) {
+                replica.proposer().drain();
+            }
             if (replica.leading() && !replica.isSealed() && !replica.isFrozen()) {
                 tick(replica, checksCatalog, chores);
             }
@@ -138,6 +155,20 @@ public final class Ticker {
         if (lagging == 0) {
             announce();
         }
+    }
+
+    /** A timer that is only a little late still gives the tick's own time, which is the same on all nodes. */
+    private void raiseFloor() {
+        long pastMicros = bounds.lowerMicros() % timer.intervalMicros();
+        boolean isPunctual = pastMicros < Math.min(usualMicros / 4, timer.intervalMicros() * 3 / 4);
+        tickMicros = bounds.lowerMicros() - (isPunctual ? pastMicros : 0);
+        usualTickMicros = isUsualTick ? tickMicros : usualTickMicros;
+        tickNanos = loop.nanoTime();
+        if (tickMicros > 0 && reservedMicros - tickMicros < LEAST_RESERVE_MICROS) {
+            reservedMicros = tickMicros + RESERVE_MICROS;
+            host.reserveFloor(reservedMicros);
+        }
+        host.raiseFloor(tickMicros);
     }
 
     private void wakeIfInDoubt() {
@@ -158,7 +189,7 @@ public final class Ticker {
     /** Counting only from the last tick would cap a tablet's lag at one interval, which a busy cluster's median comes near. */
     private void noteEarlierMisses(Replica replica) {
         commitNanos += TimeUnit.MICROSECONDS.toNanos(
-                Math.clamp(tickMicros - intervalMicros - replica.last(), 0, MAX_LAG_MICROS));
+                Math.clamp(tickMicros - timer.intervalMicros() - replica.last(), 0, MAX_LAG_MICROS));
     }
 
     private void noteReached(int count) {
@@ -196,7 +227,7 @@ public final class Ticker {
         boolean mayRest = replica.proposer().isIdle()
                 && replica.proposer().mayClose(bounds.era())
                 && replica.last() - replica.lastEntry() > IDLE_MICROS
-                && tickMicros - replica.last() < 2 * intervalMicros;
+                && tickMicros - replica.last() < 2 * usualMicros;
         if (!mayRest || !resting.add(replica)) {
             noteAwake(replica);
         }
@@ -263,7 +294,11 @@ public final class Ticker {
         if (announcement != null) {
             announcement.cancel();
             announcement = null;
-            listeners.forEach(Runnable::run);
+            quickListeners.forEach(Runnable::run);
+            if (owesUsualTick || isUsualTick) {
+                owesUsualTick = false;
+                listeners.forEach(Runnable::run);
+            }
         }
     }
 
@@ -272,10 +307,10 @@ public final class Ticker {
         Delays delays = new Delays(
                 TimeUnit.NANOSECONDS.toMicros(Math.max(
                         commitNanos / Math.max(1, commits), host.takeSyncTime().toNanos())),
-                TimeUnit.NANOSECONDS.toMicros(worstDelayNanos));
+                timer.takeWorstDelayMicros());
         commitNanos = 0;
         commits = 0;
-        worstDelayNanos = 0;
+
         return delays;
     }
 }

@@ -1,0 +1,73 @@
+package io.minitable.client;
+
+import io.minitable.core.MinitableException;
+import io.minitable.rpc.Loop;
+import io.minitable.rpc.NoAnswerException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Watches the short calls that wait for one server. A stalled server's tablets have other leaders after about 130 ms, so once it has
+ * been silent for nearly that long, another replica is asked who leads one of them. If that has changed, all the calls go elsewhere.
+ *
+ * <p>There is one small question at a time for each silent server, however many calls wait. So a server that is only slow is sent
+ * nothing twice, and its peers are not sent its work. On the loop only.
+ */
+final class Vigil {
+    private static final long SILENCE_NANOS = Duration.ofMillis(100).toNanos();
+    private static final Duration BETWEEN_QUESTIONS = Duration.ofMillis(20);
+
+    private final Loop loop;
+    private final Servers.Server server;
+    private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
+    private boolean watching;
+
+    private record Waiter(
+            long sinceNanos, CompletableFuture<?> outcome, Supplier<CompletableFuture<Boolean>> isDeposed) {}
+
+    Vigil(Loop loop, Servers.Server server) {
+        this.loop = loop;
+        this.server = server;
+    }
+
+    /** Fails the outcome with a {@link NoAnswerException} if the server falls silent, and is found to have been deposed. */
+    void watch(CompletableFuture<?> outcome, Supplier<CompletableFuture<Boolean>> isDeposed) {
+        Waiter waiter = new Waiter(loop.nanoTime(), outcome, isDeposed);
+        waiters.add(waiter);
+        outcome.whenComplete((_, _) -> waiters.remove(waiter));
+        if (!watching) {
+            check();
+        }
+    }
+
+    private void check() {
+        watching = !waiters.isEmpty();
+        if (!watching) {
+            return;
+        }
+        long leftNanos = SILENCE_NANOS - silentNanos();
+        if (leftNanos > 0) {
+            loop.schedule(Duration.ofNanos(leftNanos), this::check);
+            return;
+        }
+        // They take turns, since one tablet may be unable to elect.
+        Waiter asker = waiters.getFirst();
+        waiters.addLast(asker);
+        asker.isDeposed.get().whenComplete((deposed, failure) -> {
+            if (failure == null && deposed && server.silentNanos() >= SILENCE_NANOS) {
+                MinitableException cause = new NoAnswerException(server.address, "it stalled, and leads no more", true);
+                List.copyOf(waiters).forEach(waiter -> waiter.outcome.completeExceptionally(cause));
+            }
+            loop.schedule(BETWEEN_QUESTIONS, this::check);
+        });
+    }
+
+    private long silentNanos() {
+        long waitedNanos = loop.nanoTime() - waiters.getFirst().sinceNanos;
+        return Math.max(server.unansweredNanos(), Math.min(server.silentNanos(), waitedNanos));
+    }
+}

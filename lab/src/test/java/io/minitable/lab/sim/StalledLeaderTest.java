@@ -1,0 +1,121 @@
+package io.minitable.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.protocol.Mutation;
+import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.WriteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The followers of a tablet server that stalls take over within a few ticks, but not from one that is merely uneven. */
+class StalledLeaderTest {
+    private static final String ELECTIONS = "replication.events elected tablet";
+
+    private final SampleScene scene = new SampleScene(12, Map.of("tablet.shortest_tick", "10ms"), "100%");
+
+    @BeforeEach
+    void settle() {
+        scene.runSeconds(6);
+        assertThat(scene.count(ELECTIONS)).isPositive();
+        assertThat(worstAgeMillis()).isLessThan(70);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theWatermarkGoesOnWithoutAServerThatStallsOrDies(boolean dies) {
+        if (dies) {
+            scene.leader(7).crash();
+        } else {
+            scene.leader(7).pause();
+        }
+
+        assertThat(worstAgeMillis()).isLessThan(200);
+        scene.finish();
+    }
+
+    @Test
+    void aWriteThatWaitsForItGoesToTheNewLeader() {
+        scene.put(7);
+        scene.leader(7).pause();
+
+        CompletableFuture<Long> write = scene.write(Mutation.Kind.PUT, 7);
+        scene.world.runFor(Duration.ofMillis(200));
+
+        assertThat(write).isCompleted();
+        scene.finish();
+    }
+
+    @Test
+    void aPlannedStopCostsTheWatermarkOnlyAFewQuickTicks() {
+        var _ = scene.leader(7).tabletServer().shutDown();
+
+        assertThat(worstAgeMillis()).isLessThan(60);
+    }
+
+    @Test
+    void aServerWithASlowDiskIsSentEachWriteOnceAndItsPeersNone() {
+        scene.put(7);
+        scene.cluster.nodes(NodeRole.TABLET).forEach(node -> node.process().setMaxWorkTime(Duration.ofMillis(300)));
+        List<String> receivers = new ArrayList<>();
+        scene.network.observe(packet -> {
+            if (packet.message() instanceof WriteRequest) {
+                receivers.add(packet.to());
+            }
+        });
+
+        for (int i = 0; i < 10; i++) {
+            scene.put(7);
+        }
+
+        assertThat(receivers).hasSize(10).containsOnly(scene.leader(7).name());
+    }
+
+    @Test
+    void oneFollowerThatDoesNotHearItDeposesNobody() {
+        long elections = scene.count(ELECTIONS);
+        scene.network.hold(packet -> packet.from().equals("t1") && packet.to().equals("t2"));
+
+        scene.world.runFor(Duration.ofMillis(500));
+
+        assertThat(scene.count("replication.events suspected tablet")).isPositive();
+        assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
+    }
+
+    @Test
+    void whereShortStallsAreCommonTheyDeposeNobody() {
+        stallInTurn(12);
+        long elections = scene.count(ELECTIONS);
+
+        stallInTurn(40);
+
+        assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
+    }
+
+    private void stallInTurn(int stalls) {
+        List<SimulatedNode> servers = scene.cluster.nodes(NodeRole.TABLET);
+        for (int i = 0; i < stalls; i++) {
+            SimulatedNode server = servers.get(i % servers.size());
+            server.process().pause();
+            scene.world.runFor(Duration.ofMillis(170));
+            server.process().resume();
+            scene.world.runFor(Duration.ofMillis(330));
+        }
+    }
+
+    /** Over the next second. */
+    private long worstAgeMillis() {
+        long worst = 0;
+        for (long endNanos = scene.world.nowNanos() + 1_000_000_000; scene.world.nowNanos() < endNanos; ) {
+            worst = Math.max(worst, scene.ageMillis());
+        }
+        return worst;
+    }
+}

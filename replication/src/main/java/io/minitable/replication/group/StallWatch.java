@@ -1,0 +1,138 @@
+package io.minitable.replication.group;
+
+import io.minitable.protocol.NodeRef;
+import io.minitable.replication.exchange.Surroundings;
+import io.minitable.rpc.Loop;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Notices within about two ticks that a peer has stalled, and tells the others. A group elects another leader once most of its voters
+ * suspect this one. That is an ordinary election, so a false alarm costs time and never safety.
+ *
+ * <p>Every node sends each peer something at least every 1.2 ticks. How much longer a silence must last depends on how long those of the
+ * last 20 seconds were: if they reached 120 ms in three of those seconds, as on a crowded machine, it must last 240 ms.
+ */
+final class StallWatch {
+    private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int REMEMBERED_SECONDS = 20;
+
+    /** So many seconds may have had longer silences than those that count as usual. */
+    private static final int UNUSUAL_SECONDS = 2;
+
+    /** A process that has just started compiles its code, and so may its peers. */
+    private static final int STARTING_SECONDS = 5;
+
+    private static final int LEAST_PATIENCE_TICKS = 2;
+
+    /** A silence this long was worth an election, so it is no reason to be more patient. */
+    private static final int STALL_TICKS = 8;
+
+    private final Surroundings surroundings;
+    private final Loop loop;
+    private final long tickNanos;
+    private final Supplier<Collection<NodeRef>> members;
+    private final Runnable onSuspicion;
+    private final long[] longestSilenceNanos = new long[REMEMBERED_SECONDS];
+    private Map<Long, Heard> heard = new HashMap<>();
+    private int second;
+    private long secondBeganNanos;
+    private boolean watching;
+
+    private static final class Heard {
+        long atNanos;
+    }
+
+    StallWatch(Surroundings surroundings, Duration tick, Supplier<Collection<NodeRef>> members, Runnable onSuspicion) {
+        this.surroundings = surroundings;
+        this.loop = surroundings.environment().loop();
+        this.tickNanos = tick.toNanos();
+        this.members = members;
+        this.onSuspicion = onSuspicion;
+    }
+
+    void start() {
+        watching = true;
+        secondBeganNanos = loop.nanoTime();
+        checkAfter(tickNanos);
+    }
+
+    void stop() {
+        watching = false;
+    }
+
+    void hear(long peerId) {
+        if (!watching) {
+            return;
+        }
+        long nowNanos = loop.nanoTime();
+        Heard last = heard.get(peerId);
+        if (last == null) {
+            last = new Heard();
+            heard.put(peerId, last);
+        } else if (nowNanos - last.atNanos < STALL_TICKS * tickNanos) {
+            int slot = second % REMEMBERED_SECONDS;
+            longestSilenceNanos[slot] = Math.max(longestSilenceNanos[slot], nowNanos - last.atNanos);
+        }
+        last.atNanos = nowNanos;
+    }
+
+    private void checkAfter(long nanos) {
+        long dueNanos = loop.nanoTime() + nanos;
+        loop.schedule(Duration.ofNanos(nanos), () -> {
+            if (watching) {
+                check(loop.nanoTime() - dueNanos);
+            }
+        });
+    }
+
+    /** A late timer means that this node stood still itself. It then reads what has arrived meanwhile before it judges others. */
+    private void check(long lateNanos) {
+        countSeconds();
+        long untilGreetingNanos = surroundings.outbox().greetAfter(tickNanos * 6 / 5, members.get());
+        long untilJudgingNanos = lateNanos > tickNanos / 4 ? lateNanos : suspectTheSilent();
+        checkAfter(Math.max(tickNanos / 10, Math.min(untilGreetingNanos, untilJudgingNanos)));
+    }
+
+    /** Gives the time until the next peer could have been silent for too long. */
+    private long suspectTheSilent() {
+        long nowNanos = loop.nanoTime();
+        long patienceNanos = patienceNanos();
+        long untilNextNanos = patienceNanos;
+        for (NodeRef member : members.get()) {
+            Heard last = heard.get(member.getId());
+            long leftNanos = last == null ? patienceNanos : last.atNanos + patienceNanos - nowNanos;
+            if (leftNanos > 0) {
+                untilNextNanos = Math.min(untilNextNanos, leftNanos);
+            } else if (surroundings.contacts().suspect(member.getId())) {
+                members.get().forEach(surroundings.outbox()::greet);
+                onSuspicion.run();
+            }
+        }
+        return untilNextNanos;
+    }
+
+    private long patienceNanos() {
+        if (second < STARTING_SECONDS) {
+            return 2 * STALL_TICKS * tickNanos;
+        }
+        long[] sorted = longestSilenceNanos.clone();
+        Arrays.sort(sorted);
+        return Math.max(LEAST_PATIENCE_TICKS * tickNanos, 2 * sorted[REMEMBERED_SECONDS - 1 - UNUSUAL_SECONDS]);
+    }
+
+    private void countSeconds() {
+        if (loop.nanoTime() - secondBeganNanos < SECOND_NANOS) {
+            return;
+        }
+        secondBeganNanos = loop.nanoTime();
+        longestSilenceNanos[++second % REMEMBERED_SECONDS] = 0;
+        Map<Long, Heard> ofMembers = new HashMap<>();
+        members.get().forEach(member -> ofMembers.computeIfAbsent(member.getId(), heard::get));
+        heard = ofMembers;
+    }
+}
