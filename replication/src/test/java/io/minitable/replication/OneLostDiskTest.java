@@ -50,6 +50,29 @@ class OneLostDiskTest {
         assertThat(stages).contains("3 voters, 1 learners", "4 voters, 0 learners", "moved");
     }
 
+    /** A replica moves within its zone, so the loss of that zone takes both ends. */
+    @ParameterizedTest
+    @CsvSource({"0", "2"})
+    void bothEndsMayBeLostAtAnyInstantOfAMove(int leaver) {
+        Set<String> stages = new TreeSet<>();
+        for (int instant = 0; instant < 400 && !stages.contains("moved"); instant++) {
+            TestGroups moving = new TestGroups(1, 5);
+            moving.found(GROUP, 3);
+            long index = moving.write(GROUP, 3);
+            List<TestNode> wanted = new ArrayList<>(moving.nodes.subList(0, 4));
+            TestNode left = wanted.remove(leaver);
+            stages.add(runMove(moving, wanted, instant));
+
+            left.crash();
+            wanted.removeLast().crash();
+            moving.world.runFor(Duration.ofSeconds(5));
+            assertThat(moving.write(GROUP, 1)).isGreaterThan(index);
+            wanted.add(moving.nodes.getLast());
+            moving.move(GROUP, wanted);
+        }
+        assertThat(stages).contains("4 voters, 0 learners", "moved");
+    }
+
     /** Runs until a log or a leader has changed so many times, or the move is over. Says how far it got. */
     private static String runMove(TestGroups moving, List<TestNode> wanted, int changes) {
         for (int change = 0; change < changes; change++) {
@@ -70,7 +93,7 @@ class OneLostDiskTest {
     }
 
     @Test
-    void fourVotersCommitNothingOnTwoOfThem() {
+    void fourVotersCommitNothingOnOneThatStaysAndOneEndOfTheMove() {
         groups.found(GROUP, 3);
         groups.move(GROUP, List.of(first, second, third));
         // The leader is the one to leave, and nobody repeats the wish at its successor.
@@ -78,10 +101,10 @@ class OneLostDiskTest {
         world.runFor(Duration.ofSeconds(5));
         TestNode leader = groups.awaitLeader(GROUP);
         assertThat(leader.group(GROUP).members().getVotersCount()).isEqualTo(4);
-        List<TestNode> followers = groups.followers(GROUP);
-        followers.get(0).process.pause();
+        assertThat(leader).isEqualTo(second);
+        first.process.pause();
         groups.write(GROUP, 1);
-        followers.get(1).process.pause();
+        third.process.pause();
         List<CompletableFuture<?>> requests =
                 List.of(groups.propose(leader, GROUP), leader.group(GROUP).readBarrier());
         world.runFor(Duration.ofSeconds(5));

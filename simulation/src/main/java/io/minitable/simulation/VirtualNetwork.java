@@ -34,7 +34,7 @@ public final class VirtualNetwork {
     private Conditions conditions = Conditions.HEALTHY;
     private Predicate<Packet> holdRule = _ -> false;
     private Consumer<Packet> observer = _ -> {};
-private Consumer<Packet> tap = _ -> {};
+    private Consumer<Packet> tap = _ -> {};
 
     private record Link(String from, String to) {}
 
@@ -149,11 +149,11 @@ private Consumer<Packet> tap = _ -> {};
     }
 
     /** Shows a tap every packet as it is sent, whatever observers come and go. */
-public void tap(Consumer<Packet> added) {
-tap = tap.andThen(added);
-}
+    public void tap(Consumer<Packet> added) {
+        tap = tap.andThen(added);
+    }
 
-/** Shows the observer every packet as it is sent. */
+    /** Shows the observer every packet as it is sent. */
     public void observe(Consumer<Packet> observer) {
         this.observer = observer;
     }
@@ -182,7 +182,7 @@ tap = tap.andThen(added);
     /** Runs the arrival once, twice or never. */
     void carry(Packet packet, Runnable arrival) {
         tap.accept(packet);
-observer.accept(packet);
+        observer.accept(packet);
         Link link = new Link(packet.from, packet.to);
         if (bytesPerSecond == Long.MAX_VALUE) {
             carry(packet, link, arrival);

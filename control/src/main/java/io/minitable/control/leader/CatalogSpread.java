@@ -173,10 +173,11 @@ final class CatalogSpread {
     static Optional<TabletDescriptor> withMajorityAmong(Collection<TabletEntry> tablets, LongPredicate isAmong) {
         return tablets.stream()
                 .map(TabletEntry::getTablet)
-                .filter(tablet -> tablet.getVotersList().stream()
+                .filter(tablet -> Members.mayBeMajority(
+                        tablet.getVotersList().stream()
                                 .filter(voter -> isAmong.test(voter.getId()))
-                                .count()
-                        > tablet.getVotersCount() / 2)
+                                .count(),
+                        tablet.getVotersCount()))
                 .findFirst();
     }
 

@@ -69,6 +69,7 @@ public final class Leader {
     private final TabletTracker tablets;
     private final Survey survey;
     private final Survey listingSurvey;
+    private final Survey routeSurvey;
     private final Copies copies;
     private final Rounds rounds;
     private final TabletChanges changes;
@@ -106,6 +107,7 @@ public final class Leader {
         risks = new ZoneRisks(term);
         survey = new Survey(term, PLACEMENT_PAUSE);
         listingSurvey = new Survey(term, LISTING_PAUSE);
+        routeSurvey = new Survey(term, LISTING_PAUSE);
         Totals totals = new Totals(term, survey, tablets);
         copies = new Copies(term, nodes, tablets);
 
@@ -120,7 +122,7 @@ public final class Leader {
         forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations, lifecycle);
         reminders = new Reminders(term, tablets);
         kept = new KeptDataKeeper(term, nodes, tablets, commands);
-        listings = new Listings(term, listingSurvey, totals, risks, nodes, tablets);
+        listings = new Listings(term, listingSurvey, routeSurvey, totals, risks, nodes, tablets);
         rounds = new Rounds(
                 term, survey, totals, risks, nodes, tablets, lifecycle, placement, listings, kept, spread, copies);
         tablets.afterRecording(merges::pursueAll);
@@ -180,6 +182,7 @@ public final class Leader {
         survey.close();
         fences.close();
         listingSurvey.close();
+        routeSurvey.close();
         polls.close();
     }
 

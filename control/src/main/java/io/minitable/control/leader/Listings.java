@@ -31,22 +31,38 @@ import java.util.stream.Stream;
 
 /** Describes tablets and nodes: routes for clients, and listings for people. */
 final class Listings {
-    private static final int MAX_ROUTES = 2 * Survey.TABLETS_PER_TASK;
+    /** A route costs a small part of what a survey's look at a tablet does. */
+    private static final int MAX_ROUTES = 4 * Survey.TABLETS_PER_TASK;
+
+    /** A client that has missed a leader asks for no more than this, and waits for no turn. */
+    private static final int FEW_ROUTES = 64;
+
     private static final int TABLETS_PER_PAGE = 4 * Survey.TABLETS_PER_TASK;
 
     /** With more, a page would outlast its caller's patience. */
     private static final int MAX_PAGES_AT_ONCE = 32;
 
+    private static final int MAX_WAITING_FOR_ROUTES = 64;
+
     private final Term term;
     private final Survey survey;
+    private final Survey routeSurvey;
     private final Totals totals;
     private final ZoneRisks risks;
     private final NodeTracker nodes;
     private final TabletTracker tablets;
 
-    Listings(Term term, Survey survey, Totals totals, ZoneRisks risks, NodeTracker nodes, TabletTracker tablets) {
+    Listings(
+            Term term,
+            Survey survey,
+            Survey routeSurvey,
+            Totals totals,
+            ZoneRisks risks,
+            NodeTracker nodes,
+            TabletTracker tablets) {
         this.term = term;
         this.survey = survey;
+        this.routeSurvey = routeSurvey;
         this.totals = totals;
         this.risks = risks;
         this.nodes = nodes;
@@ -55,16 +71,40 @@ final class Listings {
 
     /** Stops before a tablet that has not started, so that nothing is written to one that may be created again. */
     CompletableFuture<LocateResponse> locate(LocateRequest request) {
+        int count = Math.clamp(Integer.toUnsignedLong(request.getMaxRoutes()), 1, MAX_ROUTES);
+        int inTable = term.directory()
+                .table(request.getTableId())
+                .map(table -> table.tablets().size())
+                .orElse(0);
+        if (Math.min(count, inTable) <= FEW_ROUTES || routeSurvey.walksUnderWay() >= MAX_WAITING_FOR_ROUTES) {
+            return locate(request, Math.min(count, FEW_ROUTES));
+        }
+        return routeSurvey.turn().thenCompose(_ -> locate(request, count));
+    }
+
+    private CompletableFuture<LocateResponse> locate(LocateRequest request, int count) {
         TableTablets table = term.directory()
                 .table(request.getTableId())
                 .filter(found -> !found.isRetired())
                 .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error("the table has been dropped or truncated"));
         Key start = Key.from(request.getStartKey());
-        List<TabletRoute> routes = table.tabletsFrom(start)
-                .limit(Math.clamp(Integer.toUnsignedLong(request.getMaxRoutes()), 1, MAX_ROUTES))
+        List<TabletDescriptor> found = table.tabletsFrom(start)
+                .limit(count)
                 .takeWhile(TabletEntry::getStarted)
-                .map(entry -> route(table, entry.getTablet()))
+                .map(TabletEntry::getTablet)
                 .toList();
+        List<TabletRoute> routes = new ArrayList<>(found.size());
+        for (int i = 0; i < found.size(); i++) {
+            TabletDescriptor tablet = found.get(i);
+            routes.add(
+                    count <= FEW_ROUTES || i + 1 == found.size()
+                            ? route(table, tablet)
+                            : tablets.likelyRoute(
+                                    tablet,
+                                    tablet.getKeys().toBuilder()
+                                            .setEnd(found.get(i + 1).getKeys().getStart())
+                                            .build()));
+        }
         if (routes.isEmpty()) {
             throw term.tryAgain();
         }

@@ -95,6 +95,16 @@ final class Survey {
         });
     }
 
+    /** Completes when the caller may do a slice's worth of work. The next turn is a pause later, even if nobody waits for it yet. */
+    CompletableFuture<Void> turn() {
+        CompletableFuture<Void> turn = begin(() -> false);
+        if (!hasNextTurn) {
+            hasNextTurn = true;
+            term.environment().loop().schedule(pause, this::takeTurn);
+        }
+        return turn;
+    }
+
     int walksUnderWay() {
         return waiting.size();
     }
@@ -119,8 +129,11 @@ final class Survey {
     }
 
     private void takeTurn() {
-        hasNextTurn = true;
-        Walk walk = waiting.remove();
+        Walk walk = waiting.poll();
+        hasNextTurn = walk != null;
+        if (walk == null) {
+            return;
+        }
         boolean goesOn = !closed && walk.slice.getAsBoolean();
         if (goesOn) {
             waiting.add(walk);

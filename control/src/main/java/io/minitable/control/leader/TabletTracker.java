@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.minitable.control.placement.Tablet;
 import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ReplicaCondition;
 import io.minitable.protocol.TabletDescriptor;
@@ -12,6 +13,7 @@ import io.minitable.protocol.TabletReport;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.protocol.TabletServerReportResponse;
+import io.minitable.replication.consensus.Members;
 import io.minitable.rpc.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -277,7 +279,7 @@ final class TabletTracker {
         boolean leads = !hasGoneBack(tablet)
                 && !isGivenUp(tablet)
                 && nodes.isUp(nodeId)
-                && votersUp > tablet.getVotersCount() / 2
+                && Members.mayBeMajority(votersUp, tablet.getVotersCount())
                 && replica(nodeId, tablet.getTabletId())
                         .filter(replica -> replica.getCondition() == ReplicaCondition.REPLICA_HEALTHY)
                         .isPresent();
@@ -315,13 +317,24 @@ final class TabletTracker {
     }
 
     TabletRoute route(TabletDescriptor tablet) {
+        return route(
+                tablet, tablet.getKeys(), leader(tablet).map(NodeRef::getId).orElse(Tablet.NO_LEADER));
+    }
+
+    /** A route that names the last leader to report, if that is up. Leaving out the other checks of {@link #leader} saves most of the work. */
+    TabletRoute likelyRoute(TabletDescriptor tablet, KeySpan keys) {
+        long nodeId = status(tablet.getTabletId()).reporterId();
+        return route(tablet, keys, nodes.isUp(nodeId) ? nodeId : Tablet.NO_LEADER);
+    }
+
+    private static TabletRoute route(TabletDescriptor tablet, KeySpan keys, long leaderId) {
         return TabletRoute.newBuilder()
                 .setTabletId(tablet.getTabletId())
                 .setTableId(tablet.getTableId())
-                .setKeys(tablet.getKeys())
+                .setKeys(keys)
                 .setEpoch(tablet.getVersion())
                 .addAllReplicas(tablet.getVotersList())
-                .setLeaderId(leader(tablet).map(NodeRef::getId).orElse(Tablet.NO_LEADER))
+                .setLeaderId(leaderId)
                 .build();
     }
 }

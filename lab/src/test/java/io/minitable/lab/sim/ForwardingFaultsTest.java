@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
-import io.minitable.protocol.Delivery;
 import io.minitable.protocol.Holdback;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeListing;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,8 +39,8 @@ class ForwardingFaultsTest {
     void aPutHeldAcrossAMoveDoesNotResurrectARowWhoseDeleteWasFoldedAway() {
         SampleScene scene = new SampleScene(1, Map.of(), "100%");
         String oldLeader = scene.leader(X).name();
-        scene.network.hold(
-                packet -> packet.from().equals(oldLeader) && scene.deliveries.carries(packet, ForwardingFaultsTest::hasChanges));
+        scene.network.hold(packet ->
+                packet.from().equals(oldLeader) && scene.deliveries.carries(packet, ForwardingFaultsTest::hasChanges));
         long put = scene.put(X);
         scene.moveOffLeader(X);
         scene.stopHolding();
@@ -111,8 +109,8 @@ class ForwardingFaultsTest {
         while (scene.leader(0).equals(scene.leader(32))) {
             scene.moveOffLeader(32);
         }
-        scene.network.hold(packet ->
-                scene.deliveries.carries(packet, segment -> Messages.range(segment.getKeys()).contains(Key.of(32L))));
+        scene.network.hold(packet -> scene.deliveries.carries(
+                packet, segment -> Messages.range(segment.getKeys()).contains(Key.of(32L))));
         long left = scene.put(0);
         scene.put(32);
         scene.runSeconds(3);
@@ -356,8 +354,6 @@ class ForwardingFaultsTest {
         assertThat(scene.count("forward.rows.read snapshot")).isLessThan(Workload.KEYS * 3 / 2);
         scene.finish();
     }
-
-    
 
     private static boolean hasChanges(Segment segment) {
         return segment.getBandsList().stream().anyMatch(band -> band.getChangesCount() > 0);

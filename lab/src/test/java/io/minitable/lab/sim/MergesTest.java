@@ -127,7 +127,8 @@ class MergesTest {
         long snapshotRows = scene.count("sample.snapshot.rows");
         scene.network.cut(scene.leader(cutHalf).name(), sample.name());
         scene.network.hold(packet -> packet.to().equals(sample.name())
-                && scene.deliveries.carries(packet, segment -> Messages.range(segment.getKeys()).contains(Key.of(cutHalf))));
+                && scene.deliveries.carries(
+                        packet, segment -> Messages.range(segment.getKeys()).contains(Key.of(cutHalf))));
         long first = scene.put(cutHalf);
         scene.runSeconds(4);
         scene.delete(cutHalf + 1);

@@ -42,7 +42,7 @@ final class SampleScene {
     final World world = new World(1);
     final VirtualNetwork network = world.network();
     final Deliveries deliveries = new Deliveries(network);
-final SimulatedCluster cluster;
+    final SimulatedCluster cluster;
     final Workload workload;
     private final MinitableClient client;
     private final Analyst analyst;

@@ -1,7 +1,6 @@
 package io.minitable.replication.consensus;
 
 import io.minitable.protocol.GroupMembers;
-import io.minitable.protocol.NodeRef;
 import java.util.Set;
 
 /** One attempt at an election. A pre-vote asks about the next term without entering it. */
@@ -12,10 +11,6 @@ record Candidate(int term, boolean preVote, long retryTick, Set<Long> granted) i
     }
 
     boolean hasWon(GroupMembers members) {
-        int votes = 0;
-        for (NodeRef voter : members.getVotersList()) {
-            votes += granted.contains(voter.getId()) ? 1 : 0;
-        }
-        return 2 * votes > members.getVotersCount();
+        return Members.isMajority(members, granted::contains);
     }
 }

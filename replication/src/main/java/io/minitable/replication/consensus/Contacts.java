@@ -1,11 +1,11 @@
 package io.minitable.replication.consensus;
 
 import io.minitable.protocol.GroupBeat;
+import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.NodeRef;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -112,16 +112,13 @@ public final class Contacts {
     }
 
     /** Whether this node and enough other voters to elect another take a peer for stalled. One alone may just have a bad link. */
-    boolean isSuspectedByMost(long peerId, List<NodeRef> voters) {
-        if (!suspects(peerId)) {
-            return false;
-        }
-        int count = 1;
-        for (NodeRef voter : voters) {
-            Session session = sessions.get(voter.getId());
-            count += session != null && !suspects(voter.getId()) && session.suspectIds.contains(peerId) ? 1 : 0;
-        }
-        return count > voters.size() / 2;
+    boolean isSuspectedByMost(long peerId, GroupMembers members) {
+        return suspects(peerId)
+                && Members.isMajority(members, voterId -> {
+                    Session session = sessions.get(voterId);
+                    return voterId == selfId
+                            || (session != null && !suspects(voterId) && session.suspectIds.contains(peerId));
+                });
     }
 
     /** The session of a beat that is out of order, and from which nothing is learned. */

@@ -27,7 +27,9 @@ public final class Leader implements Role {
     private long markedTerm;
 
     private Progress[] followers = {};
-    private int voterCount;
+    private GroupMembers members = GroupMembers.getDefaultInstance();
+    private int ownWeight;
+    private int totalWeight;
     private long committedMembersIndex;
     private @Nullable Progress successor;
     private @Nullable Quorum quorum;
@@ -100,7 +102,7 @@ public final class Leader implements Role {
                     .filter(session -> !session.ended)
                     .sorted(Comparator.comparingLong(session -> session.node().getId()))
                     .toList();
-            quorum = new Quorum(contacts, contacts.generation(), sessions, voterCount);
+            quorum = new Quorum(contacts, contacts.generation(), sessions, members);
         }
         return quorum;
     }
@@ -276,14 +278,16 @@ public final class Leader implements Role {
 
     /** Whether it is among the fewest voters that make a majority with the leader, taking those that echoed last. */
     private boolean isAmongPromptest(Progress follower) {
-        int ahead = 0;
+        int ahead = ownWeight;
         for (Progress other : followers) {
             boolean isAhead = other.echo() != follower.echo()
                     ? other.echo() > follower.echo()
                     : other.node.getId() < follower.node.getId();
-            ahead += isAhead && other.voter && other.session != null && contacts.isLive(other.session) ? 1 : 0;
+            ahead += isAhead && other.voter && other.session != null && contacts.isLive(other.session)
+                    ? other.weight
+                    : 0;
         }
-        return ahead < voterCount / 2;
+        return ahead <= totalWeight / 2;
     }
 
     /** A follower that does not answer gets no more entries, so a dead one costs no reads. */
@@ -320,17 +324,19 @@ public final class Leader implements Role {
     }
 
     private void followMembers() {
-        GroupMembers members = log.effectiveMembers();
+        members = log.effectiveMembers();
         followers = Members.others(List.of(members), contacts.selfId).values().stream()
                 .map(node -> {
                     Progress known = find(node.getId());
                     Progress follower = known == null ? new Progress(node, log.lastIndex(), ticker.now()) : known;
                     follower.voter = Members.isVoter(members, node.getId());
+                    follower.weight = Members.weight(members, node.getId());
                     follower.committedMember = Members.isMember(log.committedMembers(), node.getId());
                     return follower;
                 })
                 .toArray(Progress[]::new);
-        voterCount = members.getVotersCount();
+        ownWeight = Members.weight(members, contacts.selfId);
+        totalWeight = Members.totalWeight(members);
         committedMembersIndex = log.committedMembers().getIndex();
     }
 
@@ -347,11 +353,11 @@ public final class Leader implements Role {
     }
 
     private boolean isReachedByMost(long candidate, long own, ToLongFunction<Progress> value) {
-        int count = own >= candidate ? 1 : 0;
+        int count = own >= candidate ? ownWeight : 0;
         for (Progress follower : followers) {
-            count += follower.voter && value.applyAsLong(follower) >= candidate ? 1 : 0;
+            count += follower.voter && value.applyAsLong(follower) >= candidate ? follower.weight : 0;
         }
-        return 2 * count > voterCount;
+        return 2 * count > totalWeight;
     }
 
     private long voterSilenceTicks() {

@@ -8,6 +8,9 @@ final class Progress {
     final NodeRef node;
     boolean voter;
 
+    /** What its word counts for, if it is a voter. */
+    int weight;
+
     /** A learner hears nothing until it is a committed member, so an append is proof of membership. */
     boolean committedMember;
 

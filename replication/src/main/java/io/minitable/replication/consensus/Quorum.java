@@ -1,5 +1,6 @@
 package io.minitable.replication.consensus;
 
+import io.minitable.protocol.GroupMembers;
 import java.util.List;
 
 /**
@@ -8,7 +9,12 @@ import java.util.List;
  *
  * @param sessions of the other voters that follow, in order of id
  */
-public record Quorum(Contacts contacts, long generation, List<Session> sessions, int voterCount) {
+public record Quorum(
+        Contacts contacts, long generation, List<Session> sessions, List<Long> stayingIds, int totalWeight) {
+    Quorum(Contacts contacts, long generation, List<Session> sessions, GroupMembers members) {
+        this(contacts, generation, sessions, members.getStayingIdsList(), Members.totalWeight(members));
+    }
+
     /** A time that the floor of every later leader has reached, or 0. */
     public long closedTime(long ownSyncedFloor) {
         if (generation != contacts.generation()) {
@@ -33,10 +39,12 @@ public record Quorum(Contacts contacts, long generation, List<Session> sessions,
     }
 
     private boolean isSyncedByMost(long time, long ownSyncedFloor) {
-        int count = ownSyncedFloor >= time ? 1 : 0;
+        int count = ownSyncedFloor >= time ? Members.weight(stayingIds, contacts.selfId) : 0;
         for (Session session : sessions) {
-            count += session.syncedFloor >= time ? 1 : 0;
+            count += session.syncedFloor >= time
+                    ? Members.weight(stayingIds, session.node().getId())
+                    : 0;
         }
-        return count > voterCount / 2;
+        return count > totalWeight / 2;
     }
 }

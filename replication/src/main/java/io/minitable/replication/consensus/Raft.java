@@ -304,7 +304,7 @@ public final class Raft {
     }
 
     private boolean hasStalledLeader() {
-        return contacts.isSuspectedByMost(leaderId(), log.effectiveMembers().getVotersList());
+        return contacts.isSuspectedByMost(leaderId(), log.effectiveMembers());
     }
 
     private boolean hasLeader() {

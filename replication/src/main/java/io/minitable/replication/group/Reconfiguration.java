@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * A leader's way to the voters that are wanted. A move adds a learner, lets it catch up, promotes it and only then
- * removes the old voter, so that at every step the group can lose any one node.
+ * removes the old voter, so that at every step the group can lose any one node, or both ends of the move.
  */
 final class Reconfiguration {
     private static final int CAUGHT_UP_TICKS = 10;
@@ -152,11 +152,7 @@ final class Reconfiguration {
         boolean ready = leader.isAcknowledging(learner)
                 && leader.appliedIndex(learner) >= recentIndex
                 && members.getVotersList().stream().filter(this::isWanted).allMatch(this::isWorking);
-        return ready
-                ? Optional.of(Members.without(members, learner).toBuilder()
-                        .addVoters(learner)
-                        .build())
-                : Optional.empty();
+        return ready ? Optional.of(Members.promoting(members, learner, this::isWanted)) : Optional.empty();
     }
 
     /**
@@ -171,13 +167,25 @@ final class Reconfiguration {
                     && rest.getVotersList().stream()
                             .allMatch(voter -> isWorking(voter) && leader.hasSynced(voter, members.getIndex()))
                     && !(isWorking(leaver) && rest.getVotersList().stream().anyMatch(this::mayNotKnowThatItVotes))) {
-                return Optional.of(rest);
+                return Optional.of(Members.towardsRemoving(members, leaver));
             }
+        }
+        if (hasLostBothEnds(members, leavers)) {
+            return Optional.of(Members.without(members, leavers.getLast()));
         }
         if (leavers.size() == 1 && isSelf(leavers.getFirst())) {
             members.getVotersList().forEach(transfer);
         }
         return Optional.empty();
+    }
+
+    /** Whether both ends of a move are to be replaced and silent, as when their zone is lost. Without one, the group is no worse off. */
+    private boolean hasLostBothEnds(GroupMembers members, List<NodeRef> leavers) {
+        return members.getStayingIdsCount() > 0
+                && members.getVotersList().stream()
+                        .allMatch(voter -> members.getStayingIdsList().contains(voter.getId())
+                                ? isWanted(voter) && isWorking(voter) && leader.hasSynced(voter, members.getIndex())
+                                : leavers.contains(voter) && !isWorking(voter));
     }
 
     /** A silent leaver is not kept for this: it could vouch for nobody, and four voters need all the other three. */

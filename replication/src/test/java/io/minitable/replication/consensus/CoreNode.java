@@ -43,6 +43,10 @@ final class CoreNode {
         return members.build();
     }
 
+    void suspectItsLeader() {
+        var _ = contacts.suspect(raft.leaderId() == id || raft.leaderId() == 0 ? -1 : raft.leaderId());
+    }
+
     void propose() {
         raft.leader().propose(ByteString.copyFromUtf8("from " + id));
     }

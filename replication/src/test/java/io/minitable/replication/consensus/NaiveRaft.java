@@ -2,6 +2,7 @@ package io.minitable.replication.consensus;
 
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupMembers;
+import io.minitable.protocol.NodeRef;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -133,11 +134,22 @@ final class NaiveRaft {
                         .orElse(0));
     }
 
+    /** In the middle of a move it takes a majority of the old voters and one of the new, as in the paper's joint consensus. */
     private long majority(ToLongFunction<Long> value) {
-        long[] sorted = members().getVotersList().stream()
-                .mapToLong(voter -> value.applyAsLong(voter.getId()))
-                .sorted()
-                .toArray();
+        List<Long> voters =
+                members().getVotersList().stream().map(NodeRef::getId).toList();
+        List<Long> staying = members().getStayingIdsList();
+        return staying.isEmpty()
+                ? majority(voters, value)
+                : voters.stream()
+                        .filter(end -> !staying.contains(end))
+                        .mapToLong(end -> majority(List.of(staying.getFirst(), staying.getLast(), end), value))
+                        .min()
+                        .orElseThrow();
+    }
+
+    private static long majority(List<Long> voters, ToLongFunction<Long> value) {
+        long[] sorted = voters.stream().mapToLong(value).sorted().toArray();
         return sorted[(sorted.length - 1) / 2];
     }
 

@@ -26,6 +26,7 @@ class RaftTest {
         List<GroupEntry> committed = TwinRun.run(SEEDS);
 
         assertThat(committed).anyMatch(entry -> entry.getMembers().getVotersCount() == 4);
+        assertThat(committed).anyMatch(entry -> entry.getMembers().getStayingIdsCount() == 2);
         assertThat(committed).anyMatch(entry -> Terms.number(entry.getTerm()) > 8);
     }
 
@@ -55,7 +56,7 @@ class RaftTest {
     @CsvSource(delimiter = '#', textBlock = """
             Leader   # if (index >= firstIndex)                     # if (true)                              # commits
             Leader   # majority(log.syncedIndex(),                  # majority(log.lastIndex(),              # commits
-            Leader   # 2 * count > voterCount                       # 2 * count >= voterCount                # commits|too early
+            Leader   # 2 * count > totalWeight                      # 2 * count >= totalWeight               # commits|too early
             Leader   # count += follower.voter &&                   # count +=                               # commits|too early
             Follower # Math.min(matchedIndex, log.syncedIndex())    # matchedIndex                           # before its entries
             Follower # Math.min(append.commitIndex(), endIndex)     # append.commitIndex()                   # commits
@@ -82,8 +83,8 @@ class RaftTest {
             A_READ              # Contacts # generation++;                                  # ''                   # stale read
             A_READ              # Leader   # majority(Long.MAX_VALUE, Progress::echo)       # Long.MAX_VALUE       # stale read
             A_CLOSED_TIME       # Contacts # generation++;                                  # ''                   # below a closed time
-            A_CLOSED_TIME       # Quorum   # count > voterCount / 2                         # count > 0            # below a closed time
-            CHANGES_OF_MEMBERS  # Leader   # 2 * count > voterCount                         # 2 * count >= voterCount # two histories|lacks a committed
+            A_CLOSED_TIME       # Quorum   # count > totalWeight / 2                        # count > 0            # below a closed time
+            CHANGES_OF_MEMBERS  # Leader   # 2 * count > totalWeight                        # 2 * count >= totalWeight # two histories|lacks a committed
             """)
     void theModelCatches(String budget, String name, String right, String wrong, String complaint, @TempDir Path folder)
             throws IOException, ReflectiveOperationException {

@@ -79,6 +79,8 @@ public final class TwinRun {
         if (choice == 0) {
             core.crash();
             twins.set((int) core.id - 1, new NaiveRaft(core.id, core.log));
+        } else if (choice < 3) {
+            core.suspectItsLeader();
         } else if (choice < 10) {
             core.floor += random.nextInt(100);
         } else if (choice < 25) {
@@ -102,11 +104,12 @@ public final class TwinRun {
         } else if (choice < 3) {
             var _ = leader.beginRound();
         } else if (choice < 5 && core.mayChangeMembers() && other.getId() != core.id) {
-            GroupMembers.Builder next = Members.without(members, other).toBuilder();
+            GroupMembers.Builder next = Members.towardsRemoving(members, other).toBuilder();
             if (!Members.isMember(members, other.getId())) {
                 next.addLearners(other);
             } else if (members.getVotersCount() <= (Members.isVoter(members, other.getId()) ? 2 : Members.MAX_VOTERS)) {
-                next.addVoters(other);
+                NodeRef leaver = members.getVoters(random.nextInt(members.getVotersCount()));
+                next = Members.promoting(members, other, voter -> !voter.equals(leaver)).toBuilder();
             }
             leader.changeMembers(next.build());
             twin(core).append(core.log.entries.getLast());
