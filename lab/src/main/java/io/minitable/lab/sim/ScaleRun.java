@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -49,8 +50,6 @@ public final class ScaleRun {
 
     /** Every node's log is on this one heap. */
     private static final Map<String, String> SETTINGS = Map.of(
-            "tablet.shortest_tick",
-            "10ms",
             "replication.segment_bytes",
             "256kb",
             "replication.retained_log_bytes",
@@ -76,7 +75,8 @@ public final class ScaleRun {
     }
 
     /** Half of the tablets are in one table, and the other tables share the rest. */
-    public record Size(int tabletServers, int tablets, int tables, int gateways, boolean hasZones) {
+    public record Size(
+            int tabletServers, int tablets, int tables, int gateways, boolean hasZones, boolean hasQuickTicks) {
         /** In the proportions of the design: 1,000 servers have 60,000 tablets, 50 tables and 36 gateways. */
         public static Size of(int tabletServers) {
             return new Size(
@@ -84,11 +84,13 @@ public final class ScaleRun {
                     60 * tabletServers,
                     Math.max(2, tabletServers / 20),
                     Math.max(2, 36 * tabletServers / 1_000),
+                    true,
                     true);
         }
 
         public Size withTablets(int count) {
-            return new Size(tabletServers, count, Math.min(tables, Math.max(1, count / 2)), gateways, hasZones);
+            return new Size(
+                    tabletServers, count, Math.min(tables, Math.max(1, count / 2)), gateways, hasZones, hasQuickTicks);
         }
     }
 
@@ -96,7 +98,11 @@ public final class ScaleRun {
         this.size = size;
         this.shards = Math.max(2, size.tabletServers() / SERVERS_FOR_EACH_SHARD);
         int zones = size.hasZones() ? ZONES : 0;
-        this.cluster = new SimulatedCluster(world, SETTINGS, size.tabletServers(), Math.max(zones, shards), zones);
+        Map<String, String> settings = new TreeMap<>(SETTINGS);
+        if (size.hasQuickTicks()) {
+            settings.put("tablet.shortest_tick", "10ms");
+        }
+        this.cluster = new SimulatedCluster(world, settings, size.tabletServers(), Math.max(zones, shards), zones);
         for (int number = cluster.nodes(NodeRole.GATEWAY).size() + 1; number <= size.gateways(); number++) {
             var _ = cluster.add("g" + number, NodeRole.GATEWAY);
         }

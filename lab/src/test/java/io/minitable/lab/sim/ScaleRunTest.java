@@ -21,8 +21,8 @@ class ScaleRunTest {
 
     @Test
     void aTabletServersLoadDoesNotGrowWithTheClusterAndTheControllersGrowsOnlyWithItsServers() {
-        Phase small = new ScaleRun(new Size(10, 40, 1, 2, false), _ -> {}).run(MEASURED);
-        Phase large = new ScaleRun(new Size(40, 160, 1, 2, false), _ -> {}).run(MEASURED);
+        Phase small = new ScaleRun(new Size(10, 40, 1, 2, false, false), _ -> {}).run(MEASURED);
+        Phase large = new ScaleRun(new Size(40, 160, 1, 2, false, false), _ -> {}).run(MEASURED);
         assertThat(meanMessages(large, NodeRole.TABLET)).isLessThan(1.2 * meanMessages(small, NodeRole.TABLET));
         assertThat(large.loads().get(NodeRole.TABLET))
                 .allSatisfy(load -> assertThat(load.peers()).isLessThan(16));
@@ -35,7 +35,7 @@ class ScaleRunTest {
     /** The run itself fails if a task is too large, or if a replica is rebuilt for the zone that it cuts off. */
     @Test
     void tablesZonesAndPollingGatewaysKeepTheControllersTasksSmall() {
-        Phase steady = new ScaleRun(new Size(12, 360, 3, 6, true), _ -> {}).run();
+        Phase steady = new ScaleRun(new Size(12, 360, 3, 6, true, true), _ -> {}).run();
 
         assertThat(steady.messagesByMethod())
                 .containsKeys(KeeperMethods.RECENT_SAMPLE_STATUS.name(), ControlMethods.LIST_NODES.name());
