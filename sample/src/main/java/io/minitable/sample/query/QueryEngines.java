@@ -1,8 +1,10 @@
 package io.minitable.sample.query;
 
+import io.minitable.vector.scan.Rescan;
+import java.util.Locale;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.FunctionCounter;import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.Settings;
 import io.minitable.engine.worker.EngineWorkers;
@@ -56,7 +58,11 @@ final class QueryEngines implements AutoCloseable {
         Gauge.builder("minitable.sample.query.bytes", executor, ScanExecutor::workBytes)
                 .description("Memory of the groups and lists of running queries")
                 .register(meters);
-        Gauge.builder("minitable.sample.reuse.bytes", executor, ScanExecutor::reuseBytes)
+        for (Rescan.Reason reason : Rescan.Reason.values()) {
+ FunctionCounter.builder("minitable.sample.scans", executor, counted -> counted.scans(reason)).tag("reason", reason.name().toLowerCase(Locale.ROOT))
+ .description("Partial queries that could not start from a kept result").register(meters);
+}
+Gauge.builder("minitable.sample.reuse.bytes", executor, ScanExecutor::reuseBytes)
                 .description("Memory of the groups that are kept for repeated queries")
                 .register(meters);
     }

@@ -1,5 +1,6 @@
 package io.minitable.sample.query;
 
+import io.minitable.sql.plan.FirstRead;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
@@ -101,7 +102,7 @@ final class Rehearsal {
     /** Runs each panel so many times as a scan, and as often as a refresh. */
     static void run(QueryEngines engines, int rounds) {
         List<Fragment> panels = Stream.concat(
-                        PANELS.lines().map(sql -> fragmentOf(sql, SCHEMA)), Stream.of(join(), histogram()))
+                        PANELS.lines().map(sql -> FirstRead.of(sql, SCHEMA)), Stream.of(join(), histogram()))
                 .toList();
         try (Arena arena = Arena.ofShared()) {
             var band = new BandBlocks(-1, 1, HashBand.ALL, 0, blocks(arena));
@@ -200,12 +201,5 @@ final class Rehearsal {
                 .build();
     }
 
-    /** What the shards are first asked for a query on one table. */
-    static Fragment fragmentOf(String sql, TableSchema schema) {
-        BoundQuery query =
-                Binder.bindQuery(Parser.parseQuery(sql), new LoneTable(schema, Instant.EPOCH), Parameters.NONE);
-        Plan plan =
-                Plan.of(PushFiltersDown.apply(query.relation()), query.variables(), _ -> new Origin.Sample(Rate.WHOLE));
-        return ((Read.Partial) plan.reads().getFirst()).fragment();
-    }
+    
 }

@@ -1,5 +1,6 @@
 package io.minitable.sample.query;
 
+import io.minitable.sql.plan.FirstRead;
 import static io.minitable.sample.query.SourceModel.SECOND;
 
 import io.minitable.core.Micros;
@@ -61,6 +62,6 @@ final class Panels {
     }
 
     static PartialQuery of(String sql, TableSchema schema) {
-        return Fragments.encode(Rehearsal.fragmentOf(sql, schema));
+        return Fragments.encode(FirstRead.of(sql, schema));
     }
 }

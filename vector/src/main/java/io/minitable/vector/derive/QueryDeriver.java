@@ -1,5 +1,9 @@
 package io.minitable.vector.derive;
 
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.QuerySession;
 import io.minitable.sql.fragment.Step;
@@ -27,7 +31,7 @@ public final class QueryDeriver implements Deriver, QuerySession {
     private final DerivedCache cache;
     private final Scratch.Pool scratch;
     private final LongResults longResults;
-    private final Evaluator evaluator;
+    private final Evaluator evaluator; private volatile Executor cancels = Runnable::run;
 
     /** So that an expression has one dictionary for the whole query, even if it is evicted meanwhile. */
     private final Map<Scalar, Derivation> derivations = new ConcurrentHashMap<>();
@@ -137,9 +141,13 @@ public final class QueryDeriver implements Deriver, QuerySession {
     }
 
     @Override
-    public void cancel(MinitableException reason) {
-        evaluator.cancel(reason);
-    }
+public void finishing(Duration grace, Runnable work) {
+ cancels = CompletableFuture.delayedExecutor(grace.toNanos(), TimeUnit.NANOSECONDS);
+ try { work.run(); } finally { cancels = Runnable::run; }
+}
+
+@Override
+public void cancel(MinitableException reason) { cancels.execute(() -> evaluator.cancel(reason)); }
 
     /** Lets go of all that it has derived, for a query that is now run in another way. */
     public void forget() {

@@ -16,50 +16,40 @@ final class Aggregator implements Sink {
     private final Updates filtered = new Updates();
     private final Updates present = new Updates();
     private final long[] mask = Selection.newMask();
-    private boolean removing;
+    private Condition wanted = Condition.ALWAYS; private boolean removing;
 
     private record Lane(Condition filter, Counts rows, List<Input> inputs) {}
 
     private record Input(List<Expression> arguments, Counts nulls, List<Accumulator> states) {}
 
-    Aggregator(Compiler compiler, Groups groups, long expectedRows) {
-        this.groups = groups;
-        this.grouping = groups.grouping(compiler, expectedRows);
-        this.lanes = groups.lanes().stream()
-                .map(lane -> new Lane(
-                        compiler.conditions().of(lane.filter(), true),
-                        lane.rows(),
-                        lane.inputs().stream()
-                                .map(input -> compile(compiler, input))
-                                .toList()))
-                .toList();
-    }
+    /** The layout is that of the groups, or one with other parameters. */
+Aggregator(Compiler compiler, Groups groups, GroupLayout layout, long expectedRows) {
+ this.groups = groups;
+ this.grouping = groups.grouping(compiler, layout.fragment().outputs(), expectedRows);
+ this.lanes = layout.lanes().stream().map(lane -> new Lane(compiler.conditions().of(lane.filter(), true), groups.counts(lane.rows()),
+     lane.inputs().stream().map(input -> compile(compiler, groups, input)).toList())).toList();
+}
 
-    private static Input compile(Compiler compiler, Groups.Input input) {
-        Scalar first = input.arguments().getFirst();
-        List<Expression> arguments = input.isInHalves()
-                ? List.of(new WideHalf(first, false), new WideHalf(first, true))
-                : input.arguments().stream()
-                        .map(argument -> input.pool() != null
-                                ? compiler.key(argument, input.pool())
-                                : Domain.of(argument) == Domain.BYTES
-                                        ? new Strings(Compiler.unrelabelled(argument))
-                                        : compiler.number(argument))
-                        .toList();
-        return new Input(arguments, input.nulls(), List.copyOf(input.states().values()));
-    }
+private static Input compile(Compiler compiler, Groups groups, GroupLayout.Input input) {
+ Scalar first = input.arguments().getFirst();
+ List<Expression> arguments = input.isInHalves() ? List.of(new WideHalf(first, false), new WideHalf(first, true))
+   : input.arguments().stream().map(argument -> input.pool() != GroupLayout.NONE ? compiler.key(argument, groups.pool(input.pool()))
+      : Domain.of(argument) == Domain.BYTES ? new Strings(Compiler.unrelabelled(argument)) : compiler.number(argument)).toList();
+ return new Input(arguments, groups.counts(input.nulls()), input.states().values().stream().map(groups::state).toList());
+}
 
-    Groups groups() {
-        return groups;
-    }
+/** Makes it take only the rows that meet a condition. */
+Aggregator only(Condition condition) { wanted = condition; return this; }
 
-    /** Whether the rows from now on are taken out of the groups. */
-    void setRemoving(boolean now) {
-        removing = now;
-    }
+Groups groups() { return groups; }
+
+void merge(Aggregator other) { groups.merge(other.groups); }
+
+/** The rows from now on are taken out of the groups. */
+void setRemoving() { removing = true; }
 
     @Override
-    public boolean accept(Selection rows) {
+    public boolean accept(Selection rows) { wanted.keep(rows); rows.compact();
         for (int from = 0; from < rows.size; from += batch.size) {
             batch.copy(rows, from, rows.batchEnd(from));
             grouping.assign(batch, all);

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
 import java.util.List;
 
@@ -85,5 +86,8 @@ interface Condition {
         public void keep(Selection rows) {
             rows.keepNulls(column.in(rows).nulls(), isNull);
         }
+
+@Override
+public boolean mayKeep(Block block) { return !isNull || !Frame.isStored(column.scalar()) || Frame.stored(block, (Variable) column.scalar()).nulls().any(); }
     }
 }

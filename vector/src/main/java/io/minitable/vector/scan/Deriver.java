@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import java.time.Duration;
 import io.minitable.sql.fragment.Step;
 import io.minitable.vector.block.Block;
 import java.util.function.BiConsumer;
@@ -11,6 +12,9 @@ import java.util.function.BiConsumer;
 public interface Deriver {
     /** The block's rows, with its own columns and any expression of them. */
     Source source(Block block);
+
+/** Does some work, which a cancel meanwhile stops only if it has not ended within a grace period. */
+default void finishing(Duration grace, Runnable work) { work.run(); }
 
     /**
      * Applies an unnest or a join to some rows of a source that this made.

@@ -2,15 +2,26 @@ package io.minitable.vector.scan;
 
 import io.minitable.vector.block.BlockColumn;
 import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
 
-/** The least or the greatest number of each group, and how many rows have it, so that it outlasts all but the last. */
+/**
+ * The least or the greatest number of each group. A group keeps its few best values and how many rows have each, so that
+ * it knows its next extreme when the last row of one is removed. With 9, 9, 7, 4, 3, 1 added, a maximum keeps 9 twice, 7, 4 and 3.
+ *
+ * <p>Invariant: a group's places have exactly those of its values that reach its floor, best first. Empty places come last.
+ */
 final class Extremes implements Accumulator {
+    private static final int PLACES = 4;
+
     private final boolean floats;
 
     /** All ones for a minimum, which is kept as the maximum of the complements. */
     private final long flip;
 
-    private long[] greatest = {};
+    private long[] floors = {};
+    private long[] ranks = {};
+
+    /** 0 in an empty place. */
     private long[] holders = {};
 
     Extremes(boolean least, boolean floats) {
@@ -29,70 +40,124 @@ final class Extremes implements Accumulator {
 
     @Override
     public void grow(int groupCount) {
-        int before = greatest.length;
-        greatest = Arrays.copyOf(greatest, groupCount);
-        holders = Arrays.copyOf(holders, groupCount);
-        Arrays.fill(greatest, before, groupCount, Long.MIN_VALUE);
+        int before = floors.length;
+        floors = Arrays.copyOf(floors, groupCount);
+        ranks = Arrays.copyOf(ranks, Math.multiplyExact(PLACES, groupCount));
+        holders = Arrays.copyOf(holders, ranks.length);
+        Arrays.fill(floors, before, groupCount, Long.MIN_VALUE);
     }
 
+    /** Values that improve as they go, as times in a log do, would each displace another, so those are taken from the end. */
     @Override
     public void add(Updates rows, Arguments arguments) {
         long[] values = arguments.x();
-        if (rows.only() != Updates.SEVERAL) {
-            addTo(rows.only(), values, rows.count());
+        int count = rows.count();
+        if (count == 0 || (rows.only() != Updates.SEVERAL && best(values, count) < floors[rows.only()])) {
             return;
         }
-        long[] known = greatest;
+        long[] least = floors;
         int[] groups = rows.groups();
-        for (int i = 0, count = rows.count(); i < count; i++) {
+        if (rank(values[0]) < rank(values[count - 1])) {
+            for (int i = count - 1; i >= 0; i--) {
+                long rank = rank(values[i]);
+                if (rank >= least[groups[i]]) {
+                    place(groups[i], rank, 1);
+                }
+            }
+            return;
+        }
+        for (int i = 0; i < count; i++) {
             long rank = rank(values[i]);
-            if (rank >= known[groups[i]]) {
-                reach(groups[i], rank, 1);
+            if (rank >= least[groups[i]]) {
+                place(groups[i], rank, 1);
             }
         }
     }
 
-    private void addTo(int group, long[] values, int count) {
+    private long best(long[] values, int count) {
         long best = Long.MIN_VALUE;
         for (int i = 0; i < count; i++) {
             best = Math.max(best, rank(values[i]));
         }
-        for (int i = 0; best >= greatest[group] && i < count; i++) {
-            if (rank(values[i]) == best) {
-                reach(group, best, 1);
-            }
-        }
+        return best;
     }
 
-    private void reach(int group, long rank, long rows) {
-        holders[group] = (rank > greatest[group] ? 0 : holders[group]) + rows;
-        greatest[group] = rank;
+    /** The rank reaches the floor, which is the last place's rank whenever all are taken. */
+    private void place(int group, long rank, long rows) {
+        int at = group * PLACES;
+        int last = at + PLACES - 1;
+        while (holders[at] > 0 && ranks[at] > rank) {
+            at++;
+        }
+        if (holders[at] > 0 && ranks[at] < rank) {
+            for (int to = last; to > at; to--) {
+                ranks[to] = ranks[to - 1];
+                holders[to] = holders[to - 1];
+            }
+            holders[at] = 0;
+        }
+        ranks[at] = rank;
+        holders[at] += rows;
+        if (holders[last] > 0) {
+            floors[group] = ranks[last];
+        }
     }
 
     @Override
     public void remove(Updates rows, Arguments arguments) {
         int[] groups = rows.groups();
         for (int i = 0; i < rows.count(); i++) {
-            if (rank(arguments.x()[i]) == greatest[groups[i]]) {
-                holders[groups[i]]--;
+            long rank = rank(arguments.x()[i]);
+            int last = (groups[i] + 1) * PLACES - 1;
+            for (int at = groups[i] * PLACES; rank >= floors[groups[i]] && at <= last; at++) {
+                if (ranks[at] == rank && holders[at] > 0 && --holders[at] == 0) {
+                    System.arraycopy(ranks, at + 1, ranks, at, last - at);
+                    System.arraycopy(holders, at + 1, holders, at, last - at);
+                    holders[last] = 0;
+                }
             }
         }
     }
 
     @Override
     public boolean settle(int group, long remainingRows) {
+        int first = group * PLACES;
         if (remainingRows == 0) {
-            greatest[group] = Long.MIN_VALUE;
+            floors[group] = Long.MIN_VALUE;
+            Arrays.fill(holders, first, first + PLACES, 0);
         }
-        return remainingRows == 0 || holders[group] > 0;
+        return remainingRows == 0 || holders[first] > 0;
     }
 
+    @Override
+    public void markPartial(int group) {
+        for (int at = group * PLACES; at < (group + 1) * PLACES && holders[at] > 0; at++) {
+            floors[group] = ranks[at];
+        }
+    }
+
+    /** A float that is shifted need not be the one that its row now gives. */
+    @Override
+    public void shift(int group, long rows, long x, long y) {
+        if (floats) {
+            throw new Rescan(Rescan.Reason.PARAMETERS);
+        }
+        long rise = flip == 0 ? x : Math.negateExact(x);
+        floors[group] = floors[group] == Long.MIN_VALUE ? Long.MIN_VALUE : Math.addExact(floors[group], rise);
+        for (int at = group * PLACES; at < (group + 1) * PLACES && holders[at] > 0; at++) {
+            ranks[at] = Math.addExact(ranks[at], rise);
+        }
+    }
+
+    /** The other has lost no rows, so if it has left any out, it fills all the places here too. */
     @Override
     public void merge(Accumulator other, int[] into) {
         var more = (Extremes) other;
         for (int group = 0; group < into.length; group++) {
-            if (more.greatest[group] >= greatest[into[group]]) {
-                reach(into[group], more.greatest[group], more.holders[group]);
+            for (int at = group * PLACES; at < (group + 1) * PLACES && more.holders[at] > 0; at++) {
+                if (more.ranks[at] >= floors[into[group]]) {
+                    place(into[group], more.ranks[at], more.holders[at]);
+                }
             }
         }
     }
@@ -100,12 +165,12 @@ final class Extremes implements Accumulator {
     @Override
     public BlockColumn column(int[] groups, long[] nulls) {
         return floats
-                ? ResultColumns.floats(groups, nulls, group -> flipNegative(greatest[group] ^ flip))
-                : ResultColumns.integers(groups, nulls, group -> greatest[group] ^ flip);
+                ? ResultColumns.floats(groups, nulls, group -> flipNegative(ranks[group * PLACES] ^ flip))
+                : ResultColumns.integers(groups, nulls, group -> ranks[group * PLACES] ^ flip);
     }
 
     @Override
     public long sizeBytes() {
-        return 2L * Long.BYTES * greatest.length;
+        return (2L * PLACES + 1) * Long.BYTES * floors.length;
     }
 }

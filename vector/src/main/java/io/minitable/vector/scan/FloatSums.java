@@ -13,6 +13,11 @@ final class FloatSums implements Accumulator {
     /** How much larger than a sum the values removed from it may be together, before its last digit is in doubt. */
     private static final double MAX_REMOVED = 0x1p20;
 
+/** A row that is removed after a shift was rounded otherwise when it was added, and leaves that difference behind. */
+private static final double MAX_REMOVED_IF_SHIFTED = 8;
+
+private double maxRemoved = MAX_REMOVED;
+
     /** Each sum, and then its error. */
     private double[] sums = {};
 
@@ -74,7 +79,7 @@ final class FloatSums implements Accumulator {
             Arrays.fill(sums, 2 * group, 2 * group + 2, 0);
             removed[group] = 0;
         }
-        return Double.isFinite(removed[group]) && !(removed[group] > MAX_REMOVED * Math.abs(total(group)));
+        return Double.isFinite(removed[group]) && !(removed[group] > maxRemoved * Math.abs(total(group)));
     }
 
     private double total(int group) {
@@ -83,6 +88,9 @@ final class FloatSums implements Accumulator {
     }
 
     @Override
+public void shift(int group, long rows, long x, long y) { add(group, rows * longBitsToDouble(x)); maxRemoved = MAX_REMOVED_IF_SHIFTED; }
+
+@Override
     public void merge(Accumulator other, int[] into) {
         double[] more = ((FloatSums) other).sums;
         for (int group = 0; group < into.length; group++) {

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.sql.fragment.Shape;
 import io.minitable.core.KeyRange;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.function.Builtin;
@@ -19,15 +20,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link KeptGroups} of recent queries, within a bound on their memory. Any thread may use it.
+ * The {@link Kept} results of recent queries, within a bound on their memory. Any thread may use it.
  *
  * <p>Entries differ a million times in size, and hardly in what they save. So those go first that save least for each byte.
  */
 final class GroupCache {
     static final Duration IDLE_LIMIT = Duration.ofMinutes(15);
 
-    /** The windows that one shape is kept for: the last hour, the last day, the day before it, and so on. */
-    private static final int MAX_WINDOWS = 16;
+    /** The settings that one form is kept for: the last hour, the last day, each with every side of a join, and so on. */
+ private static final int MAX_SETTINGS = 256;
 
     private static final int ENTRY_BYTES = 2048;
     private static final long MINUTE_NANOS = Duration.ofMinutes(1).toNanos();
@@ -38,39 +39,29 @@ final class GroupCache {
     private final long maxBytes;
     private final TimeIndexes indexes;
     private final WideCodes wideCodes;
-    private final Map<Shape, List<Entry>> entries = new HashMap<>();
+    private final Map<Key, List<Entry>> entries = new HashMap<>();
     private long usedBytes;
     private long trimmedNanos = System.nanoTime();
 
     /** What two queries must share for the groups of one to serve the other. */
-    private record Shape(
-            int hash,
-            KeyRange keys,
-            long lastHash,
-            List<Long> bands,
-            @Nullable Variable time,
-            Fragment rest) {
-        @Override
-        public int hashCode() {
-            return hash + Long.hashCode(lastHash) + bands.hashCode();
-        }
-    }
+    private record Key(Shape.Form form, KeyRange keys, long lastHash, List<Long> bands) {
+ Key(Shape shape, ShardView view) { this(shape.form(), view.scope().keys(), view.scope().lastHash(), view.mark().origins()); } }
 
     final class Entry {
-        private final Shape shape;
-        private final KeptGroups kept;
+        private final Key key;
+        private final Kept<?> kept;
         private long sizeBytes;
         private long scanNanos;
         private long usedNanos;
         private int uses;
         private boolean dropped;
 
-        private Entry(Shape shape, KeptGroups kept) {
-            this.shape = shape;
+        private Entry(Key key, Kept<?> kept) {
+            this.key = key;
             this.kept = kept;
         }
 
-        KeptGroups kept() {
+        Kept<?> kept() {
             return kept;
         }
 
@@ -111,65 +102,36 @@ final class GroupCache {
         return wideCodes;
     }
 
-    private static Shape shapeOf(Fragment fragment, ShardView view, Window window) {
-        var rest = new Fragment(
-                window.rest().stream().map(GroupCache::withSortedLists).toList(),
-                fragment.steps(),
-                fragment.outputs(),
-                true,
-                fragment.aggregates(),
-                List.of(),
-                null);
-        return new Shape(
-                rest.hashCode(),
-                view.scope().keys(),
-                view.scope().lastHash(),
-                view.mark().origins(),
-                window.column(),
-                rest);
-    }
+    /** Whether a query would find a result to start from. */
+boolean has(Shape shape, ShardView view) {
+ Entry entry = nearest(shape, settingsOf(new Key(shape, view)));
+ return entry != null && entry.kept.hasResult();
+}
 
-    /** A later round names the leading groups in the order of their ranks, which changes more often than the groups do. */
-    private static Scalar withSortedLists(Scalar condition) {
-        if (condition instanceof Call(Builtin function, List<Scalar> operands, SqlType type)
-                && function.isNamed("in")
-                && operands.stream().skip(1).allMatch(Constant.class::isInstance)) {
-            Stream<Scalar> sorted = operands.stream().skip(1).sorted(Comparator.comparingInt(Scalar::hashCode));
-            return new Call(
-                    function.name(),
-                    Stream.concat(Stream.of(operands.getFirst()), sorted).toList(),
-                    type);
-        }
-        return condition instanceof Call ? condition.map(GroupCache::withSortedLists) : condition;
-    }
+private synchronized List<Entry> settingsOf(Key key) { return List.copyOf(entries.getOrDefault(key, List.of())); }
 
-    /** Whether a query would find groups to start from. */
-    boolean has(Fragment fragment, ShardView view, Window window) {
-        Shape shape = shapeOf(fragment, view, window);
-        synchronized (this) {
-            return entries.getOrDefault(shape, List.of()).stream()
-                    .anyMatch(entry -> window.isNear(entry.kept.times()) && entry.kept.hasGroups());
-        }
-    }
+/** It may compare the sides of joins, which takes too long to hold the cache's lock for. */
+private static @Nullable Entry nearest(Shape shape, List<Entry> settings) { return shape.nearest(settings, entry -> entry.kept.shape()); }
 
-    /** Finds or makes the entry for a query. */
-    Entry claim(Fragment fragment, ShardView view, Window window) {
-        return claim(shapeOf(fragment, view, window), window);
-    }
-
-    private synchronized Entry claim(Shape shape, Window window) {
-        List<Entry> windows = entries.computeIfAbsent(shape, _ -> new ArrayList<>());
-        Entry entry = windows.stream()
-                .filter(each -> window.isNear(each.kept.times()))
-                .findFirst()
-                .orElseGet(() -> new Entry(shape, new KeptGroups(window.times(), indexes)));
-        windows.remove(entry);
-        windows.addFirst(entry);
-        if (windows.size() > MAX_WINDOWS) {
-            drop(windows.getLast());
-        }
-        return entry;
-    }
+/** Finds or makes the entry for a query. */
+Entry claim(Shape shape, ShardView view) {
+ var key = new Key(shape, view);
+ List<Entry> seen = settingsOf(key);
+ Entry entry = nearest(shape, seen);
+ synchronized (this) {
+  List<Entry> settings = entries.computeIfAbsent(key, _ -> new ArrayList<>());
+  if (entry == null || entry.dropped) {
+    entry = nearest(shape, settings.stream().filter(each -> !seen.contains(each)).toList());
+  }
+  if (entry == null) {
+    entry = new Entry(key, shape.fragment().aggregated() ? new KeptGroups(shape, wideCodes) : new KeptRows(shape));
+  }
+  settings.remove(entry);
+  settings.addFirst(entry);
+  if (settings.size() > MAX_SETTINGS) { drop(settings.getLast()); }
+  return entry;
+ }
+}
 
     /** Leaves a tenth of the room free. Up to half goes first to the entries whose queries may have more rounds. */
     private void trim(long now) {
@@ -201,7 +163,7 @@ final class GroupCache {
         entry.dropped = true;
         usedBytes -= entry.sizeBytes;
         entries.computeIfPresent(
-                entry.shape, (_, windows) -> windows.remove(entry) && windows.isEmpty() ? null : windows);
+                entry.key, (_, settings) -> settings.remove(entry) && settings.isEmpty() ? null : settings);
     }
 
     synchronized long sizeBytes() {

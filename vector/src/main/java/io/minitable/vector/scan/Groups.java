@@ -1,5 +1,7 @@
 package io.minitable.vector.scan;
 
+import java.math.BigDecimal;
+import java.util.HashMap;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
@@ -27,155 +29,72 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The groups of a fragment, and the states of their aggregates. Aggregates with the same {@code FILTER} share a {@link
- * Lane}, and those that also have the same arguments share an {@link Input}, so nothing is computed or counted twice.
- */
+/** The groups of a fragment, and the states of their aggregates. A group keeps its number for good. */
 final class Groups {
-    /** Groups that have lost all their rows stay in the table, up to this many more than there are others. */
-    private static final int MAX_EMPTY_GROUPS = 1024;
+/** Groups that have lost all their rows stay in the table, up to this many more than there are others. */
+private static final int MAX_EMPTY_GROUPS = 1024;
 
-    private static final int FEW_ROWS_SHARE = 8;
+private final List<StringPool> pools;
+private final WideCodes wideCodes;
+private final GroupTable table;
+private final List<Accumulator> accumulators;
+private final BitSet shrunk = new BitSet();
+private final GroupStamps stamps = new GroupStamps();
 
-    private final List<Scalar> keys;
-    private final List<StringPool> pools;
-    private final WideCodes wideCodes;
-    private final GroupTable table;
-    private final List<Lane> lanes = new ArrayList<>();
-    private final List<Accumulator> accumulators = new ArrayList<>();
-    private final List<Result> results = new ArrayList<>();
-    private final BitSet shrunk = new BitSet();
-    private final GroupStamps stamps = new GroupStamps();
-    private int capacity;
-    private boolean hasShrunk;
+/** By the position of an aggregate, the groups whose state has to be {@linkplain Mending mended} before it is read. */
+private final Map<Integer, BitSet> doubts = new HashMap<>();
 
-    /** The rows that pass a filter. The first lane has them all. */
-    record Lane(Scalar filter, Counts rows, List<Input> inputs) {}
+private GroupLayout layout;
+private List<Scalar> keys;
+private int capacity;
 
-    /** {@code nulls} counts the rows of its lane for which an argument is NULL. With a pool, strings come as their numbers. */
-    record Input(
-            List<Scalar> arguments,
-            @Nullable StringPool pool,
-            Counts nulls,
-            Map<PartialAggregate.Function, Accumulator> states) {
-        /** Whether it is a column of numerics that may be too wide for a {@code long}. */
-        boolean isInHalves() {
-            return arguments.getFirst() instanceof Variable column && Limits.isWide(column.type());
-        }
-    }
+/** At least as many as have lost all their rows. */
+private int emptied;
 
-    /** An aggregate. It is a count if it has no state. */
-    private record Result(
-            Lane lane, @Nullable Input input, @Nullable Accumulator state) {
-        long rows(int group) {
-            return lane.rows.get(group) - (input == null ? 0 : input.nulls.get(group));
-        }
-    }
+private boolean hasShrunk;
 
-    /** Groups with the same pools, one for each result, can be merged. */
-    Groups(Fragment fragment, List<StringPool> pools, WideCodes wideCodes) {
-        this.keys = fragment.outputs();
-        this.pools = pools;
-        this.wideCodes = wideCodes;
-        this.table = new GroupTable(keys.size());
-        lane(Constant.TRUE);
-        List<PartialAggregate> aggregates = fragment.aggregates();
-        aggregates.stream()
-                .filter(aggregate -> aggregate.function() != PartialAggregate.Function.COUNT)
-                .forEach(aggregate -> result(aggregate, pools.get(keys.size() + aggregates.indexOf(aggregate))));
-        aggregates.forEach(aggregate -> results.add(result(aggregate, pools.get(results.size() + keys.size()))));
-        makeRoom();
-    }
+/** Groups with the same pools, one for each result, can be merged. */
+Groups(GroupLayout layout, List<StringPool> pools, WideCodes wideCodes) {
+ this.layout = layout;
+ this.keys = layout.fragment().outputs();
+ this.pools = pools;
+ this.wideCodes = wideCodes;
+ this.table = new GroupTable(keys.size());
+ this.accumulators = layout.makers().stream().map(maker -> maker.make(pools, wideCodes)).toList();
+ makeRoom();
+}
 
-    private Lane lane(Scalar filter) {
-        return find(
-                lanes,
-                lane -> lane.filter.equals(filter),
-                () -> new Lane(filter, register(new Counts()), new ArrayList<>()));
-    }
+Groups emptyTwin() { return new Groups(layout, pools, wideCodes); }
 
-    private static <T> T find(List<T> known, Predicate<T> wanted, Supplier<T> maker) {
-        return known.stream().filter(wanted).findFirst().orElseGet(() -> {
-            known.add(maker.get());
-            return known.getLast();
-        });
-    }
+GroupLayout layout() { return layout; }
 
-    private <T extends Accumulator> T register(T accumulator) {
-        accumulators.add(accumulator);
-        return accumulator;
-    }
+Accumulator state(int number) { return accumulators.get(number); }
 
-    private Result result(PartialAggregate aggregate, StringPool pool) {
-        Scalar filter = Objects.requireNonNullElse(aggregate.filter(), Constant.TRUE);
-        List<Scalar> arguments = aggregate.arguments().stream().distinct().toList();
-        Predicate<Input> same = input -> input.arguments.equals(arguments);
-        if (aggregate.function() != PartialAggregate.Function.COUNT) {
-            Lane lane = lane(filter);
-            boolean pooled = aggregate.function() == PartialAggregate.Function.VALUE_COUNTS
-                    && Domain.of(arguments.getFirst()) == Domain.BYTES;
-            Input input = find(
-                    lane.inputs,
-                    same.and(known -> pooled == (known.pool != null)),
-                    () -> new Input(arguments, pooled ? pool : null, register(new Counts()), new LinkedHashMap<>()));
-            return new Result(
-                    lane,
-                    input,
-                    input.states.computeIfAbsent(aggregate.function(), _ -> register(stateOf(aggregate, input))));
-        }
-        for (Lane lane : lanes) {
-            if (lane.filter.equals(filter) && lane.inputs.stream().anyMatch(same)) {
-                return new Result(
-                        lane, lane.inputs.stream().filter(same).findFirst().orElseThrow(), null);
-            }
-        }
-        List<Scalar> conditions = new ArrayList<>(List.of(filter));
-        arguments.forEach(argument ->
-                conditions.add(new Call("not", List.of(ConditionCompiler.isNull(argument)), SqlType.BOOLEAN)));
-        return new Result(
-                lane(arguments.isEmpty() ? filter : new Call("and", conditions, SqlType.BOOLEAN)), null, null);
-    }
+Counts counts(int number) { return (Counts) accumulators.get(number); }
 
-    private Accumulator stateOf(PartialAggregate aggregate, Input input) {
-        StringPool pool = input.pool;
-        SqlType type = aggregate.arguments().getFirst().type();
-        Domain domain = Domain.of(type);
-        boolean least = aggregate.function() == PartialAggregate.Function.MIN;
-        return switch (aggregate.function()) {
-            case COUNT -> throw new IllegalArgumentException("a count has no state");
-            case SUM -> domain == Domain.FLOAT ? new FloatSums() : new IntegerSums(input.isInHalves());
-            case MIN, MAX ->
-                domain == Domain.BYTES
-                        ? new StringExtremes(least)
-                        : input.isInHalves() ? new WideExtremes(least) : new Extremes(least, domain == Domain.FLOAT);
-            case CO_MOMENT -> new CoMoments();
-            case VALUE_COUNTS ->
-                new ValueTallies(domain == Domain.FLOAT, pool == null ? null : () -> pool.widener(type, wideCodes));
-        };
-    }
+StringPool pool(int result) { return pools.get(result); }
 
-    Grouping grouping(Compiler compiler, long expectedRows) {
-        return new Grouping(compiler, keys, pools, table, expectedRows);
-    }
+private long rowsOf(int group) { return counts(GroupLayout.ALL_ROWS).get(group); }
 
-    /** Whatever changes the state of a kept group must touch it here. */
+/** The rows that have gone into a state. */
+private long rowsOf(int group, GroupLayout.Result result) { return counts(result.rows()).get(group) - counts(result.nulls()).get(group); }
+
+Grouping grouping(Compiler compiler, List<Scalar> by, long expectedRows) { return new Grouping(compiler, by, pools, table, expectedRows); }
+
+/** Whatever changes the state of a kept group must touch it here. */
     GroupStamps stamps() {
         return stamps;
     }
 
     /** The state of a {@code VALUE_COUNTS}, by its position among the aggregates. */
     ValueTallies tallies(int aggregate) {
-        return (ValueTallies) Objects.requireNonNull(results.get(aggregate).state);
+        return (ValueTallies) state(layout.results().get(aggregate).state());
     }
 
-    List<Lane> lanes() {
-        return lanes;
-    }
+    
 
-    /** Gives the groups that are new in the table their states. */
-    void makeRoom() {
-        if (table.size() > capacity) {
-            capacity = Math.max(table.size(), capacity + capacity / 2);
+    /** Gives the groups that are new in the table their states. There is always one more, which belongs to no group. */
+ void makeRoom() { if (table.size() >= capacity) { capacity = Math.max(table.size() + 1, capacity + capacity / 2);
             accumulators.forEach(accumulator -> accumulator.grow(capacity));
         }
     }
@@ -197,66 +116,102 @@ final class Groups {
         }
     }
 
-    /** Ends the removal of rows, and gives the groups that are no longer as good as ones made from the rows that remain. */
-    BitSet settle() {
-        var doubtful = new BitSet();
-        for (Result result : results) {
-            for (int group = -1; result.state != null && (group = shrunk.nextSetBit(group + 1)) >= 0; ) {
-                if (!result.state.settle(group, result.rows(group))) {
-                    doubtful.set(group);
-                }
-            }
-        }
-        hasShrunk |= !shrunk.isEmpty();
-        shrunk.clear();
-        return doubtful;
-    }
+    /** Adds some numbers to the arguments of each aggregate, in all rows; or with a sign of -1, takes them away. */
+void shift(List<List<BigDecimal>> shifts, int sign) {
+ var done = new BitSet();
+ for (int i = 0; i < shifts.size(); i++) {
+  GroupLayout.Result result = layout.results().get(i);
+  if (result.state() != GroupLayout.NONE && !done.get(result.state()) && shifts.get(i).stream().anyMatch(by -> by.signum() != 0)) {
+   done.set(result.state());
+   List<Scalar> arguments = layout.fragment().aggregates().get(i).arguments();
+   try {
+     shift(result, numberOf(shifts.get(i).getFirst(), sign, arguments.getFirst()), numberOf(shifts.get(i).getLast(), sign, arguments.getLast()));
+   } catch (ArithmeticException overflow) { throw new Rescan(Rescan.Reason.PARAMETERS); }
+  }
+ }
+}
 
-    boolean isWorthKeeping() {
-        if (!hasShrunk) {
-            return true;
-        }
-        hasShrunk = false;
-        long live = lanes.getFirst().rows.nonZero();
-        return !table.metNegativeZero() && table.size() - live <= live + MAX_EMPTY_GROUPS;
-    }
+private void shift(GroupLayout.Result result, long x, long y) {
+ for (int group = 0; group < table.size(); group++) {
+  long rows = rowsOf(group, result);
+  if (rows > 0) { state(result.state()).shift(group, rows, x, y); stamps.touch(group); }
+ }
+}
 
-    /** For each key, the values that some groups have. Null unless the groups with such values have few of all the rows. */
-    @Nullable
-    List<ValueSet> keysOfFewRows(BitSet groups) {
-        if (keys.isEmpty() || keys.stream().anyMatch(key -> Domain.of(key) == Domain.FLOAT)) {
-            return null;
-        }
-        List<ValueSet> values = IntStream.range(0, keys.size())
-                .mapToObj(key -> ValueSet.of(groups.stream()
-                        .filter(group -> !table.isNull(group, key))
-                        .mapToLong(group -> table.key(group, key))))
-                .toList();
-        long all = 0;
-        long some = 0;
-        for (int group = 0; group < table.size(); group++) {
-            long rows = lanes.getFirst().rows.get(group);
-            boolean has = keys.size() > 1 || groups.get(group) || table.isNull(group, 0);
-            for (int key = 0; has && key < keys.size(); key++) {
-                has = table.isNull(group, key) || values.get(key).hasAny(table.key(group, key), table.key(group, key));
-            }
-            all += rows;
-            some += has ? rows : 0;
-        }
-        return some * FEW_ROWS_SHARE <= all ? values : null;
-    }
+private static long numberOf(BigDecimal shift, int sign, Scalar argument) {
+ if (!ValueSet.canSpan(argument)) { throw new Rescan(Rescan.Reason.PARAMETERS); }
+ return Domain.of(argument) == Domain.FLOAT ? Double.doubleToLongBits(sign * shift.doubleValue())
+   : Math.multiplyExact(shift.movePointRight(argument.type().scale()).longValueExact(), sign);
+}
 
-    /** Keeps the rows of which each key is NULL or has one of these values. */
-    Condition having(Compiler compiler, List<ValueSet> values) {
-        return new Condition.All(IntStream.range(0, keys.size())
-                .<Condition>mapToObj(key -> new Condition.Unless(new Membership(
-                        compiler.key(keys.get(key), pools.get(key)),
-                        false,
-                        values.get(key).complement())))
-                .toList());
-    }
+/** Ends a refresh, after which the groups have the parameters of a layout. */
+void settle(GroupLayout latest) {
+ layout = latest;
+ keys = latest.fragment().outputs();
+ for (int i = 0; i < layout.results().size(); i++) {
+  GroupLayout.Result result = layout.results().get(i);
+  BitSet doubtful = doubts.computeIfAbsent(i, _ -> new BitSet());
+  for (int group = -1; result.state() != GroupLayout.NONE && (group = shrunk.nextSetBit(group + 1)) >= 0; ) {
+   long rows = rowsOf(group, result);
+   if (!state(result.state()).settle(group, rows)) { doubtful.set(group); } else if (rows == 0) { doubtful.clear(group); }
+  }
+ }
+ doubts.values().removeIf(BitSet::isEmpty);
+ emptied += (int) shrunk.stream().filter(group -> rowsOf(group) == 0).count();
+ hasShrunk |= !shrunk.isEmpty();
+ shrunk.clear();
+}
 
-    /** A bitmap of the counts that are not 0. */
+boolean isWorthKeeping() {
+ int allowed = (table.size() + MAX_EMPTY_GROUPS) / 2;
+ if (emptied > allowed) { emptied = table.size() - counts(GroupLayout.ALL_ROWS).nonZero(); }
+ return emptied <= allowed && !(hasShrunk && table.metNegativeZero());
+}
+
+boolean hasDoubts() { return !doubts.isEmpty(); }
+
+/** For each key, some values among which are those of the groups in doubt. */
+List<ValueSet> keysInDoubt() {
+ return IntStream.range(0, keys.size()).mapToObj(key -> Domain.of(keys.get(key)) == Domain.FLOAT ? ValueSet.ALL
+   : ValueSet.of(doubts.values().stream().flatMapToInt(BitSet::stream).filter(group -> !table.isNull(group, key)).mapToLong(group -> table.key(group, key)))).toList();
+}
+
+/** Keeps the rows of which each key is NULL or has one of these values. */
+Condition having(Compiler compiler, List<ValueSet> values) {
+ return new Condition.All(IntStream.range(0, keys.size()).<Condition>mapToObj(key -> new Condition.Unless(new Membership(compiler.key(keys.get(key), pools.get(key)), false, values.get(key).complement()))).toList());
+}
+
+/**
+ * Replaces states that are in doubt by those of a {@linkplain #emptyTwin twin} that was given some of the rows. A state is taken
+ * if the twin's has all its rows, or has any and the aggregate passes a test.
+ */
+void mend(Groups twin, Predicate<PartialAggregate> isDecidedByAnyRow) {
+ int[] here = table.addAll(twin.table);
+ int unused = table.size();
+ doubts.forEach((aggregate, doubtful) -> {
+  GroupLayout.Result result = layout.results().get(aggregate);
+  Accumulator state = state(result.state());
+  boolean anyRow = isDecidedByAnyRow.test(layout.fragment().aggregates().get(aggregate));
+  int[] into = new int[here.length];
+  for (int group = 0; group < here.length; group++) {
+   boolean isProved = doubtful.get(here[group]) && twin.rowsOf(group, result) >= (anyRow ? 1 : rowsOf(here[group], result));
+   into[group] = isProved ? here[group] : unused;
+   state.settle(into[group], 0);
+  }
+  state.merge(twin.state(result.state()), into);
+  state.settle(unused, 0);
+  for (int group = 0; group < here.length; group++) {
+   if (into[group] != unused) {
+    if (twin.rowsOf(group, result) < rowsOf(here[group], result)) { state.markPartial(here[group]); }
+    doubtful.clear(here[group]);
+    stamps.touch(here[group]);
+   }
+  }
+ });
+ doubts.values().removeIf(BitSet::isEmpty);
+}
+
+/** A bitmap of the counts that are not 0. */
     private static long[] nonZero(long[] counts) {
         long[] bitmap = Bitmaps.none(counts.length);
         for (int word = 0; word < bitmap.length; word++) {
@@ -316,7 +271,7 @@ final class Groups {
                 null,
                 keys.isEmpty()
                         ? Bitmaps.all(groups.length)
-                        : nonZero(lanes.getFirst().rows.less(null, groups)));
+                        : nonZero(counts(GroupLayout.ALL_ROWS).of(groups)));
     }
 
     Source source(int[] groups, MemoryBudget.Account memory) {
@@ -346,16 +301,17 @@ final class Groups {
             if (position < keys.size()) {
                 return Computed.of(key(position, nulls(rows, group -> table.isNull(group, position))));
             }
-            Result result = results.get(position - keys.size());
-            long[] counts = result.lane.rows.less(result.input == null ? null : result.input.nulls, groups);
-            if (result.state == null) {
+            GroupLayout.Result result = layout.results().get(position - keys.size());
+long[] counts = counts(result.rows()).of(groups);
+for (int leftOut : new int[] {result.nulls(), result.zeros()}) { if (leftOut != GroupLayout.NONE) { counts(leftOut).takeFrom(counts, groups); } }
+if (result.state() == GroupLayout.NONE) {
                 return Computed.of(IntegerColumn.of(counts, null, groups.length));
             }
             long[] nulls = Bitmaps.all(groups.length);
             long[] present = nonZero(counts);
             Arrays.setAll(nulls, word -> nulls[word] & ~(rows[word] & present[word]));
-            memory.add(result.state.columnBytes(groups, nulls));
-            return Computed.of(result.state.column(groups, nulls));
+            memory.add(state(result.state()).columnBytes(groups, nulls));
+            return Computed.of(state(result.state()).column(groups, nulls));
         }
 
         private long[] nulls(long[] wanted, IntPredicate isNull) {

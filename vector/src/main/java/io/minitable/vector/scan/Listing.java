@@ -12,8 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a fragment that has neither groups nor an order, found block by block as they are read. */
-final class Listing extends AbstractIterator<Pieces> {
-    private final List<Scalar> outputs;
+final class Listing extends AbstractIterator<Frame> { private final Condition only;
     private final Iterator<Slice> slices;
     private final Collector found = new Collector();
     private final Scan.Worker<Collector> worker;
@@ -38,15 +37,15 @@ final class Listing extends AbstractIterator<Pieces> {
     }
 
     /** A page that has been sent cannot be taken back, so nothing here may leave the query to DuckDB. */
-    Listing(Scan scan, Fragment fragment, List<Slice> slices, long maxRows) {
+    Listing(Scan scan, Fragment fragment, List<Slice> slices, Condition only, long maxRows) {
         this.rowsLeft = maxRows;
-        this.outputs = fragment.outputs();
+        this.only = new Condition.All(List.of(Window.of(fragment.filter()).condition(), only));
         this.slices = slices.iterator();
         this.worker = scan.worker(new Compiler(false), fragment.filter(), fragment.steps(), found);
     }
 
     @Override
-    protected @Nullable Pieces computeNext() {
+    protected @Nullable Frame computeNext() {
         if (rowsLeft == 0) {
             return endOfData();
         }
@@ -68,6 +67,6 @@ final class Listing extends AbstractIterator<Pieces> {
             Bitmaps.keepBetween(wanted, 0, rows[(int) rowsLeft]);
         }
         rowsLeft -= Math.min(rowsLeft, rows.length);
-        return new Pieces(frame, outputs);
+        return frame;
     }
 }

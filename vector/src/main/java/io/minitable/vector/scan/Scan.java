@@ -1,5 +1,12 @@
 package io.minitable.vector.scan;
 
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.vector.block.ShardView;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -25,13 +32,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The parallel passes of one query over blocks, within its share of memory. */
 final class Scan {
-    private final ScanPool pool;
+    private static final Duration GRACE = Duration.ofSeconds(1);
+
+private final ScanPool pool;
     private final TimeIndexes indexes;
-    private final LongAdder spentNanos = new LongAdder();
+    private final LongAdder spentNanos = new LongAdder(); private final LongAdder rowsTaken = new LongAdder();
     private final Requester requester;
     private final Deriver deriver;
     private final MemoryBudget.Account memory;
-    private final Runnable checkpoint;
+    private volatile Runnable checkpoint;
 
     /** {@code checkpoint} is called between units of work, on any thread, and throws to stop the query. */
     Scan(
@@ -54,7 +63,23 @@ final class Scan {
         return spentNanos.sum();
     }
 
-    /** Makes the sink of one thread. */
+    long rowsTaken() { return rowsTaken.sum(); }
+
+TimeIndexes indexes() { return indexes; }
+
+/** Notes that the query holds more memory, or less, and stops it if it is cancelled. */
+void charge(long bytes) { checkpoint.run(); memory.add(bytes); }
+
+/** Does brief work that would lose a kept result if it stopped halfway. A cancel waits a second for it. */
+void finishing(Runnable work) {
+ Runnable strict = checkpoint;
+ strict.run();
+ long endNanos = System.nanoTime() + GRACE.toNanos();
+ checkpoint = () -> { if (System.nanoTime() - endNanos > 0) { strict.run(); } };
+ try { deriver.finishing(GRACE, work); } finally { checkpoint = strict; }
+}
+
+/** Makes the sink of one thread. */
     interface Sinks<S extends Sink> {
         S make(Compiler compiler, long expectedRows);
     }
@@ -65,7 +90,7 @@ final class Scan {
         private final S sink;
         private final Pipeline pipeline;
         private Condition window = Condition.ALWAYS;
-        private long accountedBytes;
+        private long accountedBytes; private boolean readsBlocks;
 
         private Worker(Compiler compiler, List<Scalar> filter, List<Step> steps, S sink) {
             this.compiler = compiler;
@@ -73,7 +98,10 @@ final class Scan {
             this.pipeline = new Pipeline(compiler, filter, steps, deriver, this, memory::add);
         }
 
-        S sink() {
+        /** For a sink whose present memory is counted elsewhere. */
+void chargeOnlyGrowth() { accountedBytes = sink.sizeBytes(); }
+
+S sink() {
             return sink;
         }
 
@@ -87,7 +115,7 @@ final class Scan {
         @Nullable
         Source run(Slice slice, Condition only) {
             checkpoint.run();
-            return pipeline.run(slice, only);
+            readsBlocks = true; return pipeline.run(slice, only);
         }
 
         void run(Frame frame) {
@@ -98,7 +126,7 @@ final class Scan {
         @Override
         public boolean accept(Selection rows) {
             Frame frame = rows.frame();
-            frame.setAccountant(this::account);
+            if (readsBlocks) { rowsTaken.add(rows.count()); } frame.setAccountant(this::account);
             boolean holds = sink.accept(rows);
             frame.setAccountant(null);
             account();
@@ -129,14 +157,51 @@ final class Scan {
 
     /** The slices whose blocks' bounds leave room for a row that passes a fragment's filter. */
     static List<Slice> notRuledOut(Fragment fragment, List<Slice> slices) {
-        Condition filter = new Condition.All(new Compiler(true).conditions().all(fragment.filter(), true));
-        return slices.stream().filter(slice -> filter.mayKeep(slice.block())).toList();
-    }
+        Condition filter = bounds(fragment);
+ return slices.stream().filter(slice -> filter.mayKeep(slice.block())).toList(); }
+
+/** A condition that {@linkplain Condition#mayKeep tells} the blocks whose bounds rule out a fragment's filter. */
+static Condition bounds(Fragment fragment) {
+ Window window = Window.of(fragment.filter());
+ return new Condition.All(Trees.append(new Compiler(true).conditions().all(window.rest(), true), window.condition()).reversed());
+}
+
+static long maxRows(List<Slice> slices) { return slices.stream().mapToLong(Slice::maxRows).sum(); }
+
+/** The first block's dictionaries are adopted, and the last blocks should keep nobody waiting. */
+static List<Slice> largestFirst(List<Slice> slices) {
+ return slices.stream().sorted(Comparator.comparing(slice -> slice.maxRows() < Block.MAX_ROWS / 4)).toList();
+}
+
+/** The rows that have one of some values in a stored column. */
+List<Slice> within(List<Slice> slices, Variable column, ValueSet values) {
+ Condition bounds = indexes.condition(column, 0, values);
+ return slices.stream().filter(slice -> bounds.mayKeep(slice.block()))
+   .map(slice -> new Slice(slice.block(), slice.maxRows(), () -> {
+       var frame = new Frame(deriver.source(slice.block()), slice.block(), slice.rows());
+       var rows = new Selection();
+       frame.attach(rows);
+       indexes.condition(column, 0, values).keep(rows);
+       return frame.detach();
+   })).toList();
+}
+
+/** All the groups of a fragment. */
+Groups aggregate(Fragment fragment, ShardView view, WideCodes wideCodes) {
+ var layout = new GroupLayout(fragment);
+ List<StringPool> pools = fragment.results().stream().map(_ -> new StringPool()).toList();
+ try {
+  return run(fragment, largestFirst(view.slices()), (compiler, rows) -> new Aggregator(compiler, new Groups(layout, pools, wideCodes), layout, rows), Aggregator::merge).groups();
+ } catch (MinitableException failure) {
+  boolean countsValues = fragment.aggregates().stream().anyMatch(aggregate -> aggregate.function() == PartialAggregate.Function.VALUE_COUNTS);
+  throw countsValues && failure.is(SqlState.OUT_OF_MEMORY) ? ValueCounts.tooLarge() : failure;
+ }
+}
 
     /** Puts the rows that pass a fragment's filter and steps into sinks, in parallel, and merges those into one. */
     <S extends Sink> S run(Fragment fragment, List<Slice> slices, Sinks<S> sinks, BiConsumer<S, S> merger) {
         List<Slice> units = notRuledOut(fragment, slices);
-        long rows = units.stream().mapToLong(Slice::maxRows).sum();
+        long rows = maxRows(units);
         Window window = Window.of(fragment.filter());
         Variable time = window.column();
         boolean indexed = time != null && indexes.pay(units, time, window.times());
@@ -144,13 +209,10 @@ final class Scan {
             var compiler = new Compiler(true);
             Worker<S> worker = worker(
                     compiler,
-                    indexed ? window.rest() : fragment.filter(),
+                    window.rest(),
                     fragment.steps(),
                     sinks.make(compiler, rows));
-            if (indexed) {
-                worker.window =
-                        indexes.condition(requireNonNull(time), window.times(), window.condition(window.times()));
-            }
+            worker.window = indexed ? indexes.condition(requireNonNull(time), 0, window.times()) : window.condition();
             return worker;
         };
         List<Worker<S>> all = new ArrayList<>(pool.run(requester, units, workers.get(), workers));
@@ -174,22 +236,12 @@ final class Scan {
      */
     Iterator<RowBatch> write(List<Frame> frames, List<? extends Scalar> outputs, boolean related) {
         Queue<RowBatch> written = new ConcurrentLinkedQueue<>();
-        Consumer<Frame> writer = frame -> {
-            new Pieces(frame, outputs).forEachRemaining(piece -> {
-                checkpoint.run();
-                memory.add(piece.getCells().size());
-                written.add(piece);
-            });
-            frame.dropColumns();
-            if (!related) {
-                frame.source().release();
-            }
-        };
-        if (related) {
-            frames.forEach(writer);
-        } else {
-            pool.run(requester, frames, writer, () -> writer);
-        }
-        return Iterators.consumingIterator(written.iterator());
-    }
+        consume(frames, related, frame -> new Pieces(frame, outputs).forEachRemaining(piece -> { charge(piece.getCells().size()); written.add(piece); }));
+ return Iterators.consumingIterator(written.iterator()); }
+
+/** Has each frame read for the last time, in parallel unless they are related. */
+void consume(List<Frame> frames, boolean related, Consumer<Frame> reader) {
+ Consumer<Frame> last = frame -> { reader.accept(frame); frame.dropColumns(); if (!related) { frame.source().release(); } };
+ if (related) { frames.forEach(last); } else { pool.run(requester, frames, last, () -> last); }
+}
 }

@@ -1,5 +1,9 @@
 package io.minitable.vector.scan;
 
+import com.google.common.collect.Lists;
+import io.minitable.protocol.RowBatch;
+import io.minitable.sql.fragment.Shape;
+import java.util.Iterator;
 import com.google.common.collect.Iterators;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -20,7 +24,7 @@ import io.minitable.vector.block.Slice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
+import java.util.List;import com.google.common.util.concurrent.AtomicLongMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -29,7 +33,7 @@ import java.util.function.UnaryOperator;
 public final class ScanExecutor {
     private final ScanPool pool;
     private final MemoryBudget memory;
-    private final GroupCache cache;
+    private final GroupCache cache; private final AtomicLongMap<Rescan.Reason> scans = AtomicLongMap.create();
 
     /** {@code workBytes} is for the queries that are running, and {@code reuseBytes} for the groups of earlier ones. */
     public ScanExecutor(ScanPool pool, long workBytes, long reuseBytes) {
@@ -42,7 +46,10 @@ public final class ScanExecutor {
         return memory.usedBytes();
     }
 
-    public long reuseBytes() {
+    /** How many queries that would have used a kept result were scanned for this reason. */
+public long scans(Rescan.Reason reason) { return scans.get(reason); }
+
+public long reuseBytes() {
         return cache.sizeBytes();
     }
 
@@ -51,12 +58,12 @@ public final class ScanExecutor {
         return new Query(view, deriver, requester, checkpoint);
     }
 
-    /** About how many rows a fragment would read, which is none if it can start from kept groups. */
+    /** About how many rows a fragment would read, which is none if it can start from a kept result. */
     public long rowsToScan(Fragment fragment, ShardView view) {
-        if (fragment.aggregated() && cache.has(fragment, view, Window.of(fragment.filter()))) {
+        if (cache.has(Shape.of(fragment), view)) {
             return 0;
         }
-        return slicesToRead(fragment, view).stream().mapToLong(Slice::maxRows).sum();
+        return Scan.maxRows(slicesToRead(fragment, view));
     }
 
     /** Those of a view's slices that may have a row which passes a fragment's filter. */
@@ -73,7 +80,7 @@ public final class ScanExecutor {
         private final ShardView view;
         private final Runnable checkpoint;
         private final MemoryBudget.Account account = memory.new Account();
-        private final Scan scan;
+        private final Scan scan; private boolean isScanned;
 
         private Query(ShardView view, Deriver deriver, Requester requester, Runnable checkpoint) {
             this.view = view;
@@ -87,7 +94,7 @@ public final class ScanExecutor {
          */
         public Results run(Fragment fragment) {
             check(fragment);
-            return fragment.aggregated() ? results(fragment, aggregate(fragment), false) : list(fragment);
+            return fragment.aggregated() ? results(fragment, scan.aggregate(fragment, view, cache.wideCodes()), false) : list(fragment);
         }
 
         /**
@@ -101,28 +108,36 @@ public final class ScanExecutor {
 
         /** As above, for a gateway that may want only what has changed. */
         public Results runWithReuse(Fragment fragment, long queryBytes, Subscription subscription) {
-            if (!fragment.aggregated()) {
-                return run(fragment);
-            }
             check(fragment);
-            Window window = Window.of(fragment.filter());
-            GroupCache.Entry claim = cache.claim(fragment, view, window);
-            KeptGroups kept = claim.kept();
-            kept.lock(checkpoint);
-            try {
-                Groups earlier = kept.take(scan, fragment, view, window);
-                Groups groups = earlier == null ? aggregate(fragment) : earlier;
-                kept.keep(groups, view, window);
-                if (ChangedGroups.areWanted(subscription, groups)) {
-                    var changes = new ChangedGroups(fragment, groups, account, checkpoint);
-                    return new Results(fragment.results(), changes.since(subscription.getKnown()), earlier != null);
-                }
-                return results(fragment, groups, earlier != null);
-            } finally {
-                claim.weigh(queryBytes, scan.spentNanos());
-                kept.unlock();
-            }
-        }
+Shape shape = Shape.of(fragment);
+GroupCache.Entry claim = cache.claim(shape, view);
+claim.kept().lock(checkpoint);
+try {
+ isScanned = false;
+ return switch (claim.kept()) {
+  case KeptGroups kept -> results(fragment, kept.get(scan, shape, view, this::noteScan), subscription);
+  case KeptRows kept -> kept.get(scan, shape, view, this::noteScan).map(rows -> results(fragment, rows)).orElseGet(() -> { account.close(); return list(fragment); });
+ };
+} finally { claim.weigh(queryBytes, scan.spentNanos()); claim.kept().unlock(); } }
+
+private void noteScan(Rescan.Reason reason) { isScanned = true; scans.incrementAndGet(reason); }
+
+private Results results(Fragment fragment, Shortlist rows) {
+ List<Frame> frames = Lists.partition(rows.winners(), Block.MAX_ROWS).stream().map(CopiedRow::frameOf).toList();
+ return new Results(fragment.results(), scan.write(frames, fragment.results(), false), !isScanned);
+}
+
+private Results results(Fragment fragment, Groups groups, Subscription subscription) {
+ if (ChangedGroups.areWanted(subscription, groups)) {
+   var changes = new ChangedGroups(fragment, groups, account, checkpoint);
+   return new Results(fragment.results(), changes.since(subscription.getKnown()), !isScanned);
+ }
+ return results(fragment, groups, !isScanned);
+}
+
+/** The time that its threads have spent on blocks. */
+public long spentNanos() { return scan.spentNanos(); }
+
 
         /**
          * Does work that runs a fragment. If that runs short of memory, it is done again in its turn with the reserve. If the
@@ -143,43 +158,16 @@ public final class ScanExecutor {
             }
         }
 
-        /** The time that its threads have spent on blocks. */
-        public long spentNanos() {
-            return scan.spentNanos();
-        }
+        /** The rows that have passed its filters, in all its passes over blocks. */
+ long rowsTaken() { return scan.rowsTaken(); }
 
-        private static void check(Fragment fragment) {
+private static void check(Fragment fragment) {
             if (fragment.scalars().stream().anyMatch(Scalars::isVolatile)) {
                 throw new Unsupported("volatile");
             }
             if (fragment.results().stream().anyMatch(result -> Domain.of(result) == Domain.UNSUPPORTED)) {
                 throw Domain.unsupported();
             }
-        }
-
-        private Groups aggregate(Fragment fragment) {
-            List<StringPool> pools =
-                    fragment.results().stream().map(_ -> new StringPool()).toList();
-            try {
-                return scan.run(
-                                fragment,
-                                largestFirst(view.slices()),
-                                (compiler, rows) ->
-                                        new Aggregator(compiler, new Groups(fragment, pools, cache.wideCodes()), rows),
-                                (into, other) -> into.groups().merge(other.groups()))
-                        .groups();
-            } catch (MinitableException failure) {
-                boolean countsValues = fragment.aggregates().stream()
-                        .anyMatch(aggregate -> aggregate.function() == PartialAggregate.Function.VALUE_COUNTS);
-                throw countsValues && failure.is(SqlState.OUT_OF_MEMORY) ? ValueCounts.tooLarge() : failure;
-            }
-        }
-
-        /** The first block's dictionaries are adopted, and the last blocks should keep nobody waiting. */
-        private static List<Slice> largestFirst(List<Slice> slices) {
-            return slices.stream()
-                    .sorted(Comparator.comparing(slice -> slice.maxRows() < Block.MAX_ROWS / 4))
-                    .toList();
         }
 
         /** Copies out the groups that pass {@code HAVING} and are among the top. */
@@ -202,29 +190,12 @@ public final class ScanExecutor {
         }
 
         private Results list(Fragment whole) {
-            Map<Variable, Scalar> outputs = new HashMap<>();
-            whole.results()
-                    .forEach(result -> outputs.put(result, whole.outputs().get(Columns.resultPosition(result))));
-            UnaryOperator<Scalar> meaning = scalar -> Trees.substitute(scalar, outputs);
-            List<Step> steps = new ArrayList<>(whole.steps());
-            whole.having().forEach(condition -> steps.add(new Step.Filter(meaning.apply(condition))));
-            var fragment = new Fragment(whole.filter(), steps, whole.outputs(), false, List.of(), List.of(), null);
-            Fragment.Top top = whole.top();
-            if (top == null || (top.order().isEmpty() && top.partition().isEmpty())) {
-                var rows = new Listing(scan, fragment, view.slices(), top == null ? Long.MAX_VALUE : top.count());
-                return new Results(whole.results(), Iterators.concat(rows), false);
-            }
-            var shared = new TopRows.Shared(top, meaning);
-            List<Slice> slices = largestFirst(view.slices());
-            if (top.partition().isEmpty()) {
-                slices = slices.stream()
-                        .sorted(Comparator.comparingLong(slice -> shared.bestRank(slice.block())))
-                        .toList();
-            }
-            TopRows first =
-                    scan.run(fragment, slices, (compiler, rows) -> new TopRows(compiler, shared, rows), TopRows::merge);
-            boolean related = !steps.stream().allMatch(Step.Filter.class::isInstance);
-            return new Results(whole.results(), scan.write(first.winners(), whole.outputs(), related), false);
+            var query = new RowQuery(whole);
+long count = whole.top() == null ? Long.MAX_VALUE : whole.top().count();
+Iterator<RowBatch> pieces = query.isRanked()
+ ? scan.write(query.ranked(scan, view.slices(), count, null), whole.outputs(), query.repeatsRows())
+ : Iterators.concat(Iterators.transform(query.listed(scan, view.slices(), Condition.ALWAYS, count), frame -> new Pieces(frame, whole.outputs())));
+return new Results(whole.results(), pieces, false);
         }
 
         @Override

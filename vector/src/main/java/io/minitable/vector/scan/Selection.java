@@ -130,7 +130,7 @@ final class Selection {
         if (nulls.any() || isNull) {
             long flip = isNull ? 0 : -1;
             for (int i = 0; i < size; i++) {
-                bits[i] &= nulls.word(words[i]) ^ flip;
+                bits[i] = bits[i] == 0 ? 0 : bits[i] & (nulls.word(words[i]) ^ flip);
             }
             changed();
         }

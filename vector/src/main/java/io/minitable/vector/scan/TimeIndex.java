@@ -7,23 +7,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * A block's rows in order of the leading 24 bits of their times, less the least. The first 12 of those are a row's bucket. The
  * greatest time is less than 2 to the 63rd after the least. It never changes.
+ *
+ * <p>With a period, the times are taken modulo that. So the rows whose age in days is about to rise lie side by side.
  */
 final class TimeIndex {
     private static final int DIGIT_BITS = 12;
     private static final int BUCKETS = 1 << DIGIT_BITS;
 
-    private final long min;
+    private final long period; private final long min; private final long max;
     private final int shift;
     private final char[] starts;
     private final char[] rows;
 
-    TimeIndex(IntegerColumn times) {
-        min = times.min();
-        shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(times.max() - min) - 2 * DIGIT_BITS);
+    TimeIndex(IntegerColumn times, long period) { this.period = period; min = period == 0 ? times.min() : 0; max = period == 0 ? times .max() : period - 1;
+        shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(max - min) - 2 * DIGIT_BITS);
         long[] entries = new long[times.rowCount()];
         times.read(0, entries.length, entries);
         for (int row = 0; row < entries.length; row++) {
-            entries[row] = leadingBits(entries[row]) << Character.SIZE | row;
+            entries[row] = leadingBits(reduced(entries[row])) << Character.SIZE | row;
         }
         long[] byLowDigit = new long[entries.length];
         var _ = sort(entries, Character.SIZE, byLowDigit);
@@ -49,7 +50,9 @@ final class TimeIndex {
         return starts;
     }
 
-    private long leadingBits(long time) {
+    private long reduced(long time) { return period == 0 ? time : Math.floorMod(time, period); }
+
+private long leadingBits(long time) {
         return (time - min) >>> shift;
     }
 
@@ -63,7 +66,7 @@ final class TimeIndex {
         int high = starts[bucket + 1];
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (leadingBits(times.get(rows[middle])) < bits) {
+            if (leadingBits(reduced(times.get(rows[middle]))) < bits) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -72,15 +75,15 @@ final class TimeIndex {
         return low;
     }
 
-    /** A bitmap of the rows with one of some times that are within the bounds, NULLs as the least. It may be null for none. */
-    long @Nullable [] rowsOf(IntegerColumn times, ValueSet wanted) {
+    /** A bitmap of the rows with one of some times, and perhaps those that are NULL. It may be null for none. */
+    long @Nullable [] rowsOf(IntegerColumn times, ValueSet set) { ValueSet wanted = set.within(min, max);
         int most = 0;
         for (int run = 0; run < wanted.runs(); run++) {
             most += starts[(int) (leadingBits(wanted.last(run)) >>> DIGIT_BITS) + 1]
                     - starts[(int) (leadingBits(wanted.first(run)) >>> DIGIT_BITS)];
         }
         long[] bitmap = 2 * most > rows.length ? Bitmaps.all(rows.length) : null;
-        ValueSet flipped = bitmap == null ? wanted : wanted.complement().within(min, times.max());
+        ValueSet flipped = bitmap == null ? wanted : wanted.complement().within(min, max);
         for (int run = 0; run < flipped.runs(); run++) {
             bitmap = flip(times, flipped.first(run), flipped.last(run), bitmap);
         }
@@ -90,19 +93,19 @@ final class TimeIndex {
     /** Flips the bits of the rows between two times, in a bitmap that it makes if there is none and it needs one. */
     private long @Nullable [] flip(IntegerColumn times, long first, long last, long @Nullable [] known) {
         int from = first == min ? 0 : rank(times, leadingBits(first));
-        int to = last == times.max() ? rows.length : rank(times, leadingBits(last) + 1);
+        int to = last == max ? rows.length : rank(times, leadingBits(last) + 1);
         if (from == to) {
             return known;
         }
         long[] bitmap = known == null ? Bitmaps.none(rows.length) : known;
         // Rows that share their leading bits with an end may lie on either side of it.
-        while (shift > 0 && first > min && from < to && leadingBits(times.get(rows[from])) == leadingBits(first)) {
+        while (shift > 0 && first > min && from < to && leadingBits(reduced(times.get(rows[from]))) == leadingBits(first)) {
             flipIfBetween(times, rows[from++], first, last, bitmap);
         }
         while (shift > 0
-                && last < times.max()
+                && last < max
                 && from < to
-                && leadingBits(times.get(rows[to - 1])) == leadingBits(last)) {
+                && leadingBits(reduced(times.get(rows[to - 1]))) == leadingBits(last)) {
             flipIfBetween(times, rows[--to], first, last, bitmap);
         }
         for (int i = from; i < to; i++) {
@@ -111,8 +114,8 @@ final class TimeIndex {
         return bitmap;
     }
 
-    private static void flipIfBetween(IntegerColumn times, int row, long first, long last, long[] bitmap) {
-        long time = times.get(row);
+    private void flipIfBetween(IntegerColumn times, int row, long first, long last, long[] bitmap) {
+        long time = reduced(times.get(row));
         bitmap[row >>> 6] ^= (first <= time && time <= last ? 1L : 0L) << row;
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.sql.tree.Scalar;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -24,7 +25,7 @@ final class TimeIndexes {
     private final long maxBytes;
     private final Cache<Place, TimeIndex> indexes;
 
-    private record Place(long blockId, Variable column) {}
+    private record Place(long blockId, Variable column, long period) {}
 
     TimeIndexes(long maxBytes) {
         this.maxBytes = maxBytes;
@@ -57,51 +58,35 @@ final class TimeIndexes {
         return blocks >= MIN_BLOCKS && blocks * Block.MAX_ROWS * Character.BYTES <= maxBytes / 2;
     }
 
-    /** A bitmap of the rows that have one of some times, or null if none has. */
-    private long @Nullable [] rowsOf(Block block, Variable column, IntegerColumn times, ValueSet set) {
-        long[] found = indexes.get(new Place(block.id(), column), _ -> new TimeIndex(times))
-                .rowsOf(times, set.within(times.min(), times.max()));
-        if (found != null) {
-            times.nulls().removeFrom(found);
-        }
-        return found;
-    }
+    /** Whether every block has the expression as a column of whole numbers. */
+static boolean canIndex(Scalar value) { return Frame.isStored(value) && Domain.of(value) == Domain.INTEGER && !Limits.isWide(value.type()); }
 
-    /** Some rows of a slice, among which are all that have one of these times; null if none has. */
-    @Nullable
-    Slice narrow(Slice slice, Variable column, ValueSet edge) {
-        IntegerColumn times = timesOf(slice.block(), column);
-        if (!straddles(slice.block(), times, edge)) {
-            return edge.hasAny(times.min(), times.max()) ? slice : null;
-        }
-        long[] found = rowsOf(slice.block(), column, times, edge);
-        return found == null ? null : among(slice, found);
-    }
+/** Keeps the rows of a block whose time is in a set. With a period other than 0, the set has times modulo that. */
+Condition condition(Variable column, long period, ValueSet set) {
+ Expression times = new ColumnValues(column);
+ var scanned = new Membership(period == 0 ? times : new Division.Remainder(times, period), false, set);
+ return new Condition() {
+  @Override
+  public boolean mayKeep(Block block) { return !set.isEmpty() && scanned.mayKeep(block); }
 
-    /** Keeps the rows of a block that have one of some times, as {@code otherwise} does. */
-    Condition condition(Variable column, ValueSet set, Condition otherwise) {
-        return rows -> {
-            Block block = rows.frame().block();
-            IntegerColumn times = timesOf(block, column);
-            if (straddles(block, times, set)) {
-                rows.keepAmong(rowsOf(block, column, times, set));
-            } else {
-                otherwise.keep(rows);
-            }
-        };
-    }
+  @Override
+  public void keep(Selection rows) {
+   Block block = rows.frame().block();
+   IntegerColumn stored = timesOf(block, column);
+   boolean isWorthIndex = period == 0 ? straddles(block, stored, set) : block.rowCount() >= MIN_ROWS && !set.hasAll(0, period - 1);
+TimeIndex index = isWorthIndex ? indexOf(new Place(block.id(), column, period), stored) : null;
+if (index == null) { scanned.keep(rows); } else { rows.keepAmong(index.rowsOf(stored, set)); rows.keepNulls(stored.nulls(), false); }
+  }
+ };
+}
 
-    private static Slice among(Slice slice, long[] allowed) {
-        return new Slice(slice.block(), slice.maxRows(), () -> {
-            long[] rows = slice.rows();
-            for (int word = 0; word < rows.length; word++) {
-                rows[word] &= allowed[word];
-            }
-            return rows;
-        });
-    }
+/** Null if there is no room. Making an index costs many scans of its block, so none is made only to push out another. */
+private @Nullable TimeIndex indexOf(Place place, IntegerColumn times) {
+ TimeIndex known = indexes.getIfPresent(place);
+ return known != null || sizeBytes() > maxBytes - maxBytes / 16 ? known : indexes.get(place, _ -> new TimeIndex(times, place.period));
+}
 
-    long sizeBytes() {
+long sizeBytes() {
         return indexes.policy().eviction().orElseThrow().weightedSize().orElse(0);
     }
 }

@@ -52,7 +52,8 @@ final class WideExtremes implements Accumulator {
 
     @Override
     public boolean settle(int group, long remainingRows) {
-        return remainingRows == 0 || holders[group] > 0;
+        if (remainingRows == 0) { holders[group] = 0; }
+return remainingRows == 0 || holders[group] > 0;
     }
 
     @Override

@@ -1,33 +1,33 @@
 package io.minitable.vector.scan;
 
-import io.minitable.core.Micros;
 import io.minitable.sql.fragment.Columns;
-import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.function.Comparisons;
+import io.minitable.sql.rewrite.Affine;
+import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.value.PgType;
-import java.time.Duration;
+import io.minitable.sql.tree.Scalar;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /**
- * The range of times that a fragment's filter allows in one column. A dashboard repeats its panels with this moved on.
+ * The range of times that a fragment's filter allows in one column. It also follows from conditions on what is computed
+ * from that column, such as {@code now - ts < '1 hour'} or {@code ts::date = '2030-01-01'}.
  *
  * @param column null if the filter has no such range, and then every row is inside
- * @param rest the filter's other conditions
+ * @param rest the conditions that are still to be tested inside
  */
 record Window(@Nullable Variable column, ValueSet times, List<Scalar> rest) {
-    private static final long DAY_MICROS = Duration.ofDays(1).toSeconds() * Micros.PER_SECOND;
-
-    /** A window is like another if its ends differ by no more than this share of its length. */
-    private static final double MAX_MOVE = 0.25;
-
     static Window of(List<Scalar> filter) {
         Variable column = null;
         ValueSet times = ValueSet.ALL;
         List<Scalar> rest = new ArrayList<>();
         for (Scalar condition : filter) {
-            Restriction range = Restriction.of(condition, true);
+            Restriction exact = Restriction.of(condition, true);
+            boolean isBare = exact != null && exact.operand() instanceof Variable;
+            Restriction range = isBare ? exact : implied(condition);
             if (range != null
                     && range.values().runs() == 1
                     && range.operand() instanceof Variable variable
@@ -35,30 +35,35 @@ record Window(@Nullable Variable column, ValueSet times, List<Scalar> rest) {
                     && (column == null || column.equals(variable))) {
                 column = variable;
                 times = times.intersection(range.values());
-            } else {
-                rest.add(condition);
+                if (isBare) {
+                    continue;
+                }
             }
+            rest.add(condition);
         }
         return new Window(column, times, rest);
     }
 
-    /** Keeps the rows with one of some times. */
-    Condition condition(ValueSet some) {
-        if (column == null || some.isEmpty()) {
-            return some.isEmpty() ? Condition.NEVER : Condition.ALWAYS;
+    /** A range of a time that holds all the rows which meet a comparison, and perhaps more. */
+    private static @Nullable Restriction implied(Scalar condition) {
+        if (!(condition instanceof Call call) || !Comparisons.isComparison(call.name()) || call.name().equals("<>")) {
+            return null;
         }
-        return new Membership(new ColumnValues(column), false, some);
+        Affine difference = Affine.difference(call.arguments().getFirst(), call.arguments().getLast());
+        if (difference == null || difference.base() == null) {
+            return null;
+        }
+        var allowed = new Affine.Span(
+                call.name().contains("<") ? Affine.Span.ENDLESS.negate() : BigDecimal.ZERO,
+                call.name().contains(">") ? Affine.Span.ENDLESS : BigDecimal.ZERO);
+        Affine rough = Affine.roughly(difference.base());
+        return rough.base() instanceof Variable time && TimeCompiler.isTime(time.type())
+                ? new Restriction(time, ValueSet.of(rough.baseWhere(difference.baseWhere(allowed)), time))
+                : null;
     }
 
-    /** Whether it is better to move what was computed for other times here than to leave it for those. */
-    boolean isNear(ValueSet other) {
-        if (times.isEmpty() || other.isEmpty() || column == null) {
-            return times.isEmpty() == other.isEmpty();
-        }
-        boolean open = times.first(0) == Long.MIN_VALUE || times.last(0) == Long.MAX_VALUE;
-        double day = column.type().is(PgType.DATE) ? 1 : (double) DAY_MICROS / 24;
-        double limit = open ? day : MAX_MOVE * ((double) times.last(0) - (double) times.first(0));
-        return Math.abs((double) times.first(0) - (double) other.first(0)) <= limit
-                && Math.abs((double) times.last(0) - (double) other.last(0)) <= limit;
+    /** Keeps the rows inside. */
+    Condition condition() {
+        return column == null ? Condition.ALWAYS : new Membership(new ColumnValues(column), false, times);
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.sql.fragment.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.sql.fragment.Fragment;
@@ -19,7 +20,7 @@ class GroupCacheTest {
     private GroupCache.Entry claim(int shape) {
         var fragment =
                 new Fragment(List.of(), List.of(), List.of(Scalars.integer(shape)), true, List.of(), List.of(), null);
-        return cache.claim(fragment, view, Window.of(List.of()));
+        return cache.claim(Shape.of(fragment), view);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.minitable.vector.scan;
 
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.plan.FirstRead;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
@@ -66,7 +68,9 @@ final class RandomTable {
         this.maxWildness = maxWildness;
     }
 
-    static Variable column(String name) {
+    static Fragment fragmentOf(String sql) { return FirstRead.of(sql, SCHEMA); }
+
+static Variable column(String name) {
         int position = SCHEMA.positionOf(name);
         return Columns.stored(
                 position, SqlType.of(SCHEMA.columns().get(position).type()));

@@ -49,7 +49,7 @@ class ScanExecutorTest {
     private final ScanExecutor executor = new ScanExecutor(pool, 1 << 20, 64 << 20);
     private final AtomicInteger blocksRead = new AtomicInteger();
     private Runnable checkpoint = () -> {};
-    private boolean reused;
+    private boolean reuses = true; private boolean reused;
 
     @AfterEach
     void close() {
@@ -103,7 +103,7 @@ class ScanExecutorTest {
         };
         blocksRead.set(0);
         try (ScanExecutor.Query query = executor.open(shard.view(), counting, Requester.UNKNOWN, checkpoint)) {
-            Results results = query.runWithReuse(fragment, 0);
+            Results results = reuses ? query.runWithReuse(fragment, 0) : query.run(fragment);
             reused = results.reused();
             return RowBatches.rows(results.next(Integer.MAX_VALUE));
         }
@@ -153,7 +153,7 @@ class ScanExecutorTest {
             assertThat(value(sum)).isEqualTo(0.1 + 1e-17 + passing);
             shard.delete(List.of(Key.of(3L)));
             assertThat(value(sum)).isEqualTo(0.1 + 1e-17);
-            assertThat(reused).isEqualTo(passing == 0.2);
+            assertThat(blocksRead.get() == 1).isEqualTo(passing == 0.2);
         }
     }
 
@@ -218,7 +218,7 @@ class ScanExecutorTest {
     }
 
     @Test
-    void aListingStopsAtItsLimit() {
+    void aListingStopsAtItsLimit() { reuses = false;
         putMany(2, 100);
         var rows = new Fragment(List.of(), List.of(), List.of(ID), false, List.of(), List.of(), null);
         assertThat(run(rows.withTop(new Fragment.Top(List.of(), List.of(), 130))))
@@ -287,15 +287,17 @@ class ScanExecutorTest {
                 throw SqlState.QUERY_CANCELED.error("canceled");
             }
         };
-        for (long expected : List.of(4000L, 3960L)) {
-            checkpoint = cancelling;
-            assertFails(total(Function.COUNT, X), "57014");
-            assertThat(blocksRead).hasValueLessThan(10);
-            checkpoint = () -> {};
-            assertThat(value(total(Function.COUNT, X))).isEqualTo(expected);
-            shard.delete(LongStream.range(0, 40)
-                    .mapToObj(block -> Key.of(block * 100))
-                    .toList());
-        }
+        checkpoint = cancelling;
+assertFails(total(Function.COUNT, X), "57014");
+assertThat(blocksRead).hasValueLessThan(10);
+checkpoint = () -> {};
+assertThat(value(total(Function.COUNT, X))).isEqualTo(4000L);
+
+shard.delete(LongStream.range(0, 40).mapToObj(block -> Key.of(block * 100)).toList());
+checkpoint = cancelling;
+assertFails(total(Function.COUNT, X), "57014");
+checkpoint = () -> {};
+assertThat(value(total(Function.COUNT, X))).isEqualTo(3960L);
+assertThat(blocksRead).hasValue(0);
     }
 }
