@@ -1,15 +1,15 @@
 package io.minitable.sample.query;
 
-import io.minitable.vector.scan.Rescan;
-import java.util.Locale;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.FunctionCounter;import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.Settings;
 import io.minitable.engine.worker.EngineWorkers;
 import io.minitable.engine.worker.WorkerOptions;
 import io.minitable.vector.derive.Derivations;
+import io.minitable.vector.scan.Rescan;
 import io.minitable.vector.scan.ScanExecutor;
 import io.minitable.vector.scan.ScanPool;
 import io.minitable.vector.scan.Unsupported;
@@ -17,6 +17,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 
@@ -59,10 +60,12 @@ final class QueryEngines implements AutoCloseable {
                 .description("Memory of the groups and lists of running queries")
                 .register(meters);
         for (Rescan.Reason reason : Rescan.Reason.values()) {
- FunctionCounter.builder("minitable.sample.scans", executor, counted -> counted.scans(reason)).tag("reason", reason.name().toLowerCase(Locale.ROOT))
- .description("Partial queries that could not start from a kept result").register(meters);
-}
-Gauge.builder("minitable.sample.reuse.bytes", executor, ScanExecutor::reuseBytes)
+            FunctionCounter.builder("minitable.sample.scans", executor, counted -> counted.scans(reason))
+                    .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+                    .description("Partial queries that could not start from a kept result")
+                    .register(meters);
+        }
+        Gauge.builder("minitable.sample.reuse.bytes", executor, ScanExecutor::reuseBytes)
                 .description("Memory of the groups that are kept for repeated queries")
                 .register(meters);
     }

@@ -1,20 +1,14 @@
 package io.minitable.sample.query;
 
-import io.minitable.sql.plan.FirstRead;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
-import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.query.Requester;
 import io.minitable.protocol.StoredRow;
-import io.minitable.sql.bind.Binder;
-import io.minitable.sql.bind.BoundQuery;
-import io.minitable.sql.bind.LoneTable;
-import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
@@ -22,11 +16,7 @@ import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.parse.Parser;
-import io.minitable.sql.plan.Origin;
-import io.minitable.sql.plan.Plan;
-import io.minitable.sql.plan.Read;
-import io.minitable.sql.rewrite.PushFiltersDown;
+import io.minitable.sql.plan.FirstRead;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
@@ -200,6 +190,4 @@ final class Rehearsal {
                 .setCommitTimestamp(1)
                 .build();
     }
-
-    
 }

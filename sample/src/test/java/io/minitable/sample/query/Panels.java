@@ -1,12 +1,12 @@
 package io.minitable.sample.query;
 
-import io.minitable.sql.plan.FirstRead;
 import static io.minitable.sample.query.SourceModel.SECOND;
 
 import io.minitable.core.Micros;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.plan.FirstRead;
 import java.util.List;
 import java.util.Random;
 

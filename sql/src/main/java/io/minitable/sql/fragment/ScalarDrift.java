@@ -110,7 +110,11 @@ final class ScalarDrift {
                 ofClamp(List.of(first, Scalars.integer(0)), List.of(to.getFirst(), Scalars.integer(0)), false);
             case "least", "greatest" -> ofClamp(from, to, call.name().equals("least"));
             case "floor", "ceil", "trunc", "round" ->
-                from.size() == 1 || (Numbers.isExact(call.type()) && from.getLast().equals(Scalars.integer(call.type().scale())))
+                from.size() == 1
+                                || (Numbers.isExact(call.type())
+                                        && from.getLast()
+                                                .equals(Scalars.integer(
+                                                        call.type().scale())))
                         ? zeroIf(rounded(
                                 call, first, to.getFirst(), call.name().equals("round") ? HALF : BigDecimal.ZERO))
                         : zeroIf(stayPut(from, to));

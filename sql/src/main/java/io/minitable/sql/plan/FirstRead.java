@@ -10,14 +10,17 @@ import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.rewrite.PushFiltersDown;
 import java.time.Instant;
+
 /** Plans a query on one table without a cluster. */
 public final class FirstRead {
     private FirstRead() {}
 
     /** What the shards of a whole sample are first asked. */
     public static Fragment of(String sql, TableSchema schema) {
-        BoundQuery query = Binder.bindQuery(Parser.parseQuery(sql), new LoneTable(schema, Instant.EPOCH), Parameters.NONE);
-        Plan plan = Plan.of(PushFiltersDown.apply(query.relation()), query.variables(), _ -> new Origin.Sample(Rate.WHOLE));
+        BoundQuery query =
+                Binder.bindQuery(Parser.parseQuery(sql), new LoneTable(schema, Instant.EPOCH), Parameters.NONE);
+        Plan plan =
+                Plan.of(PushFiltersDown.apply(query.relation()), query.variables(), _ -> new Origin.Sample(Rate.WHOLE));
         return ((Read.Partial) plan.reads().getFirst()).fragment();
     }
 }

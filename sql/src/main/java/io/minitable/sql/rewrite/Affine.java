@@ -173,7 +173,8 @@ public record Affine(@Nullable Scalar base, BigDecimal slope, BigDecimal offset,
         Scalar first = call.arguments().getFirst();
         Scalar last = call.arguments().getLast();
         if (call.name().equals("extract") && TimeFields.field(first).equals("epoch")) {
-            return List.of(BigDecimal.ZERO, (last.type().is(PgType.DATE) ? DAY_MICROS : BigDecimal.ONE).movePointLeft(6));
+            return List.of(
+                    BigDecimal.ZERO, (last.type().is(PgType.DATE) ? DAY_MICROS : BigDecimal.ONE).movePointLeft(6));
         }
         if (!isQuantity(call) || !isQuantity(first)) {
             return List.of();

@@ -1,9 +1,5 @@
 package io.minitable.vector.derive;
 
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.QuerySession;
 import io.minitable.sql.fragment.Step;
@@ -15,11 +11,15 @@ import io.minitable.vector.scan.Computed;
 import io.minitable.vector.scan.Deriver;
 import io.minitable.vector.scan.Source;
 import io.minitable.vector.scan.Unsupported;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -31,7 +31,8 @@ public final class QueryDeriver implements Deriver, QuerySession {
     private final DerivedCache cache;
     private final Scratch.Pool scratch;
     private final LongResults longResults;
-    private final Evaluator evaluator; private volatile Executor cancels = Runnable::run;
+    private final Evaluator evaluator;
+    private volatile Executor cancels = Runnable::run;
 
     /** So that an expression has one dictionary for the whole query, even if it is evicted meanwhile. */
     private final Map<Scalar, Derivation> derivations = new ConcurrentHashMap<>();
@@ -141,13 +142,19 @@ public final class QueryDeriver implements Deriver, QuerySession {
     }
 
     @Override
-public void finishing(Duration grace, Runnable work) {
- cancels = CompletableFuture.delayedExecutor(grace.toNanos(), TimeUnit.NANOSECONDS);
- try { work.run(); } finally { cancels = Runnable::run; }
-}
+    public void finishing(Duration grace, Runnable work) {
+        cancels = CompletableFuture.delayedExecutor(grace.toNanos(), TimeUnit.NANOSECONDS);
+        try {
+            work.run();
+        } finally {
+            cancels = Runnable::run;
+        }
+    }
 
-@Override
-public void cancel(MinitableException reason) { cancels.execute(() -> evaluator.cancel(reason)); }
+    @Override
+    public void cancel(MinitableException reason) {
+        cancels.execute(() -> evaluator.cancel(reason));
+    }
 
     /** Lets go of all that it has derived, for a query that is now run in another way. */
     public void forget() {

@@ -22,12 +22,14 @@ interface Accumulator {
     }
 
     /** Notes that the state of an extreme was made from only those of its group's rows that come first by it. */
-default void markPartial(int group) {}
+    default void markPartial(int group) {}
 
-/** Adds a number to each argument of all a group's rows, of which there are so many. It throws {@link Rescan} if it cannot. */
-default void shift(int group, long rows, long x, long y) { throw new Rescan(Rescan.Reason.PARAMETERS); }
+    /** Adds a number to each argument of all a group's rows, of which there are so many. It throws {@link Rescan} if it cannot. */
+    default void shift(int group, long rows, long x, long y) {
+        throw new Rescan(Rescan.Reason.PARAMETERS);
+    }
 
-/** Adds each group of another, of the same class, to the group here that {@code into} has for it. */
+    /** Adds each group of another, of the same class, to the group here that {@code into} has for it. */
     void merge(Accumulator other, int[] into);
 
     /** The results of some groups, leaving out those whose places are in the bitmap {@code nulls}. */

@@ -16,40 +16,67 @@ final class Aggregator implements Sink {
     private final Updates filtered = new Updates();
     private final Updates present = new Updates();
     private final long[] mask = Selection.newMask();
-    private Condition wanted = Condition.ALWAYS; private boolean removing;
+    private Condition wanted = Condition.ALWAYS;
+    private boolean removing;
 
     private record Lane(Condition filter, Counts rows, List<Input> inputs) {}
 
     private record Input(List<Expression> arguments, Counts nulls, List<Accumulator> states) {}
 
     /** The layout is that of the groups, or one with other parameters. */
-Aggregator(Compiler compiler, Groups groups, GroupLayout layout, long expectedRows) {
- this.groups = groups;
- this.grouping = groups.grouping(compiler, layout.fragment().outputs(), expectedRows);
- this.lanes = layout.lanes().stream().map(lane -> new Lane(compiler.conditions().of(lane.filter(), true), groups.counts(lane.rows()),
-     lane.inputs().stream().map(input -> compile(compiler, groups, input)).toList())).toList();
-}
+    Aggregator(Compiler compiler, Groups groups, GroupLayout layout, long expectedRows) {
+        this.groups = groups;
+        this.grouping = groups.grouping(compiler, layout.fragment().outputs(), expectedRows);
+        this.lanes = layout.lanes().stream()
+                .map(lane -> new Lane(
+                        compiler.conditions().of(lane.filter(), true),
+                        groups.counts(lane.rows()),
+                        lane.inputs().stream()
+                                .map(input -> compile(compiler, groups, input))
+                                .toList()))
+                .toList();
+    }
 
-private static Input compile(Compiler compiler, Groups groups, GroupLayout.Input input) {
- Scalar first = input.arguments().getFirst();
- List<Expression> arguments = input.isInHalves() ? List.of(new WideHalf(first, false), new WideHalf(first, true))
-   : input.arguments().stream().map(argument -> input.pool() != GroupLayout.NONE ? compiler.key(argument, groups.pool(input.pool()))
-      : Domain.of(argument) == Domain.BYTES ? new Strings(Compiler.unrelabelled(argument)) : compiler.number(argument)).toList();
- return new Input(arguments, groups.counts(input.nulls()), input.states().values().stream().map(groups::state).toList());
-}
+    private static Input compile(Compiler compiler, Groups groups, GroupLayout.Input input) {
+        Scalar first = input.arguments().getFirst();
+        List<Expression> arguments = input.isInHalves()
+                ? List.of(new WideHalf(first, false), new WideHalf(first, true))
+                : input.arguments().stream()
+                        .map(argument -> input.pool() != GroupLayout.NONE
+                                ? compiler.key(argument, groups.pool(input.pool()))
+                                : Domain.of(argument) == Domain.BYTES
+                                        ? new Strings(Compiler.unrelabelled(argument))
+                                        : compiler.number(argument))
+                        .toList();
+        return new Input(
+                arguments,
+                groups.counts(input.nulls()),
+                input.states().values().stream().map(groups::state).toList());
+    }
 
-/** Makes it take only the rows that meet a condition. */
-Aggregator only(Condition condition) { wanted = condition; return this; }
+    /** Makes it take only the rows that meet a condition. */
+    Aggregator only(Condition condition) {
+        wanted = condition;
+        return this;
+    }
 
-Groups groups() { return groups; }
+    Groups groups() {
+        return groups;
+    }
 
-void merge(Aggregator other) { groups.merge(other.groups); }
+    void merge(Aggregator other) {
+        groups.merge(other.groups);
+    }
 
-/** The rows from now on are taken out of the groups. */
-void setRemoving() { removing = true; }
+    /** The rows from now on are taken out of the groups. */
+    void setRemoving() {
+        removing = true;
+    }
 
     @Override
-    public boolean accept(Selection rows) { wanted.keep(rows); rows.compact();
+    public boolean accept(Selection rows) {
+        wanted.keep(rows);
+        rows.compact();
         for (int from = 0; from < rows.size; from += batch.size) {
             batch.copy(rows, from, rows.batchEnd(from));
             grouping.assign(batch, all);

@@ -139,17 +139,17 @@ final class CoMoments implements Accumulator {
     }
 
     /** The sums make up for what rounding takes from the pivots' move. */
-@Override
-public void shift(int group, long rows, long x, long y) {
- int at = group * STRIDE;
- double pivotX = states[at + PIVOT_X] + longBitsToDouble(x);
- double pivotY = states[at + PIVOT_Y] + longBitsToDouble(y);
- movePivot(at, pivotX - longBitsToDouble(x), pivotY - longBitsToDouble(y));
- states[at + PIVOT_X] = pivotX;
- states[at + PIVOT_Y] = pivotY;
-}
+    @Override
+    public void shift(int group, long rows, long x, long y) {
+        int at = group * STRIDE;
+        double pivotX = states[at + PIVOT_X] + longBitsToDouble(x);
+        double pivotY = states[at + PIVOT_Y] + longBitsToDouble(y);
+        movePivot(at, pivotX - longBitsToDouble(x), pivotY - longBitsToDouble(y));
+        states[at + PIVOT_X] = pivotX;
+        states[at + PIVOT_Y] = pivotY;
+    }
 
-@Override
+    @Override
     public void merge(Accumulator other, int[] into) {
         var more = (CoMoments) other;
         for (int group = 0; group < into.length; group++) {

@@ -87,7 +87,11 @@ interface Condition {
             rows.keepNulls(column.in(rows).nulls(), isNull);
         }
 
-@Override
-public boolean mayKeep(Block block) { return !isNull || !Frame.isStored(column.scalar()) || Frame.stored(block, (Variable) column.scalar()).nulls().any(); }
+        @Override
+        public boolean mayKeep(Block block) {
+            return !isNull
+                    || !Frame.isStored(column.scalar())
+                    || Frame.stored(block, (Variable) column.scalar()).nulls().any();
+        }
     }
 }

@@ -1,10 +1,12 @@
 package io.minitable.vector.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.ValueCounts;
-import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
@@ -20,7 +22,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * A row that no longer depends on its block. A cell is null, a {@code Long}, a {@code Double}, a {@code BigInteger} for a wide
@@ -72,7 +73,7 @@ record CopiedRow(List<@Nullable Object> cells) {
             Object one = left.cells.get(position);
             Object other = right.cells.get(position);
             return one == null || other == null
-                    ? Boolean.compare(one == null, other == null) * (key.nullsFirst() ? -1 : 1)
+                    ? Boolean.compare((one == null) != key.nullsFirst(), (other == null) != key.nullsFirst())
                     : key.descending() ? rising.compare(other, one) : rising.compare(one, other);
         };
     }
@@ -80,28 +81,23 @@ record CopiedRow(List<@Nullable Object> cells) {
     /** Up to a block's worth of rows, whose cells are a fragment's results. */
     static Frame frameOf(List<CopiedRow> rows) {
         int[] all = IntStream.range(0, rows.size()).toArray();
-        var source = new Source() {
-            @Override
-            public int rowCount() {
-                return all.length;
+        Source source = Source.of(all.length, result -> {
+            int position = Columns.resultPosition((Variable) result);
+            long[] nulls = Bitmaps.none(all.length);
+            Arrays.stream(all)
+                    .filter(row -> rows.get(row).cells.get(position) == null)
+                    .forEach(row -> Bitmaps.set(nulls, row));
+            IntFunction<Object> cell = row -> requireNonNull(rows.get(row).cells.get(position));
+            if (Limits.isWide(result.type())) {
+                return ResultColumns.strings(all, nulls, row -> ((BigInteger) cell.apply(row)).toByteArray());
             }
-
-            @Override
-            public Computed column(Scalar result, long[] wanted) {
-                int position = Columns.resultPosition((Variable) result);
-                long[] nulls = Bitmaps.none(all.length);
-                Arrays.stream(all).filter(row -> rows.get(row).cells.get(position) == null).forEach(row -> Bitmaps.set(nulls, row));
-                IntFunction<Object> cell = row -> requireNonNull(rows.get(row).cells.get(position));
-                if (Limits.isWide(result.type())) {
-                    return Computed.of(ResultColumns.strings(all, nulls, row -> ((BigInteger) cell.apply(row)).toByteArray()));
-                }
-                return Computed.of(switch (Domain.of(result)) {
-                    case INTEGER -> ResultColumns.integers(all, nulls, row -> (Long) cell.apply(row));
-                    case FLOAT -> ResultColumns.floats(all, nulls, row -> Double.doubleToRawLongBits((Double) cell.apply(row)));
-                    default -> ResultColumns.strings(all, nulls, row -> ((ByteString) cell.apply(row)).toByteArray());
-                });
-            }
-        };
+            return switch (Domain.of(result)) {
+                case INTEGER -> ResultColumns.integers(all, nulls, row -> (Long) cell.apply(row));
+                case FLOAT ->
+                    ResultColumns.floats(all, nulls, row -> Double.doubleToRawLongBits((Double) cell.apply(row)));
+                default -> ResultColumns.strings(all, nulls, row -> ((ByteString) cell.apply(row)).toByteArray());
+            };
+        });
         return new Frame(source, null, Bitmaps.all(all.length));
     }
 

@@ -2,34 +2,49 @@ package io.minitable.vector.scan;
 
 import io.minitable.vector.block.BlockColumn;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** How many rows each group has. */
 sealed class Counts implements Accumulator {
     private long[] counts = {};
 
     /** Counts only the rows whose argument is 0. */
-static final class OfZeros extends Counts {
- /** Without the sign of a float. */
- private final long bits;
+    static final class OfZeros extends Counts {
+        /** Without the sign of a float. */
+        private final long bits;
 
- OfZeros(boolean floats) { this.bits = floats ? Long.MAX_VALUE : -1; }
+        OfZeros(boolean floats) {
+            this.bits = floats ? Long.MAX_VALUE : -1;
+        }
 
- @Override
- void add(Updates rows, Arguments arguments, long sign) {
-  long[] values = arguments.x();
-  for (int i = 0; i < rows.count(); i++) { if ((values[i] & bits) == 0) { super.counts[rows.groups()[i]] += sign; } }
- }
-}
+        @Override
+        void add(Updates rows, Arguments arguments, long sign) {
+            long[] values = arguments.x();
+            for (int i = 0; i < rows.count(); i++) {
+                if ((values[i] & bits) == 0) {
+                    super.counts[rows.groups()[i]] += sign;
+                }
+            }
+        }
+    }
 
-long get(int group) {
+    long get(int group) {
         return counts[group];
     }
 
-    long[] of(int[] groups) { long[] some = new long[groups.length]; for (int i = 0; i < groups.length; i++) { some[i] = counts[groups[i]]; } return some; }
+    long[] of(int[] groups) {
+        long[] some = new long[groups.length];
+        for (int i = 0; i < groups.length; i++) {
+            some[i] = counts[groups[i]];
+        }
+        return some;
+    }
 
-/** Takes the count of each of some groups from the number in its place. */
-void takeFrom(long[] numbers, int[] groups) { for (int i = 0; i < groups.length; i++) { numbers[i] -= counts[groups[i]]; } }
+    /** Takes the count of each of some groups from the number in its place. */
+    void takeFrom(long[] numbers, int[] groups) {
+        for (int i = 0; i < groups.length; i++) {
+            numbers[i] -= counts[groups[i]];
+        }
+    }
 
     int nonZero() {
         int found = 0;
@@ -61,12 +76,18 @@ void takeFrom(long[] numbers, int[] groups) { for (int i = 0; i < groups.length;
     }
 
     @Override
-    public void add(Updates rows, Arguments arguments) { add(rows, arguments, 1); }
+    public void add(Updates rows, Arguments arguments) {
+        add(rows, arguments, 1);
+    }
 
- void add(Updates rows, Arguments arguments, long sign) { add(rows, sign); }
+    void add(Updates rows, Arguments arguments, long sign) {
+        add(rows, sign);
+    }
 
     @Override
-    public void remove(Updates rows, Arguments arguments) { add(rows, arguments, -1); }
+    public void remove(Updates rows, Arguments arguments) {
+        add(rows, arguments, -1);
+    }
 
     @Override
     public void merge(Accumulator other, int[] into) {

@@ -1,8 +1,8 @@
 package io.minitable.vector.scan;
 
-import java.time.Duration;
 import io.minitable.sql.fragment.Step;
 import io.minitable.vector.block.Block;
+import java.time.Duration;
 import java.util.function.BiConsumer;
 
 /**
@@ -13,8 +13,10 @@ public interface Deriver {
     /** The block's rows, with its own columns and any expression of them. */
     Source source(Block block);
 
-/** Does some work, which a cancel meanwhile stops only if it has not ended within a grace period. */
-default void finishing(Duration grace, Runnable work) { work.run(); }
+    /** Does some work, which a cancel meanwhile stops only if it has not ended within a grace period. */
+    default void finishing(Duration grace, Runnable work) {
+        work.run();
+    }
 
     /**
      * Applies an unnest or a join to some rows of a source that this made.

@@ -2,7 +2,6 @@ package io.minitable.vector.scan;
 
 import io.minitable.vector.block.BlockColumn;
 import java.util.Arrays;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The least or the greatest number of each group. A group keeps its few best values and how many rows have each, so that

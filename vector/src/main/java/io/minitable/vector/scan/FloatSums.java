@@ -13,10 +13,10 @@ final class FloatSums implements Accumulator {
     /** How much larger than a sum the values removed from it may be together, before its last digit is in doubt. */
     private static final double MAX_REMOVED = 0x1p20;
 
-/** A row that is removed after a shift was rounded otherwise when it was added, and leaves that difference behind. */
-private static final double MAX_REMOVED_IF_SHIFTED = 8;
+    /** A row that is removed after a shift was rounded otherwise when it was added, and leaves that difference behind. */
+    private static final double MAX_REMOVED_IF_SHIFTED = 8;
 
-private double maxRemoved = MAX_REMOVED;
+    private double maxRemoved = MAX_REMOVED;
 
     /** Each sum, and then its error. */
     private double[] sums = {};
@@ -88,9 +88,12 @@ private double maxRemoved = MAX_REMOVED;
     }
 
     @Override
-public void shift(int group, long rows, long x, long y) { add(group, rows * longBitsToDouble(x)); maxRemoved = MAX_REMOVED_IF_SHIFTED; }
+    public void shift(int group, long rows, long x, long y) {
+        add(group, rows * longBitsToDouble(x));
+        maxRemoved = MAX_REMOVED_IF_SHIFTED;
+    }
 
-@Override
+    @Override
     public void merge(Accumulator other, int[] into) {
         double[] more = ((FloatSums) other).sums;
         for (int group = 0; group < into.length; group++) {

@@ -1,14 +1,7 @@
 package io.minitable.vector.scan;
 
-import io.minitable.sql.fragment.Shape;
 import io.minitable.core.KeyRange;
-import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.function.Builtin;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.sql.fragment.Shape;
 import io.minitable.vector.block.ShardView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +9,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +20,7 @@ final class GroupCache {
     static final Duration IDLE_LIMIT = Duration.ofMinutes(15);
 
     /** The settings that one form is kept for: the last hour, the last day, each with every side of a join, and so on. */
- private static final int MAX_SETTINGS = 256;
+    private static final int MAX_SETTINGS = 256;
 
     private static final int ENTRY_BYTES = 2048;
     private static final long MINUTE_NANOS = Duration.ofMinutes(1).toNanos();
@@ -45,7 +37,14 @@ final class GroupCache {
 
     /** What two queries must share for the groups of one to serve the other. */
     private record Key(Shape.Form form, KeyRange keys, long lastHash, List<Long> bands) {
- Key(Shape shape, ShardView view) { this(shape.form(), view.scope().keys(), view.scope().lastHash(), view.mark().origins()); } }
+        Key(Shape shape, ShardView view) {
+            this(
+                    shape.form(),
+                    view.scope().keys(),
+                    view.scope().lastHash(),
+                    view.mark().origins());
+        }
+    }
 
     final class Entry {
         private final Key key;
@@ -103,35 +102,44 @@ final class GroupCache {
     }
 
     /** Whether a query would find a result to start from. */
-boolean has(Shape shape, ShardView view) {
- Entry entry = nearest(shape, settingsOf(new Key(shape, view)));
- return entry != null && entry.kept.hasResult();
-}
+    boolean has(Shape shape, ShardView view) {
+        Entry entry = nearest(shape, settingsOf(new Key(shape, view)));
+        return entry != null && entry.kept.hasResult();
+    }
 
-private synchronized List<Entry> settingsOf(Key key) { return List.copyOf(entries.getOrDefault(key, List.of())); }
+    private synchronized List<Entry> settingsOf(Key key) {
+        return List.copyOf(entries.getOrDefault(key, List.of()));
+    }
 
-/** It may compare the sides of joins, which takes too long to hold the cache's lock for. */
-private static @Nullable Entry nearest(Shape shape, List<Entry> settings) { return shape.nearest(settings, entry -> entry.kept.shape()); }
+    /** It may compare the sides of joins, which takes too long to hold the cache's lock for. */
+    private static @Nullable Entry nearest(Shape shape, List<Entry> settings) {
+        return shape.nearest(settings, entry -> entry.kept.shape());
+    }
 
-/** Finds or makes the entry for a query. */
-Entry claim(Shape shape, ShardView view) {
- var key = new Key(shape, view);
- List<Entry> seen = settingsOf(key);
- Entry entry = nearest(shape, seen);
- synchronized (this) {
-  List<Entry> settings = entries.computeIfAbsent(key, _ -> new ArrayList<>());
-  if (entry == null || entry.dropped) {
-    entry = nearest(shape, settings.stream().filter(each -> !seen.contains(each)).toList());
-  }
-  if (entry == null) {
-    entry = new Entry(key, shape.fragment().aggregated() ? new KeptGroups(shape, wideCodes) : new KeptRows(shape));
-  }
-  settings.remove(entry);
-  settings.addFirst(entry);
-  if (settings.size() > MAX_SETTINGS) { drop(settings.getLast()); }
-  return entry;
- }
-}
+    /** Finds or makes the entry for a query. */
+    Entry claim(Shape shape, ShardView view) {
+        var key = new Key(shape, view);
+        List<Entry> seen = settingsOf(key);
+        Entry entry = nearest(shape, seen);
+        synchronized (this) {
+            List<Entry> settings = entries.computeIfAbsent(key, _ -> new ArrayList<>());
+            if (entry == null || entry.dropped) {
+                entry = nearest(
+                        shape,
+                        settings.stream().filter(each -> !seen.contains(each)).toList());
+            }
+            if (entry == null) {
+                entry = new Entry(
+                        key, shape.fragment().aggregated() ? new KeptGroups(shape, wideCodes) : new KeptRows(shape));
+            }
+            settings.remove(entry);
+            settings.addFirst(entry);
+            if (settings.size() > MAX_SETTINGS) {
+                drop(settings.getLast());
+            }
+            return entry;
+        }
+    }
 
     /** Leaves a tenth of the room free. Up to half goes first to the entries whose queries may have more rounds. */
     private void trim(long now) {

@@ -5,13 +5,15 @@ import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Affine;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
+import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.BlockColumn;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,7 +24,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Which states a fragment's aggregates need, and which rows and values feed each. States are numbered. Aggregates with the
@@ -36,6 +37,7 @@ final class GroupLayout {
     static final int ALL_ROWS = 0;
 
     private final Fragment fragment;
+    private final List<PartialAggregate> aggregates;
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Maker> makers = new ArrayList<>();
     private final List<Result> results;
@@ -67,6 +69,8 @@ final class GroupLayout {
 
     GroupLayout(Fragment fragment) {
         this.fragment = fragment;
+        this.aggregates =
+                fragment.aggregates().stream().map(GroupLayout::ofTimeItself).toList();
         lane(Constant.TRUE);
         // Counts come last, since they can use what the others count anyway.
         for (int i = 0; i < fragment.aggregates().size(); i++) {
@@ -74,7 +78,68 @@ final class GroupLayout {
                 result(i);
             }
         }
-        this.results = IntStream.range(0, fragment.aggregates().size()).mapToObj(this::result).toList();
+        this.results = IntStream.range(0, fragment.aggregates().size())
+                .mapToObj(this::result)
+                .toList();
+    }
+
+    /** The greatest age is that of the earliest time, which is kept in its place since it does not change as time passes. */
+    private static PartialAggregate ofTimeItself(PartialAggregate aggregate) {
+        boolean least = aggregate.function() == PartialAggregate.Function.MIN;
+        if (!least && aggregate.function() != PartialAggregate.Function.MAX) {
+            return aggregate;
+        }
+        Scalar argument = aggregate.arguments().getFirst();
+        Affine affine = Affine.of(argument);
+        if (!(affine.base() instanceof Variable time)
+                || !TimeCompiler.isTime(time.type())
+                || time.equals(argument)
+                || !Domain.of(argument).isNumber()) {
+            return aggregate;
+        }
+        var compiler = new Compiler(true);
+        Expression _ = compiler.number(argument);
+        return compiler.derived() > 0
+                ? aggregate
+                : new PartialAggregate(
+                        least == (affine.slope().signum() > 0)
+                                ? PartialAggregate.Function.MIN
+                                : PartialAggregate.Function.MAX,
+                        List.of(time),
+                        aggregate.filter());
+    }
+
+    /** What the state at a position among the fragment's aggregates holds. */
+    PartialAggregate held(int position) {
+        return aggregates.get(position);
+    }
+
+    /** The results of the aggregate at a position, from those of what is {@link #held} for it. */
+    BlockColumn finish(int position, BlockColumn held) {
+        PartialAggregate wanted = fragment.aggregates().get(position);
+        if (wanted.equals(held(position))) {
+            return held;
+        }
+        long[] present = Bitmaps.all(held.rowCount());
+        held.nulls().removeFrom(present);
+        var rows = new Selection();
+        rows.load(new Frame(Source.of(held.rowCount(), _ -> held), null, present), present);
+        Expression function = new Compiler(true).number(wanted.arguments().getFirst());
+        long[] values = new long[held.rowCount()];
+        var batch = new Selection();
+        for (int from = 0; from < rows.size; from += batch.size) {
+            batch.copy(rows, from, rows.batchEnd(from));
+            Vector some = function.evaluate(batch);
+            for (int i = 0; i < some.count; i++) {
+                values[batch.rows()[i]] = some.values[i];
+            }
+        }
+        int[] all = IntStream.range(0, values.length).toArray();
+        long[] nulls =
+                IntStream.range(0, present.length).mapToLong(held.nulls()::word).toArray();
+        return Domain.of(wanted.type()) == Domain.FLOAT
+                ? ResultColumns.floats(all, nulls, row -> values[row])
+                : ResultColumns.integers(all, nulls, row -> values[row]);
     }
 
     Fragment fragment() {
@@ -117,11 +182,13 @@ final class GroupLayout {
     }
 
     private Result result(int position) {
-        PartialAggregate aggregate = fragment.aggregates().get(position);
+        PartialAggregate aggregate = aggregates.get(position);
         Scalar filter = Objects.requireNonNullElse(aggregate.filter(), Constant.TRUE);
         List<Scalar> arguments = aggregate.arguments().stream().distinct().toList();
         if (aggregate.function() == PartialAggregate.Function.COUNT) {
-            return arguments.isEmpty() ? new Result(lane(filter).rows, NONE, NONE, NONE) : count(filter, arguments.getFirst());
+            return arguments.isEmpty()
+                    ? new Result(lane(filter).rows, NONE, NONE, NONE)
+                    : count(filter, arguments.getFirst());
         }
         Lane lane = lane(filter);
         boolean pooled = aggregate.function() == PartialAggregate.Function.VALUE_COUNTS
@@ -129,7 +196,11 @@ final class GroupLayout {
         Input input = find(
                 lane.inputs,
                 known -> known.arguments.equals(arguments) && pooled == (known.pool != NONE),
-                () -> new Input(arguments, pooled ? fragment.outputs().size() + position : NONE, counts(), new LinkedHashMap<>()));
+                () -> new Input(
+                        arguments,
+                        pooled ? fragment.outputs().size() + position : NONE,
+                        counts(),
+                        new LinkedHashMap<>()));
         return new Result(lane.rows, input.nulls, NONE, state(aggregate.function(), input));
     }
 
@@ -159,7 +230,9 @@ final class GroupLayout {
         if (excluded == null || excluded.signum() != 0) {
             return null;
         }
-        return operand instanceof Cast cast && cast.type().is(PgType.FLOAT8) && Numbers.isNumber(cast.value().type())
+        return operand instanceof Cast cast
+                        && cast.type().is(PgType.FLOAT8)
+                        && Numbers.isNumber(cast.value().type())
                 ? cast.value()
                 : operand;
     }
@@ -169,16 +242,22 @@ final class GroupLayout {
         Domain domain = Domain.of(type);
         boolean floats = domain == Domain.FLOAT;
         boolean least = function == PartialAggregate.Function.MIN;
-        return input.states.computeIfAbsent(function, _ -> register((pools, wideCodes) -> switch (function) {
-            case COUNT -> new Counts.OfZeros(floats);
-            case SUM -> floats ? new FloatSums() : new IntegerSums(input.isInHalves());
-            case MIN, MAX ->
-                domain == Domain.BYTES
-                        ? new StringExtremes(least)
-                        : input.isInHalves() ? new WideExtremes(least) : new Extremes(least, floats);
-            case CO_MOMENT -> new CoMoments();
-            case VALUE_COUNTS ->
-                new ValueTallies(floats, input.pool == NONE ? null : () -> pools.get(input.pool).widener(type, wideCodes));
-        }));
+        return input.states.computeIfAbsent(
+                function,
+                _ -> register((pools, wideCodes) -> switch (function) {
+                    case COUNT -> new Counts.OfZeros(floats);
+                    case SUM -> floats ? new FloatSums() : new IntegerSums(input.isInHalves());
+                    case MIN, MAX ->
+                        domain == Domain.BYTES
+                                ? new StringExtremes(least)
+                                : input.isInHalves() ? new WideExtremes(least) : new Extremes(least, floats);
+                    case CO_MOMENT -> new CoMoments();
+                    case VALUE_COUNTS ->
+                        new ValueTallies(
+                                floats,
+                                input.pool == NONE
+                                        ? null
+                                        : () -> pools.get(input.pool).widener(type, wideCodes));
+                }));
     }
 }

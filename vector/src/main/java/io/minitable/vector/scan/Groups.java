@@ -1,87 +1,97 @@
 package io.minitable.vector.scan;
 
-import java.math.BigDecimal;
-import java.util.HashMap;
 import io.minitable.sql.fragment.Columns;
-import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.IndirectColumn;
 import io.minitable.vector.block.IntegerColumn;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The groups of a fragment, and the states of their aggregates. A group keeps its number for good. */
 final class Groups {
-/** Groups that have lost all their rows stay in the table, up to this many more than there are others. */
-private static final int MAX_EMPTY_GROUPS = 1024;
+    /** Groups that have lost all their rows stay in the table, up to this many more than there are others. */
+    private static final int MAX_EMPTY_GROUPS = 1024;
 
-private final List<StringPool> pools;
-private final WideCodes wideCodes;
-private final GroupTable table;
-private final List<Accumulator> accumulators;
-private final BitSet shrunk = new BitSet();
-private final GroupStamps stamps = new GroupStamps();
+    private final List<StringPool> pools;
+    private final WideCodes wideCodes;
+    private final GroupTable table;
+    private final List<Accumulator> accumulators;
+    private final BitSet shrunk = new BitSet();
+    private final GroupStamps stamps = new GroupStamps();
 
-/** By the position of an aggregate, the groups whose state has to be {@linkplain Mending mended} before it is read. */
-private final Map<Integer, BitSet> doubts = new HashMap<>();
+    /** By the position of an aggregate, the groups whose state has to be {@linkplain Mending mended} before it is read. */
+    private final Map<Integer, BitSet> doubts = new HashMap<>();
 
-private GroupLayout layout;
-private List<Scalar> keys;
-private int capacity;
+    private GroupLayout layout;
+    private List<Scalar> keys;
+    private int capacity;
 
-/** At least as many as have lost all their rows. */
-private int emptied;
+    /** At least as many as have lost all their rows. */
+    private int emptied;
 
-private boolean hasShrunk;
+    private boolean hasShrunk;
 
-/** Groups with the same pools, one for each result, can be merged. */
-Groups(GroupLayout layout, List<StringPool> pools, WideCodes wideCodes) {
- this.layout = layout;
- this.keys = layout.fragment().outputs();
- this.pools = pools;
- this.wideCodes = wideCodes;
- this.table = new GroupTable(keys.size());
- this.accumulators = layout.makers().stream().map(maker -> maker.make(pools, wideCodes)).toList();
- makeRoom();
-}
+    /** Groups with the same pools, one for each result, can be merged. */
+    Groups(GroupLayout layout, List<StringPool> pools, WideCodes wideCodes) {
+        this.layout = layout;
+        this.keys = layout.fragment().outputs();
+        this.pools = pools;
+        this.wideCodes = wideCodes;
+        this.table = new GroupTable(keys.size());
+        this.accumulators = layout.makers().stream()
+                .map(maker -> maker.make(pools, wideCodes))
+                .toList();
+        makeRoom();
+    }
 
-Groups emptyTwin() { return new Groups(layout, pools, wideCodes); }
+    Groups emptyTwin() {
+        return new Groups(layout, pools, wideCodes);
+    }
 
-GroupLayout layout() { return layout; }
+    GroupLayout layout() {
+        return layout;
+    }
 
-Accumulator state(int number) { return accumulators.get(number); }
+    Accumulator state(int number) {
+        return accumulators.get(number);
+    }
 
-Counts counts(int number) { return (Counts) accumulators.get(number); }
+    Counts counts(int number) {
+        return (Counts) accumulators.get(number);
+    }
 
-StringPool pool(int result) { return pools.get(result); }
+    StringPool pool(int result) {
+        return pools.get(result);
+    }
 
-private long rowsOf(int group) { return counts(GroupLayout.ALL_ROWS).get(group); }
+    private long rowsOf(int group) {
+        return counts(GroupLayout.ALL_ROWS).get(group);
+    }
 
-/** The rows that have gone into a state. */
-private long rowsOf(int group, GroupLayout.Result result) { return counts(result.rows()).get(group) - counts(result.nulls()).get(group); }
+    /** The rows that have gone into a state. */
+    private long rowsOf(int group, GroupLayout.Result result) {
+        return counts(result.rows()).get(group) - counts(result.nulls()).get(group);
+    }
 
-Grouping grouping(Compiler compiler, List<Scalar> by, long expectedRows) { return new Grouping(compiler, by, pools, table, expectedRows); }
+    Grouping grouping(Compiler compiler, List<Scalar> by, long expectedRows) {
+        return new Grouping(compiler, by, pools, table, expectedRows);
+    }
 
-/** Whatever changes the state of a kept group must touch it here. */
+    /** Whatever changes the state of a kept group must touch it here. */
     GroupStamps stamps() {
         return stamps;
     }
@@ -91,10 +101,10 @@ Grouping grouping(Compiler compiler, List<Scalar> by, long expectedRows) { retur
         return (ValueTallies) state(layout.results().get(aggregate).state());
     }
 
-    
-
     /** Gives the groups that are new in the table their states. There is always one more, which belongs to no group. */
- void makeRoom() { if (table.size() >= capacity) { capacity = Math.max(table.size() + 1, capacity + capacity / 2);
+    void makeRoom() {
+        if (table.size() >= capacity) {
+            capacity = Math.max(table.size() + 1, capacity + capacity / 2);
             accumulators.forEach(accumulator -> accumulator.grow(capacity));
         }
     }
@@ -117,101 +127,138 @@ Grouping grouping(Compiler compiler, List<Scalar> by, long expectedRows) { retur
     }
 
     /** Adds some numbers to the arguments of each aggregate, in all rows; or with a sign of -1, takes them away. */
-void shift(List<List<BigDecimal>> shifts, int sign) {
- var done = new BitSet();
- for (int i = 0; i < shifts.size(); i++) {
-  GroupLayout.Result result = layout.results().get(i);
-  if (result.state() != GroupLayout.NONE && !done.get(result.state()) && shifts.get(i).stream().anyMatch(by -> by.signum() != 0)) {
-   done.set(result.state());
-   List<Scalar> arguments = layout.fragment().aggregates().get(i).arguments();
-   try {
-     shift(result, numberOf(shifts.get(i).getFirst(), sign, arguments.getFirst()), numberOf(shifts.get(i).getLast(), sign, arguments.getLast()));
-   } catch (ArithmeticException overflow) { throw new Rescan(Rescan.Reason.PARAMETERS); }
-  }
- }
-}
+    void shift(List<List<BigDecimal>> shifts, int sign) {
+        var done = new BitSet();
+        for (int i = 0; i < shifts.size(); i++) {
+            GroupLayout.Result result = layout.results().get(i);
+            if (result.state() != GroupLayout.NONE
+                    && !done.get(result.state())
+                    && layout.held(i).equals(layout.fragment().aggregates().get(i))
+                    && shifts.get(i).stream().anyMatch(by -> by.signum() != 0)) {
+                done.set(result.state());
+                List<Scalar> arguments = layout.fragment().aggregates().get(i).arguments();
+                try {
+                    shift(
+                            result,
+                            numberOf(shifts.get(i).getFirst(), sign, arguments.getFirst()),
+                            numberOf(shifts.get(i).getLast(), sign, arguments.getLast()));
+                } catch (ArithmeticException overflow) {
+                    throw new Rescan(Rescan.Reason.PARAMETERS);
+                }
+            }
+        }
+    }
 
-private void shift(GroupLayout.Result result, long x, long y) {
- for (int group = 0; group < table.size(); group++) {
-  long rows = rowsOf(group, result);
-  if (rows > 0) { state(result.state()).shift(group, rows, x, y); stamps.touch(group); }
- }
-}
+    private void shift(GroupLayout.Result result, long x, long y) {
+        for (int group = 0; group < table.size(); group++) {
+            long rows = rowsOf(group, result);
+            if (rows > 0) {
+                state(result.state()).shift(group, rows, x, y);
+                stamps.touch(group);
+            }
+        }
+    }
 
-private static long numberOf(BigDecimal shift, int sign, Scalar argument) {
- if (!ValueSet.canSpan(argument)) { throw new Rescan(Rescan.Reason.PARAMETERS); }
- return Domain.of(argument) == Domain.FLOAT ? Double.doubleToLongBits(sign * shift.doubleValue())
-   : Math.multiplyExact(shift.movePointRight(argument.type().scale()).longValueExact(), sign);
-}
+    private static long numberOf(BigDecimal shift, int sign, Scalar argument) {
+        if (!ValueSet.canSpan(argument)) {
+            throw new Rescan(Rescan.Reason.PARAMETERS);
+        }
+        return Domain.of(argument) == Domain.FLOAT
+                ? Double.doubleToLongBits(sign * shift.doubleValue())
+                : Math.multiplyExact(
+                        shift.movePointRight(argument.type().scale()).longValueExact(), sign);
+    }
 
-/** Ends a refresh, after which the groups have the parameters of a layout. */
-void settle(GroupLayout latest) {
- layout = latest;
- keys = latest.fragment().outputs();
- for (int i = 0; i < layout.results().size(); i++) {
-  GroupLayout.Result result = layout.results().get(i);
-  BitSet doubtful = doubts.computeIfAbsent(i, _ -> new BitSet());
-  for (int group = -1; result.state() != GroupLayout.NONE && (group = shrunk.nextSetBit(group + 1)) >= 0; ) {
-   long rows = rowsOf(group, result);
-   if (!state(result.state()).settle(group, rows)) { doubtful.set(group); } else if (rows == 0) { doubtful.clear(group); }
-  }
- }
- doubts.values().removeIf(BitSet::isEmpty);
- emptied += (int) shrunk.stream().filter(group -> rowsOf(group) == 0).count();
- hasShrunk |= !shrunk.isEmpty();
- shrunk.clear();
-}
+    /** Ends a refresh, after which the groups have the parameters of a layout. */
+    void settle(GroupLayout latest) {
+        layout = latest;
+        keys = latest.fragment().outputs();
+        for (int i = 0; i < layout.results().size(); i++) {
+            GroupLayout.Result result = layout.results().get(i);
+            BitSet doubtful = doubts.computeIfAbsent(i, _ -> new BitSet());
+            for (int group = -1; result.state() != GroupLayout.NONE && (group = shrunk.nextSetBit(group + 1)) >= 0; ) {
+                long rows = rowsOf(group, result);
+                if (!state(result.state()).settle(group, rows)) {
+                    doubtful.set(group);
+                } else if (rows == 0) {
+                    doubtful.clear(group);
+                }
+            }
+        }
+        doubts.values().removeIf(BitSet::isEmpty);
+        emptied += (int) shrunk.stream().filter(group -> rowsOf(group) == 0).count();
+        hasShrunk |= !shrunk.isEmpty();
+        shrunk.clear();
+    }
 
-boolean isWorthKeeping() {
- int allowed = (table.size() + MAX_EMPTY_GROUPS) / 2;
- if (emptied > allowed) { emptied = table.size() - counts(GroupLayout.ALL_ROWS).nonZero(); }
- return emptied <= allowed && !(hasShrunk && table.metNegativeZero());
-}
+    boolean isWorthKeeping() {
+        int allowed = (table.size() + MAX_EMPTY_GROUPS) / 2;
+        if (emptied > allowed) {
+            emptied = table.size() - counts(GroupLayout.ALL_ROWS).nonZero();
+        }
+        return emptied <= allowed && !(hasShrunk && table.metNegativeZero());
+    }
 
-boolean hasDoubts() { return !doubts.isEmpty(); }
+    boolean hasDoubts() {
+        return !doubts.isEmpty();
+    }
 
-/** For each key, some values among which are those of the groups in doubt. */
-List<ValueSet> keysInDoubt() {
- return IntStream.range(0, keys.size()).mapToObj(key -> Domain.of(keys.get(key)) == Domain.FLOAT ? ValueSet.ALL
-   : ValueSet.of(doubts.values().stream().flatMapToInt(BitSet::stream).filter(group -> !table.isNull(group, key)).mapToLong(group -> table.key(group, key)))).toList();
-}
+    /** For each key, some values among which are those of the groups in doubt. */
+    List<ValueSet> keysInDoubt() {
+        return IntStream.range(0, keys.size())
+                .mapToObj(key -> Domain.of(keys.get(key)) == Domain.FLOAT
+                        ? ValueSet.ALL
+                        : ValueSet.of(doubts.values().stream()
+                                .flatMapToInt(BitSet::stream)
+                                .filter(group -> !table.isNull(group, key))
+                                .mapToLong(group -> table.key(group, key))))
+                .toList();
+    }
 
-/** Keeps the rows of which each key is NULL or has one of these values. */
-Condition having(Compiler compiler, List<ValueSet> values) {
- return new Condition.All(IntStream.range(0, keys.size()).<Condition>mapToObj(key -> new Condition.Unless(new Membership(compiler.key(keys.get(key), pools.get(key)), false, values.get(key).complement()))).toList());
-}
+    /** Keeps the rows of which each key is NULL or has one of these values. */
+    Condition having(Compiler compiler, List<ValueSet> values) {
+        return new Condition.All(IntStream.range(0, keys.size())
+                .<Condition>mapToObj(key -> new Condition.Unless(new Membership(
+                        compiler.key(keys.get(key), pools.get(key)),
+                        false,
+                        values.get(key).complement())))
+                .toList());
+    }
 
-/**
- * Replaces states that are in doubt by those of a {@linkplain #emptyTwin twin} that was given some of the rows. A state is taken
- * if the twin's has all its rows, or has any and the aggregate passes a test.
- */
-void mend(Groups twin, Predicate<PartialAggregate> isDecidedByAnyRow) {
- int[] here = table.addAll(twin.table);
- int unused = table.size();
- doubts.forEach((aggregate, doubtful) -> {
-  GroupLayout.Result result = layout.results().get(aggregate);
-  Accumulator state = state(result.state());
-  boolean anyRow = isDecidedByAnyRow.test(layout.fragment().aggregates().get(aggregate));
-  int[] into = new int[here.length];
-  for (int group = 0; group < here.length; group++) {
-   boolean isProved = doubtful.get(here[group]) && twin.rowsOf(group, result) >= (anyRow ? 1 : rowsOf(here[group], result));
-   into[group] = isProved ? here[group] : unused;
-   state.settle(into[group], 0);
-  }
-  state.merge(twin.state(result.state()), into);
-  state.settle(unused, 0);
-  for (int group = 0; group < here.length; group++) {
-   if (into[group] != unused) {
-    if (twin.rowsOf(group, result) < rowsOf(here[group], result)) { state.markPartial(here[group]); }
-    doubtful.clear(here[group]);
-    stamps.touch(here[group]);
-   }
-  }
- });
- doubts.values().removeIf(BitSet::isEmpty);
-}
+    /**
+     * Replaces states that are in doubt by those of a {@linkplain #emptyTwin twin} that was given some of the rows. A state is taken
+     * if the twin's has all its rows, or has any and the aggregate passes a test.
+     */
+    void mend(Groups twin, Predicate<PartialAggregate> isDecidedByAnyRow) {
+        int[] here = table.addAll(twin.table);
+        int unused = table.size();
+        doubts.forEach((aggregate, doubtful) -> {
+            GroupLayout.Result result = layout.results().get(aggregate);
+            Accumulator state = state(result.state());
+            boolean anyRow = isDecidedByAnyRow.test(layout.held(aggregate));
+            int[] into = new int[here.length];
+            for (int group = 0; group < here.length; group++) {
+                boolean isProved = doubtful.get(here[group])
+                        && twin.rowsOf(group, result) >= (anyRow ? 1 : rowsOf(here[group], result));
+                into[group] = isProved ? here[group] : unused;
+                state.settle(into[group], 0);
+            }
+            state.merge(twin.state(result.state()), into);
+            state.settle(unused, 0);
+            for (int group = 0; group < here.length; group++) {
+                if (into[group] != unused) {
+                    if (twin.rowsOf(group, result) < rowsOf(here[group], result)) {
+                        state.markPartial(here[group]);
+                    }
+                    doubtful.clear(here[group]);
+                    stamps.touch(here[group]);
+                }
+            }
+        });
+        doubts.values().removeIf(BitSet::isEmpty);
+    }
 
-/** A bitmap of the counts that are not 0. */
+    /** A bitmap of the counts that are not 0. */
     private static long[] nonZero(long[] counts) {
         long[] bitmap = Bitmaps.none(counts.length);
         for (int word = 0; word < bitmap.length; word++) {
@@ -302,16 +349,21 @@ void mend(Groups twin, Predicate<PartialAggregate> isDecidedByAnyRow) {
                 return Computed.of(key(position, nulls(rows, group -> table.isNull(group, position))));
             }
             GroupLayout.Result result = layout.results().get(position - keys.size());
-long[] counts = counts(result.rows()).of(groups);
-for (int leftOut : new int[] {result.nulls(), result.zeros()}) { if (leftOut != GroupLayout.NONE) { counts(leftOut).takeFrom(counts, groups); } }
-if (result.state() == GroupLayout.NONE) {
+            long[] counts = counts(result.rows()).of(groups);
+            for (int leftOut : new int[] {result.nulls(), result.zeros()}) {
+                if (leftOut != GroupLayout.NONE) {
+                    counts(leftOut).takeFrom(counts, groups);
+                }
+            }
+            if (result.state() == GroupLayout.NONE) {
                 return Computed.of(IntegerColumn.of(counts, null, groups.length));
             }
             long[] nulls = Bitmaps.all(groups.length);
             long[] present = nonZero(counts);
             Arrays.setAll(nulls, word -> nulls[word] & ~(rows[word] & present[word]));
             memory.add(state(result.state()).columnBytes(groups, nulls));
-            return Computed.of(state(result.state()).column(groups, nulls));
+            return Computed.of(
+                    layout.finish(position - keys.size(), state(result.state()).column(groups, nulls)));
         }
 
         private long[] nulls(long[] wanted, IntPredicate isNull) {

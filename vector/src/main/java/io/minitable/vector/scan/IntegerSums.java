@@ -87,13 +87,13 @@ final class IntegerSums implements Accumulator {
     }
 
     @Override
-public void shift(int group, long rows, long x, long y) {
- long low = rows * x;
- add(group, low);
- carry(group, Math.multiplyHigh(rows, x) + (low >>> 63));
-}
+    public void shift(int group, long rows, long x, long y) {
+        long low = rows * x;
+        add(group, low);
+        carry(group, Math.multiplyHigh(rows, x) + (low >>> 63));
+    }
 
-@Override
+    @Override
     public void merge(Accumulator other, int[] into) {
         var more = (IntegerSums) other;
         for (int group = 0; group < into.length; group++) {

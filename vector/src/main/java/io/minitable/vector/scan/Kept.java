@@ -1,5 +1,7 @@
 package io.minitable.vector.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.MinitableException;
 import io.minitable.sql.fragment.Drift;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The result of an earlier query, which can be brought to another watermark and other {@linkplain Shape parameters} by taking
@@ -43,15 +44,18 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
     abstract long sizeBytes(T kept);
 
     /** False for a result that only says that nothing can be kept. It is left as it is. */
-boolean isUsable(T kept) { return true; }
+    boolean isUsable(T kept) {
+        return true;
+    }
 
-Shape shape() {
+    Shape shape() {
         return shape;
     }
 
     /** It stays true during a refresh. */
     boolean hasResult() {
-        T kept = result; return kept != null && isUsable(kept);
+        T kept = result;
+        return kept != null && isUsable(kept);
     }
 
     /** Waits for a query that is computing the same, which is quicker than doing so too. */
@@ -90,14 +94,17 @@ Shape shape() {
         if (kept == null) {
             throw new Rescan(Rescan.Reason.NEW);
         }
-        if (!isUsable(kept)) { return kept; }
-ShardView.Changes changes =
+        if (!isUsable(kept)) {
+            return kept;
+        }
+        ShardView.Changes changes =
                 view.changesSince(requireNonNull(mark)).orElseThrow(() -> new Rescan(Rescan.Reason.HISTORY));
         Drift drift = Drift.between(shape, wanted);
         if (drift == null) {
             throw new Rescan(Rescan.Reason.PARAMETERS);
         }
-        List<Slice> crossing = CrossingRows.find(scan, drift.crossings(), List.of(shape.fragment(), wanted.fragment()), view);
+        List<Slice> crossing =
+                CrossingRows.find(scan, drift.crossings(), List.of(shape.fragment(), wanted.fragment()), view);
         try {
             refresh(kept, scan, new Move(shape.fragment(), wanted.fragment(), changes, crossing, drift), view);
         } catch (RuntimeException | Error halfDone) {

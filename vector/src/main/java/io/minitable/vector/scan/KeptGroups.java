@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /** The groups of an aggregate, before its {@code HAVING} and its top. */
 final class KeptGroups extends Kept<Groups> {
@@ -52,11 +51,15 @@ final class KeptGroups extends Kept<Groups> {
 
     /** States take all their new rows before they lose any, and are shifted to the parameters of the rows that they are given. */
     private static void apply(Groups groups, GroupLayout after, Scan scan, Move move) {
-        List<Slice> leaving = Stream.concat(move.changes().removed().stream(), move.crossing().stream()).toList();
-        long changedRows = Stream.concat(move.changes().added().stream(), leaving.stream()).mapToLong(Slice::maxRows).sum();
+        List<Slice> leaving = Stream.concat(move.changes().removed().stream(), move.crossing().stream())
+                .toList();
+        long changedRows = Stream.concat(move.changes().added().stream(), leaving.stream())
+                .mapToLong(Slice::maxRows)
+                .sum();
         // An index starts empty, and pays only if a group has many of the rows.
         long expectedRows = changedRows > 8L * groups.size() ? changedRows : 0;
-        Supplier<Scan.Worker<Aggregator>> old = Suppliers.memoize(() -> worker(scan, groups, groups.layout(), expectedRows));
+        Supplier<Scan.Worker<Aggregator>> old =
+                Suppliers.memoize(() -> worker(scan, groups, groups.layout(), expectedRows));
         List<List<BigDecimal>> shifts = move.drift().shifts();
 
         move.changes().added().forEach(slice -> old.get().run(slice, Condition.ALWAYS));
@@ -77,7 +80,10 @@ final class KeptGroups extends Kept<Groups> {
     private static Scan.Worker<Aggregator> worker(Scan scan, Groups groups, GroupLayout layout, long expectedRows) {
         var compiler = new Compiler(true);
         Scan.Worker<Aggregator> worker = scan.worker(
-                compiler, layout.fragment().filter(), layout.fragment().steps(), new Aggregator(compiler, groups, layout, expectedRows));
+                compiler,
+                layout.fragment().filter(),
+                layout.fragment().steps(),
+                new Aggregator(compiler, groups, layout, expectedRows));
         worker.chargeOnlyGrowth();
         return worker;
     }

@@ -1,12 +1,14 @@
 package io.minitable.vector.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Shape;
-import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.ShardView;
@@ -25,7 +27,6 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The rows of a top list, or of a short listing. The result is empty for a list that is too long to keep, or whose spare rows
@@ -45,7 +46,8 @@ final class KeptRows extends Kept<Optional<Shortlist>> {
 
     KeptRows(Shape shape) {
         super(shape);
-        this.top = Objects.requireNonNullElse(shape.fragment().top(), new Fragment.Top(List.of(), List.of(), Long.MAX_VALUE));
+        this.top = Objects.requireNonNullElse(
+                shape.fragment().top(), new Fragment.Top(List.of(), List.of(), Long.MAX_VALUE));
         long count = Math.min(top.count(), MAX_ROWS);
         this.capacity = count + count / 4 + (top.partition().isEmpty() ? 32 : 4);
         this.firstKey = shape.fragment().outputs().size();
@@ -56,16 +58,20 @@ final class KeptRows extends Kept<Optional<Shortlist>> {
         Comparator<CopiedRow> partitioning = (_, _) -> 0;
         Comparator<CopiedRow> order = partitioning;
         for (Variable result : top.partition()) {
-            partitioning = partitioning.thenComparing(CopiedRow.orderOf(Columns.resultPosition(result), new SortKey(result, false, false)));
+            partitioning = partitioning.thenComparing(
+                    CopiedRow.orderOf(Columns.resultPosition(result), new SortKey(result, false, false)));
         }
         for (int key = 0; key < top.order().size(); key++) {
-            order = order.thenComparing(CopiedRow.orderOf(firstKey + key, top.order().get(key)));
+            order = order.thenComparing(
+                    CopiedRow.orderOf(firstKey + key, top.order().get(key)));
         }
         var list = new Shortlist(partitioning, order, top.count(), capacity);
         try {
             list.add(first(scan, new RowQuery(fragment), view.slices(), null));
         } catch (Rescan | MinitableException failure) {
-            if (failure instanceof MinitableException error && !error.state().isDataException() && !error.is(SqlState.OUT_OF_MEMORY)) {
+            if (failure instanceof MinitableException error
+                    && !error.state().isDataException()
+                    && !error.is(SqlState.OUT_OF_MEMORY)) {
                 throw failure;
             }
             return Optional.empty();
@@ -77,14 +83,17 @@ final class KeptRows extends Kept<Optional<Shortlist>> {
     void refresh(Optional<Shortlist> kept, Scan scan, Move move, ShardView view) {
         Shortlist list = kept.orElseThrow();
         List<Slice> crossing = without(move.crossing(), move.changes().added());
-        List<Slice> leaving = Stream.concat(move.changes().removed().stream(), crossing.stream()).toList();
-        List<Slice> entering = Stream.concat(move.changes().added().stream(), crossing.stream()).toList();
+        List<Slice> leaving = Stream.concat(move.changes().removed().stream(), crossing.stream())
+                .toList();
+        List<Slice> entering = Stream.concat(move.changes().added().stream(), crossing.stream())
+                .toList();
         scan.finishing(() -> {
             if (!leaving.isEmpty()) {
                 list.remove(among(list, scan, new RowQuery(move.from()), leaving));
             }
             if (!entering.isEmpty()) {
-                list.add(first(scan, new RowQuery(move.to()), entering, top.partition().isEmpty() ? list.onlyBar() : null));
+                list.add(first(
+                        scan, new RowQuery(move.to()), entering, top.partition().isEmpty() ? list.onlyBar() : null));
             }
         });
         if (!list.suffices() || list.sizeBytes() > 4 * MAX_BYTES) {
@@ -98,9 +107,11 @@ final class KeptRows extends Kept<Optional<Shortlist>> {
     }
 
     @Override
-long sizeBytes(Optional<Shortlist> kept) { return kept.map(Shortlist::sizeBytes).orElse(0L); }
+    long sizeBytes(Optional<Shortlist> kept) {
+        return kept.map(Shortlist::sizeBytes).orElse(0L);
+    }
 
-private static List<Slice> without(List<Slice> slices, List<Slice> others) {
+    private static List<Slice> without(List<Slice> slices, List<Slice> others) {
         Map<Block, Slice> byBlock = others.stream().collect(Collectors.toMap(Slice::block, slice -> slice));
         return slices.stream()
                 .map(slice -> new Slice(slice.block(), slice.maxRows(), () -> {
@@ -117,9 +128,11 @@ private static List<Slice> without(List<Slice> slices, List<Slice> others) {
 
     /** Those of some rows that may be in a list. Only the hashes of the others are read. */
     private Collection<CopiedRow> among(Shortlist list, Scan scan, RowQuery query, List<Slice> slices) {
-        ValueSet hashes = ValueSet.of(list.rows().mapToLong(row -> (Long) requireNonNull(row.cells().getLast())));
+        ValueSet hashes = ValueSet.of(
+                list.rows().mapToLong(row -> (Long) requireNonNull(row.cells().getLast())));
         var copies = new Copies(scan, query);
-        query.listed(scan, slices, new Membership(new ColumnValues(Columns.HASH), false, hashes), Long.MAX_VALUE).forEachRemaining(copies);
+        query.listed(scan, slices, new Membership(new ColumnValues(Columns.HASH), false, hashes), Long.MAX_VALUE)
+                .forEachRemaining(copies);
         return copies.rows;
     }
 
@@ -144,7 +157,9 @@ private static List<Slice> without(List<Slice> slices, List<Slice> others) {
 
         Copies(Scan scan, RowQuery query) {
             this.scan = scan;
-            this.cells = Stream.of(query.whole().outputs(), query.orderKeys(), List.<Scalar>of(Columns.HASH)).flatMap(List::stream).toList();
+            this.cells = Stream.of(query.whole().outputs(), query.orderKeys(), List.<Scalar>of(Columns.HASH))
+                    .flatMap(List::stream)
+                    .toList();
         }
 
         @Override

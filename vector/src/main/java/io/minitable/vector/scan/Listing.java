@@ -2,7 +2,6 @@ package io.minitable.vector.scan;
 
 import com.google.common.collect.AbstractIterator;
 import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.tree.Scalar;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Slice;
 import java.util.ArrayDeque;
@@ -12,7 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a fragment that has neither groups nor an order, found block by block as they are read. */
-final class Listing extends AbstractIterator<Frame> { private final Condition only;
+final class Listing extends AbstractIterator<Frame> {
+    private final Condition only;
     private final Iterator<Slice> slices;
     private final Collector found = new Collector();
     private final Scan.Worker<Collector> worker;
@@ -58,7 +58,7 @@ final class Listing extends AbstractIterator<Frame> { private final Condition on
             if (!slices.hasNext()) {
                 return endOfData();
             }
-            reading = worker.run(slices.next(), Condition.ALWAYS);
+            reading = worker.run(slices.next(), only);
         }
         Frame frame = found.frames.remove();
         long[] wanted = frame.detach();

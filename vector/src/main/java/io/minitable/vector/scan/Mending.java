@@ -1,16 +1,15 @@
 package io.minitable.vector.scan;
 
+import com.google.common.base.Preconditions;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
-import io.minitable.sql.rewrite.Affine;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
-import java.util.List;import com.google.common.base.Preconditions;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Computes anew the states that a removal has left in doubt, such as a maximum whose runners-up are all gone.
@@ -20,9 +19,11 @@ import static java.util.Objects.requireNonNull;
  * as there are, or that has the group's earliest time and begins where the window does. The last strip has every row.
  */
 final class Mending {
-    /** The first strip is this share of the window, and each is {@link #GROWTH} times the last, up to the widest. */ private static final int FIRST_SHARE = 1024;
+    /** The first strip is this share of the window, and each is {@link #GROWTH} times the last, up to the widest. */
+    private static final int FIRST_SHARE = 1024;
 
- private static final int WIDEST_SHARE = 16; private static final int GROWTH = 4;
+    private static final int WIDEST_SHARE = 16;
+    private static final int GROWTH = 4;
 
     private Mending() {}
 
@@ -43,9 +44,15 @@ final class Mending {
             }
             for (int share = FIRST_SHARE; share >= WIDEST_SHARE; share /= GROWTH) {
                 long width = bounds.getMax() / share - bounds.getMin() / share;
-                read(groups, scan, scan.within(slices, time, ValueSet.comparing("<=", bounds.getMin() + width)),
+                read(
+                        groups,
+                        scan,
+                        scan.within(slices, time, ValueSet.comparing("<=", bounds.getMin() + width)),
                         extremeOf(time, PartialAggregate.Function.MIN));
-                read(groups, scan, scan.within(slices, time, ValueSet.comparing(">=", bounds.getMax() - width)),
+                read(
+                        groups,
+                        scan,
+                        scan.within(slices, time, ValueSet.comparing(">=", bounds.getMax() - width)),
                         extremeOf(time, PartialAggregate.Function.MAX));
             }
         }
@@ -54,13 +61,12 @@ final class Mending {
     }
 
     private static Predicate<PartialAggregate> extremeOf(Variable time, PartialAggregate.Function function) {
-        return aggregate -> {
-            Affine value = aggregate.function() == function ? Affine.of(aggregate.arguments().getFirst()) : null;
-            return value != null && time.equals(value.base()) && value.slope().signum() > 0;
-        };
+        return aggregate ->
+                aggregate.function() == function && aggregate.arguments().equals(List.of(time));
     }
 
-    private static void read(Groups groups, Scan scan, List<Slice> strip, Predicate<PartialAggregate> isDecidedByAnyRow) {
+    private static void read(
+            Groups groups, Scan scan, List<Slice> strip, Predicate<PartialAggregate> isDecidedByAnyRow) {
         if (groups.hasDoubts()) {
             List<ValueSet> keys = groups.keysInDoubt();
             Groups found = scan.run(

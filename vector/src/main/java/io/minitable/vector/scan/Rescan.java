@@ -1,7 +1,5 @@
 package io.minitable.vector.scan;
 
-import static java.util.Objects.requireNonNull;
-
 /** A kept result cannot be brought up to date quickly and exactly, so the query is scanned. */
 public final class Rescan extends RuntimeException {
     /** These label a metric. */

@@ -1,18 +1,19 @@
 package io.minitable.vector.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Slice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** Finds the rows of a fragment that has no groups. */
 record RowQuery(Fragment whole) {
@@ -29,12 +30,16 @@ record RowQuery(Fragment whole) {
 
     List<Scalar> orderKeys() {
         Fragment.Top top = whole.top();
-        return top == null ? List.of() : top.order().stream().map(key -> meaning(key.value())).toList();
+        return top == null
+                ? List.of()
+                : top.order().stream().map(key -> meaning(key.value())).toList();
     }
 
     /** An expression of the results, as one of the rows. */
     private Scalar meaning(Scalar scalar) {
-        return Trees.replace(scalar, part -> part instanceof Variable result ? whole.outputs().get(Columns.resultPosition(result)) : part);
+        return Trees.replace(
+                scalar,
+                part -> part instanceof Variable result ? whole.outputs().get(Columns.resultPosition(result)) : part);
     }
 
     private Fragment rows() {
@@ -63,6 +68,7 @@ record RowQuery(Fragment whole) {
         if (top.partition().isEmpty()) {
             inOrder.sort(Comparator.comparingLong(slice -> shared.bestRank(slice.block())));
         }
-        return scan.run(rows(), inOrder, (compiler, rows) -> new TopRows(compiler, shared, rows), TopRows::merge).winners();
+        return scan.run(rows(), inOrder, (compiler, rows) -> new TopRows(compiler, shared, rows), TopRows::merge)
+                .winners();
     }
 }

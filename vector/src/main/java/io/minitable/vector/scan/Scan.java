@@ -1,23 +1,23 @@
 package io.minitable.vector.scan;
 
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
-import io.minitable.sql.fragment.PartialAggregate;
-import io.minitable.sql.fragment.ValueCounts;
-import io.minitable.sql.rewrite.Trees;
-import io.minitable.vector.block.ShardView;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.engine.query.Requester;
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.Step;
+import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
+import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -34,9 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class Scan {
     private static final Duration GRACE = Duration.ofSeconds(1);
 
-private final ScanPool pool;
+    private final ScanPool pool;
     private final TimeIndexes indexes;
-    private final LongAdder spentNanos = new LongAdder(); private final LongAdder rowsTaken = new LongAdder();
+    private final LongAdder spentNanos = new LongAdder();
+    private final LongAdder rowsTaken = new LongAdder();
     private final Requester requester;
     private final Deriver deriver;
     private final MemoryBudget.Account memory;
@@ -63,23 +64,38 @@ private final ScanPool pool;
         return spentNanos.sum();
     }
 
-    long rowsTaken() { return rowsTaken.sum(); }
+    long rowsTaken() {
+        return rowsTaken.sum();
+    }
 
-TimeIndexes indexes() { return indexes; }
+    TimeIndexes indexes() {
+        return indexes;
+    }
 
-/** Notes that the query holds more memory, or less, and stops it if it is cancelled. */
-void charge(long bytes) { checkpoint.run(); memory.add(bytes); }
+    /** Notes that the query holds more memory, or less, and stops it if it is cancelled. */
+    void charge(long bytes) {
+        checkpoint.run();
+        memory.add(bytes);
+    }
 
-/** Does brief work that would lose a kept result if it stopped halfway. A cancel waits a second for it. */
-void finishing(Runnable work) {
- Runnable strict = checkpoint;
- strict.run();
- long endNanos = System.nanoTime() + GRACE.toNanos();
- checkpoint = () -> { if (System.nanoTime() - endNanos > 0) { strict.run(); } };
- try { deriver.finishing(GRACE, work); } finally { checkpoint = strict; }
-}
+    /** Does brief work that would lose a kept result if it stopped halfway. A cancel waits a second for it. */
+    void finishing(Runnable work) {
+        Runnable strict = checkpoint;
+        strict.run();
+        long endNanos = System.nanoTime() + GRACE.toNanos();
+        checkpoint = () -> {
+            if (System.nanoTime() - endNanos > 0) {
+                strict.run();
+            }
+        };
+        try {
+            deriver.finishing(GRACE, work);
+        } finally {
+            checkpoint = strict;
+        }
+    }
 
-/** Makes the sink of one thread. */
+    /** Makes the sink of one thread. */
     interface Sinks<S extends Sink> {
         S make(Compiler compiler, long expectedRows);
     }
@@ -90,7 +106,8 @@ void finishing(Runnable work) {
         private final S sink;
         private final Pipeline pipeline;
         private Condition window = Condition.ALWAYS;
-        private long accountedBytes; private boolean readsBlocks;
+        private long accountedBytes;
+        private boolean readsBlocks;
 
         private Worker(Compiler compiler, List<Scalar> filter, List<Step> steps, S sink) {
             this.compiler = compiler;
@@ -99,9 +116,11 @@ void finishing(Runnable work) {
         }
 
         /** For a sink whose present memory is counted elsewhere. */
-void chargeOnlyGrowth() { accountedBytes = sink.sizeBytes(); }
+        void chargeOnlyGrowth() {
+            accountedBytes = sink.sizeBytes();
+        }
 
-S sink() {
+        S sink() {
             return sink;
         }
 
@@ -115,7 +134,8 @@ S sink() {
         @Nullable
         Source run(Slice slice, Condition only) {
             checkpoint.run();
-            readsBlocks = true; return pipeline.run(slice, only);
+            readsBlocks = true;
+            return pipeline.run(slice, only);
         }
 
         void run(Frame frame) {
@@ -126,7 +146,10 @@ S sink() {
         @Override
         public boolean accept(Selection rows) {
             Frame frame = rows.frame();
-            if (readsBlocks) { rowsTaken.add(rows.count()); } frame.setAccountant(this::account);
+            if (readsBlocks) {
+                rowsTaken.add(rows.count());
+            }
+            frame.setAccountant(this::account);
             boolean holds = sink.accept(rows);
             frame.setAccountant(null);
             account();
@@ -158,45 +181,62 @@ S sink() {
     /** The slices whose blocks' bounds leave room for a row that passes a fragment's filter. */
     static List<Slice> notRuledOut(Fragment fragment, List<Slice> slices) {
         Condition filter = bounds(fragment);
- return slices.stream().filter(slice -> filter.mayKeep(slice.block())).toList(); }
+        return slices.stream().filter(slice -> filter.mayKeep(slice.block())).toList();
+    }
 
-/** A condition that {@linkplain Condition#mayKeep tells} the blocks whose bounds rule out a fragment's filter. */
-static Condition bounds(Fragment fragment) {
- Window window = Window.of(fragment.filter());
- return new Condition.All(Trees.append(new Compiler(true).conditions().all(window.rest(), true), window.condition()).reversed());
-}
+    /** A condition that {@linkplain Condition#mayKeep tells} the blocks whose bounds rule out a fragment's filter. */
+    static Condition bounds(Fragment fragment) {
+        Window window = Window.of(fragment.filter());
+        return new Condition.All(
+                Trees.append(new Compiler(true).conditions().all(window.rest(), true), window.condition())
+                        .reversed());
+    }
 
-static long maxRows(List<Slice> slices) { return slices.stream().mapToLong(Slice::maxRows).sum(); }
+    static long maxRows(List<Slice> slices) {
+        return slices.stream().mapToLong(Slice::maxRows).sum();
+    }
 
-/** The first block's dictionaries are adopted, and the last blocks should keep nobody waiting. */
-static List<Slice> largestFirst(List<Slice> slices) {
- return slices.stream().sorted(Comparator.comparing(slice -> slice.maxRows() < Block.MAX_ROWS / 4)).toList();
-}
+    /** The first block's dictionaries are adopted, and the last blocks should keep nobody waiting. */
+    static List<Slice> largestFirst(List<Slice> slices) {
+        return slices.stream()
+                .sorted(Comparator.comparing(slice -> slice.maxRows() < Block.MAX_ROWS / 4))
+                .toList();
+    }
 
-/** The rows that have one of some values in a stored column. */
-List<Slice> within(List<Slice> slices, Variable column, ValueSet values) {
- Condition bounds = indexes.condition(column, 0, values);
- return slices.stream().filter(slice -> bounds.mayKeep(slice.block()))
-   .map(slice -> new Slice(slice.block(), slice.maxRows(), () -> {
-       var frame = new Frame(deriver.source(slice.block()), slice.block(), slice.rows());
-       var rows = new Selection();
-       frame.attach(rows);
-       indexes.condition(column, 0, values).keep(rows);
-       return frame.detach();
-   })).toList();
-}
+    /** The rows that have one of some values in a stored column. */
+    List<Slice> within(List<Slice> slices, Variable column, ValueSet values) {
+        Condition bounds = indexes.condition(column, 0, values);
+        return slices.stream()
+                .filter(slice -> bounds.mayKeep(slice.block()))
+                .map(slice -> new Slice(slice.block(), slice.maxRows(), () -> {
+                    var frame = new Frame(deriver.source(slice.block()), slice.block(), slice.rows());
+                    var rows = new Selection();
+                    frame.attach(rows);
+                    indexes.condition(column, 0, values).keep(rows);
+                    return frame.detach();
+                }))
+                .toList();
+    }
 
-/** All the groups of a fragment. */
-Groups aggregate(Fragment fragment, ShardView view, WideCodes wideCodes) {
- var layout = new GroupLayout(fragment);
- List<StringPool> pools = fragment.results().stream().map(_ -> new StringPool()).toList();
- try {
-  return run(fragment, largestFirst(view.slices()), (compiler, rows) -> new Aggregator(compiler, new Groups(layout, pools, wideCodes), layout, rows), Aggregator::merge).groups();
- } catch (MinitableException failure) {
-  boolean countsValues = fragment.aggregates().stream().anyMatch(aggregate -> aggregate.function() == PartialAggregate.Function.VALUE_COUNTS);
-  throw countsValues && failure.is(SqlState.OUT_OF_MEMORY) ? ValueCounts.tooLarge() : failure;
- }
-}
+    /** All the groups of a fragment. */
+    Groups aggregate(Fragment fragment, ShardView view, WideCodes wideCodes) {
+        var layout = new GroupLayout(fragment);
+        List<StringPool> pools =
+                fragment.results().stream().map(_ -> new StringPool()).toList();
+        try {
+            return run(
+                            fragment,
+                            largestFirst(view.slices()),
+                            (compiler, rows) ->
+                                    new Aggregator(compiler, new Groups(layout, pools, wideCodes), layout, rows),
+                            Aggregator::merge)
+                    .groups();
+        } catch (MinitableException failure) {
+            boolean countsValues = fragment.aggregates().stream()
+                    .anyMatch(aggregate -> aggregate.function() == PartialAggregate.Function.VALUE_COUNTS);
+            throw countsValues && failure.is(SqlState.OUT_OF_MEMORY) ? ValueCounts.tooLarge() : failure;
+        }
+    }
 
     /** Puts the rows that pass a fragment's filter and steps into sinks, in parallel, and merges those into one. */
     <S extends Sink> S run(Fragment fragment, List<Slice> slices, Sinks<S> sinks, BiConsumer<S, S> merger) {
@@ -207,11 +247,7 @@ Groups aggregate(Fragment fragment, ShardView view, WideCodes wideCodes) {
         boolean indexed = time != null && indexes.pay(units, time, window.times());
         Supplier<Worker<S>> workers = () -> {
             var compiler = new Compiler(true);
-            Worker<S> worker = worker(
-                    compiler,
-                    window.rest(),
-                    fragment.steps(),
-                    sinks.make(compiler, rows));
+            Worker<S> worker = worker(compiler, window.rest(), fragment.steps(), sinks.make(compiler, rows));
             worker.window = indexed ? indexes.condition(requireNonNull(time), 0, window.times()) : window.condition();
             return worker;
         };
@@ -236,12 +272,29 @@ Groups aggregate(Fragment fragment, ShardView view, WideCodes wideCodes) {
      */
     Iterator<RowBatch> write(List<Frame> frames, List<? extends Scalar> outputs, boolean related) {
         Queue<RowBatch> written = new ConcurrentLinkedQueue<>();
-        consume(frames, related, frame -> new Pieces(frame, outputs).forEachRemaining(piece -> { charge(piece.getCells().size()); written.add(piece); }));
- return Iterators.consumingIterator(written.iterator()); }
+        consume(
+                frames,
+                related,
+                frame -> new Pieces(frame, outputs).forEachRemaining(piece -> {
+                    charge(piece.getCells().size());
+                    written.add(piece);
+                }));
+        return Iterators.consumingIterator(written.iterator());
+    }
 
-/** Has each frame read for the last time, in parallel unless they are related. */
-void consume(List<Frame> frames, boolean related, Consumer<Frame> reader) {
- Consumer<Frame> last = frame -> { reader.accept(frame); frame.dropColumns(); if (!related) { frame.source().release(); } };
- if (related) { frames.forEach(last); } else { pool.run(requester, frames, last, () -> last); }
-}
+    /** Has each frame read for the last time, in parallel unless they are related. */
+    void consume(List<Frame> frames, boolean related, Consumer<Frame> reader) {
+        Consumer<Frame> last = frame -> {
+            reader.accept(frame);
+            frame.dropColumns();
+            if (!related) {
+                frame.source().release();
+            }
+        };
+        if (related) {
+            frames.forEach(last);
+        } else {
+            pool.run(requester, frames, last, () -> last);
+        }
+    }
 }

@@ -1,39 +1,29 @@
 package io.minitable.vector.scan;
 
-import com.google.common.collect.Lists;
-import io.minitable.protocol.RowBatch;
-import io.minitable.sql.fragment.Shape;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.AtomicLongMap;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.query.Requester;
+import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.Subscription;
-import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.fragment.PartialAggregate;
-import io.minitable.sql.fragment.Step;
-import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.sql.fragment.Shape;
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;import com.google.common.util.concurrent.AtomicLongMap;
-import java.util.Map;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /** Runs the fragments of a sample server's queries. Any thread may use it. */
 public final class ScanExecutor {
     private final ScanPool pool;
     private final MemoryBudget memory;
-    private final GroupCache cache; private final AtomicLongMap<Rescan.Reason> scans = AtomicLongMap.create();
+    private final GroupCache cache;
+    private final AtomicLongMap<Rescan.Reason> scans = AtomicLongMap.create();
 
     /** {@code workBytes} is for the queries that are running, and {@code reuseBytes} for the groups of earlier ones. */
     public ScanExecutor(ScanPool pool, long workBytes, long reuseBytes) {
@@ -47,9 +37,11 @@ public final class ScanExecutor {
     }
 
     /** How many queries that would have used a kept result were scanned for this reason. */
-public long scans(Rescan.Reason reason) { return scans.get(reason); }
+    public long scans(Rescan.Reason reason) {
+        return scans.get(reason);
+    }
 
-public long reuseBytes() {
+    public long reuseBytes() {
         return cache.sizeBytes();
     }
 
@@ -80,7 +72,8 @@ public long reuseBytes() {
         private final ShardView view;
         private final Runnable checkpoint;
         private final MemoryBudget.Account account = memory.new Account();
-        private final Scan scan; private boolean isScanned;
+        private final Scan scan;
+        private boolean isScanned;
 
         private Query(ShardView view, Deriver deriver, Requester requester, Runnable checkpoint) {
             this.view = view;
@@ -94,7 +87,9 @@ public long reuseBytes() {
          */
         public Results run(Fragment fragment) {
             check(fragment);
-            return fragment.aggregated() ? results(fragment, scan.aggregate(fragment, view, cache.wideCodes()), false) : list(fragment);
+            return fragment.aggregated()
+                    ? results(fragment, scan.aggregate(fragment, view, cache.wideCodes()), false)
+                    : list(fragment);
         }
 
         /**
@@ -109,35 +104,52 @@ public long reuseBytes() {
         /** As above, for a gateway that may want only what has changed. */
         public Results runWithReuse(Fragment fragment, long queryBytes, Subscription subscription) {
             check(fragment);
-Shape shape = Shape.of(fragment);
-GroupCache.Entry claim = cache.claim(shape, view);
-claim.kept().lock(checkpoint);
-try {
- isScanned = false;
- return switch (claim.kept()) {
-  case KeptGroups kept -> results(fragment, kept.get(scan, shape, view, this::noteScan), subscription);
-  case KeptRows kept -> kept.get(scan, shape, view, this::noteScan).map(rows -> results(fragment, rows)).orElseGet(() -> { account.close(); return list(fragment); });
- };
-} finally { claim.weigh(queryBytes, scan.spentNanos()); claim.kept().unlock(); } }
+            Shape shape = Shape.of(fragment);
+            GroupCache.Entry claim = cache.claim(shape, view);
+            claim.kept().lock(checkpoint);
+            try {
+                isScanned = false;
+                return switch (claim.kept()) {
+                    case KeptGroups kept ->
+                        results(fragment, kept.get(scan, shape, view, this::noteScan), subscription);
+                    case KeptRows kept ->
+                        kept.get(scan, shape, view, this::noteScan)
+                                .map(rows -> results(fragment, rows))
+                                .orElseGet(() -> {
+                                    account.close();
+                                    return list(fragment);
+                                });
+                };
+            } finally {
+                claim.weigh(queryBytes, scan.spentNanos());
+                claim.kept().unlock();
+            }
+        }
 
-private void noteScan(Rescan.Reason reason) { isScanned = true; scans.incrementAndGet(reason); }
+        private void noteScan(Rescan.Reason reason) {
+            isScanned = true;
+            scans.incrementAndGet(reason);
+        }
 
-private Results results(Fragment fragment, Shortlist rows) {
- List<Frame> frames = Lists.partition(rows.winners(), Block.MAX_ROWS).stream().map(CopiedRow::frameOf).toList();
- return new Results(fragment.results(), scan.write(frames, fragment.results(), false), !isScanned);
-}
+        private Results results(Fragment fragment, Shortlist rows) {
+            List<Frame> frames = Lists.partition(rows.winners(), Block.MAX_ROWS).stream()
+                    .map(CopiedRow::frameOf)
+                    .toList();
+            return new Results(fragment.results(), scan.write(frames, fragment.results(), false), !isScanned);
+        }
 
-private Results results(Fragment fragment, Groups groups, Subscription subscription) {
- if (ChangedGroups.areWanted(subscription, groups)) {
-   var changes = new ChangedGroups(fragment, groups, account, checkpoint);
-   return new Results(fragment.results(), changes.since(subscription.getKnown()), !isScanned);
- }
- return results(fragment, groups, !isScanned);
-}
+        private Results results(Fragment fragment, Groups groups, Subscription subscription) {
+            if (ChangedGroups.areWanted(subscription, groups)) {
+                var changes = new ChangedGroups(fragment, groups, account, checkpoint);
+                return new Results(fragment.results(), changes.since(subscription.getKnown()), !isScanned);
+            }
+            return results(fragment, groups, !isScanned);
+        }
 
-/** The time that its threads have spent on blocks. */
-public long spentNanos() { return scan.spentNanos(); }
-
+        /** The time that its threads have spent on blocks. */
+        public long spentNanos() {
+            return scan.spentNanos();
+        }
 
         /**
          * Does work that runs a fragment. If that runs short of memory, it is done again in its turn with the reserve. If the
@@ -159,9 +171,11 @@ public long spentNanos() { return scan.spentNanos(); }
         }
 
         /** The rows that have passed its filters, in all its passes over blocks. */
- long rowsTaken() { return scan.rowsTaken(); }
+        long rowsTaken() {
+            return scan.rowsTaken();
+        }
 
-private static void check(Fragment fragment) {
+        private static void check(Fragment fragment) {
             if (fragment.scalars().stream().anyMatch(Scalars::isVolatile)) {
                 throw new Unsupported("volatile");
             }
@@ -191,11 +205,13 @@ private static void check(Fragment fragment) {
 
         private Results list(Fragment whole) {
             var query = new RowQuery(whole);
-long count = whole.top() == null ? Long.MAX_VALUE : whole.top().count();
-Iterator<RowBatch> pieces = query.isRanked()
- ? scan.write(query.ranked(scan, view.slices(), count, null), whole.outputs(), query.repeatsRows())
- : Iterators.concat(Iterators.transform(query.listed(scan, view.slices(), Condition.ALWAYS, count), frame -> new Pieces(frame, whole.outputs())));
-return new Results(whole.results(), pieces, false);
+            long count = whole.top() == null ? Long.MAX_VALUE : whole.top().count();
+            Iterator<RowBatch> pieces = query.isRanked()
+                    ? scan.write(query.ranked(scan, view.slices(), count, null), whole.outputs(), query.repeatsRows())
+                    : Iterators.concat(Iterators.transform(
+                            query.listed(scan, view.slices(), Condition.ALWAYS, count),
+                            frame -> new Pieces(frame, whole.outputs())));
+            return new Results(whole.results(), pieces, false);
         }
 
         @Override

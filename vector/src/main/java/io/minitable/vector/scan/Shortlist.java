@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The first rows of each partition of a list, and some spare ones that move up when those are removed.
@@ -70,13 +69,18 @@ final class Shortlist {
     /** Ignores the rows that it does not have. */
     void remove(Collection<CopiedRow> rows) {
         Multiset<CopiedRow> gone = HashMultiset.create(rows);
-        rows.stream().map(partitions::get).filter(Objects::nonNull).distinct().forEach(partition -> partition.rows.removeIf(gone::remove));
+        rows.stream()
+                .map(partitions::get)
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(partition -> partition.rows.removeIf(gone::remove));
         partitions.values().removeIf(partition -> partition.rows.isEmpty() && partition.bar == null);
     }
 
     /** Whether it knows the wanted rows of every partition. */
     boolean suffices() {
-        return partitions.values().stream().allMatch(partition -> partition.bar == null || partition.rows.size() >= count);
+        return partitions.values().stream()
+                .allMatch(partition -> partition.bar == null || partition.rows.size() >= count);
     }
 
     /** The bar of a list that has no partitions. */
@@ -90,11 +94,17 @@ final class Shortlist {
     }
 
     List<CopiedRow> winners() {
-        return partitions.values().stream().flatMap(partition -> partition.rows.stream().limit(count)).toList();
+        return partitions.values().stream()
+                .flatMap(partition -> partition.rows.stream().limit(count))
+                .toList();
     }
 
     /** A partition's key and its bar may be rows that it no longer has. */
     long sizeBytes() {
-        return rows().mapToLong(CopiedRow::sizeBytes).sum() + 2 * partitions.keySet().stream().mapToLong(CopiedRow::sizeBytes).sum();
+        return rows().mapToLong(CopiedRow::sizeBytes).sum()
+                + 2
+                        * partitions.keySet().stream()
+                                .mapToLong(CopiedRow::sizeBytes)
+                                .sum();
     }
 }

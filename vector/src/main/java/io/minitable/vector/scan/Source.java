@@ -1,9 +1,26 @@
 package io.minitable.vector.scan;
 
 import io.minitable.sql.tree.Scalar;
+import io.minitable.vector.block.BlockColumn;
+import java.util.function.Function;
 
 /** Numbered rows with columns: a block, or what a step made of one. One thread uses it at a time. */
 public interface Source {
+    /** Of so many rows, whose columns never fail and are made whole. */
+    static Source of(int rowCount, Function<Scalar, BlockColumn> columns) {
+        return new Source() {
+            @Override
+            public int rowCount() {
+                return rowCount;
+            }
+
+            @Override
+            public Computed column(Scalar expression, long[] rows) {
+                return Computed.of(columns.apply(expression));
+            }
+        };
+    }
+
     int rowCount();
 
     /**

@@ -14,12 +14,17 @@ final class TimeIndex {
     private static final int DIGIT_BITS = 12;
     private static final int BUCKETS = 1 << DIGIT_BITS;
 
-    private final long period; private final long min; private final long max;
+    private final long period;
+    private final long min;
+    private final long max;
     private final int shift;
     private final char[] starts;
     private final char[] rows;
 
-    TimeIndex(IntegerColumn times, long period) { this.period = period; min = period == 0 ? times.min() : 0; max = period == 0 ? times .max() : period - 1;
+    TimeIndex(IntegerColumn times, long period) {
+        this.period = period;
+        min = period == 0 ? times.min() : 0;
+        max = period == 0 ? times.max() : period - 1;
         shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(max - min) - 2 * DIGIT_BITS);
         long[] entries = new long[times.rowCount()];
         times.read(0, entries.length, entries);
@@ -50,9 +55,11 @@ final class TimeIndex {
         return starts;
     }
 
-    private long reduced(long time) { return period == 0 ? time : Math.floorMod(time, period); }
+    private long reduced(long time) {
+        return period == 0 ? time : Math.floorMod(time, period);
+    }
 
-private long leadingBits(long time) {
+    private long leadingBits(long time) {
         return (time - min) >>> shift;
     }
 
@@ -76,7 +83,8 @@ private long leadingBits(long time) {
     }
 
     /** A bitmap of the rows with one of some times, and perhaps those that are NULL. It may be null for none. */
-    long @Nullable [] rowsOf(IntegerColumn times, ValueSet set) { ValueSet wanted = set.within(min, max);
+    long @Nullable [] rowsOf(IntegerColumn times, ValueSet set) {
+        ValueSet wanted = set.within(min, max);
         int most = 0;
         for (int run = 0; run < wanted.runs(); run++) {
             most += starts[(int) (leadingBits(wanted.last(run)) >>> DIGIT_BITS) + 1]
@@ -99,7 +107,10 @@ private long leadingBits(long time) {
         }
         long[] bitmap = known == null ? Bitmaps.none(rows.length) : known;
         // Rows that share their leading bits with an end may lie on either side of it.
-        while (shift > 0 && first > min && from < to && leadingBits(reduced(times.get(rows[from]))) == leadingBits(first)) {
+        while (shift > 0
+                && first > min
+                && from < to
+                && leadingBits(reduced(times.get(rows[from]))) == leadingBits(first)) {
             flipIfBetween(times, rows[from++], first, last, bitmap);
         }
         while (shift > 0

@@ -1,8 +1,8 @@
 package io.minitable.vector.scan;
 
-import io.minitable.sql.tree.Scalar;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.IntegerColumn;
@@ -59,34 +59,47 @@ final class TimeIndexes {
     }
 
     /** Whether every block has the expression as a column of whole numbers. */
-static boolean canIndex(Scalar value) { return Frame.isStored(value) && Domain.of(value) == Domain.INTEGER && !Limits.isWide(value.type()); }
+    static boolean canIndex(Scalar value) {
+        return Frame.isStored(value) && Domain.of(value) == Domain.INTEGER && !Limits.isWide(value.type());
+    }
 
-/** Keeps the rows of a block whose time is in a set. With a period other than 0, the set has times modulo that. */
-Condition condition(Variable column, long period, ValueSet set) {
- Expression times = new ColumnValues(column);
- var scanned = new Membership(period == 0 ? times : new Division.Remainder(times, period), false, set);
- return new Condition() {
-  @Override
-  public boolean mayKeep(Block block) { return !set.isEmpty() && scanned.mayKeep(block); }
+    /** Keeps the rows of a block whose time is in a set. With a period other than 0, the set has times modulo that. */
+    Condition condition(Variable column, long period, ValueSet set) {
+        Expression times = new ColumnValues(column);
+        var scanned = new Membership(period == 0 ? times : new Division.Remainder(times, period), false, set);
+        return new Condition() {
+            @Override
+            public boolean mayKeep(Block block) {
+                return !set.isEmpty() && scanned.mayKeep(block);
+            }
 
-  @Override
-  public void keep(Selection rows) {
-   Block block = rows.frame().block();
-   IntegerColumn stored = timesOf(block, column);
-   boolean isWorthIndex = period == 0 ? straddles(block, stored, set) : block.rowCount() >= MIN_ROWS && !set.hasAll(0, period - 1);
-TimeIndex index = isWorthIndex ? indexOf(new Place(block.id(), column, period), stored) : null;
-if (index == null) { scanned.keep(rows); } else { rows.keepAmong(index.rowsOf(stored, set)); rows.keepNulls(stored.nulls(), false); }
-  }
- };
-}
+            @Override
+            public void keep(Selection rows) {
+                Block block = rows.frame().block();
+                IntegerColumn stored = timesOf(block, column);
+                boolean isWorthIndex = period == 0
+                        ? straddles(block, stored, set)
+                        : block.rowCount() >= MIN_ROWS && !set.hasAll(0, period - 1);
+                TimeIndex index = isWorthIndex ? indexOf(new Place(block.id(), column, period), stored) : null;
+                if (index == null) {
+                    scanned.keep(rows);
+                } else {
+                    rows.keepAmong(index.rowsOf(stored, set));
+                    rows.keepNulls(stored.nulls(), false);
+                }
+            }
+        };
+    }
 
-/** Null if there is no room. Making an index costs many scans of its block, so none is made only to push out another. */
-private @Nullable TimeIndex indexOf(Place place, IntegerColumn times) {
- TimeIndex known = indexes.getIfPresent(place);
- return known != null || sizeBytes() > maxBytes - maxBytes / 16 ? known : indexes.get(place, _ -> new TimeIndex(times, place.period));
-}
+    /** Null if there is no room. Making an index costs many scans of its block, so none is made only to push out another. */
+    private @Nullable TimeIndex indexOf(Place place, IntegerColumn times) {
+        TimeIndex known = indexes.getIfPresent(place);
+        return known != null || sizeBytes() > maxBytes - maxBytes / 16
+                ? known
+                : indexes.get(place, _ -> new TimeIndex(times, place.period));
+    }
 
-long sizeBytes() {
+    long sizeBytes() {
         return indexes.policy().eviction().orElseThrow().weightedSize().orElse(0);
     }
 }

@@ -66,9 +66,11 @@ final class TopRows implements Sink {
         }
 
         /** Turns away the rows whose first key, a whole number, comes after this. */
-void endAt(long worst) { threshold.set(order.getFirst().descending() ? ~worst : worst); }
+        void endAt(long worst) {
+            threshold.set(order.getFirst().descending() ? ~worst : worst);
+        }
 
-private @Nullable IntegerColumn leadingColumn(Block block) {
+        private @Nullable IntegerColumn leadingColumn(Block block) {
             return order.getFirst().value() instanceof Variable variable
                             && Frame.isStored(variable)
                             && Frame.stored(block, variable) instanceof IntegerColumn numbers

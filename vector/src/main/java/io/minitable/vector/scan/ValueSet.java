@@ -2,12 +2,12 @@ package io.minitable.vector.scan;
 
 import com.google.common.math.LongMath;
 import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.rewrite.Affine;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import io.minitable.sql.function.Comparisons;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -52,33 +52,44 @@ final class ValueSet {
     }
 
     /** Whether a {@link Affine.Span} can name the values of an expression. */
-static boolean canSpan(Scalar value) { return Numbers.isNumber(value.type()) || TimeCompiler.isTime(value.type()); }
+    static boolean canSpan(Scalar value) {
+        return Numbers.isNumber(value.type()) || TimeCompiler.isTime(value.type());
+    }
 
-/** The numbers by which an expression's values in a span are held. For floats it is their order, and NaN is endless. */
-static ValueSet of(Affine.Span span, Scalar value) {
- if (Domain.of(value) == Domain.FLOAT) {
-  double high = Math.nextUp(span.high().doubleValue());
-  return between(ValueCounts.code(Math.nextDown(span.low().doubleValue())), high == Double.POSITIVE_INFINITY ? Long.MAX_VALUE : ValueCounts.code(high));
- }
- return between(units(span.low(), value, RoundingMode.CEILING), units(span.high(), value, RoundingMode.FLOOR));
-}
+    /** The numbers by which an expression's values in a span are held. For floats it is their order, and NaN is endless. */
+    static ValueSet of(Affine.Span span, Scalar value) {
+        if (Domain.of(value) == Domain.FLOAT) {
+            double high = Math.nextUp(span.high().doubleValue());
+            return between(
+                    ValueCounts.code(Math.nextDown(span.low().doubleValue())),
+                    high == Double.POSITIVE_INFINITY ? Long.MAX_VALUE : ValueCounts.code(high));
+        }
+        return between(units(span.low(), value, RoundingMode.CEILING), units(span.high(), value, RoundingMode.FLOOR));
+    }
 
-private static long units(BigDecimal number, Scalar value, RoundingMode rounding) {
- BigDecimal units = number.scaleByPowerOfTen(value.type().scale());
- return units.max(BigDecimal.valueOf(Long.MIN_VALUE)).min(BigDecimal.valueOf(Long.MAX_VALUE)).setScale(0, rounding).longValue();
-}
+    private static long units(BigDecimal number, Scalar value, RoundingMode rounding) {
+        BigDecimal units = number.scaleByPowerOfTen(value.type().scale());
+        return units.max(BigDecimal.valueOf(Long.MIN_VALUE))
+                .min(BigDecimal.valueOf(Long.MAX_VALUE))
+                .setScale(0, rounding)
+                .longValue();
+    }
 
-/** What is left of the values of one run over multiples of a period. */
-ValueSet modulo(long period) {
- if (isEmpty() || LongMath.saturatedSubtract(last(0), first(0)) >= period - 1) { return isEmpty() ? NONE : between(0, period - 1); }
- long first = Math.floorMod(first(0), period);
- long last = Math.floorMod(last(0), period);
- return first <= last ? between(first, last) : between(0, last).union(between(first, period - 1));
-}
+    /** What is left of the values of one run over multiples of a period. */
+    ValueSet modulo(long period) {
+        if (isEmpty() || LongMath.saturatedSubtract(last(0), first(0)) >= period - 1) {
+            return isEmpty() ? NONE : between(0, period - 1);
+        }
+        long first = Math.floorMod(first(0), period);
+        long last = Math.floorMod(last(0), period);
+        return first <= last ? between(first, last) : between(0, last).union(between(first, period - 1));
+    }
 
-ValueSet union(ValueSet other) { return complement().intersection(other.complement()).complement(); }
+    ValueSet union(ValueSet other) {
+        return complement().intersection(other.complement()).complement();
+    }
 
-int runs() {
+    int runs() {
         return ends.length / 2;
     }
 

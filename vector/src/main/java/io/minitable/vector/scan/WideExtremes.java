@@ -52,8 +52,10 @@ final class WideExtremes implements Accumulator {
 
     @Override
     public boolean settle(int group, long remainingRows) {
-        if (remainingRows == 0) { holders[group] = 0; }
-return remainingRows == 0 || holders[group] > 0;
+        if (remainingRows == 0) {
+            holders[group] = 0;
+        }
+        return remainingRows == 0 || holders[group] > 0;
     }
 
     @Override

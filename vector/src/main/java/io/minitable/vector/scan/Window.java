@@ -3,14 +3,13 @@ package io.minitable.vector.scan;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.rewrite.Affine;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Scalar;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The range of times that a fragment's filter allows in one column. It also follows from conditions on what is computed
@@ -46,10 +45,13 @@ record Window(@Nullable Variable column, ValueSet times, List<Scalar> rest) {
 
     /** A range of a time that holds all the rows which meet a comparison, and perhaps more. */
     private static @Nullable Restriction implied(Scalar condition) {
-        if (!(condition instanceof Call call) || !Comparisons.isComparison(call.name()) || call.name().equals("<>")) {
+        if (!(condition instanceof Call call)
+                || !Comparisons.isComparison(call.name())
+                || call.name().equals("<>")) {
             return null;
         }
-        Affine difference = Affine.difference(call.arguments().getFirst(), call.arguments().getLast());
+        Affine difference =
+                Affine.difference(call.arguments().getFirst(), call.arguments().getLast());
         if (difference == null || difference.base() == null) {
             return null;
         }

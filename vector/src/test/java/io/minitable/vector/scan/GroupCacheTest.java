@@ -1,9 +1,9 @@
 package io.minitable.vector.scan;
 
-import io.minitable.sql.fragment.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Shape;
 import io.minitable.sql.function.Scalars;
 import io.minitable.vector.block.ShardView;
 import java.util.List;

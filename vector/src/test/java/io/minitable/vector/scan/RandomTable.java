@@ -1,13 +1,13 @@
 package io.minitable.vector.scan;
 
-import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.plan.FirstRead;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.Micros;
 import io.minitable.core.TableSchema;
 import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.plan.FirstRead;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.TestShard;
@@ -68,9 +68,11 @@ final class RandomTable {
         this.maxWildness = maxWildness;
     }
 
-    static Fragment fragmentOf(String sql) { return FirstRead.of(sql, SCHEMA); }
+    static Fragment fragmentOf(String sql) {
+        return FirstRead.of(sql, SCHEMA);
+    }
 
-static Variable column(String name) {
+    static Variable column(String name) {
         int position = SCHEMA.positionOf(name);
         return Columns.stored(
                 position, SqlType.of(SCHEMA.columns().get(position).type()));

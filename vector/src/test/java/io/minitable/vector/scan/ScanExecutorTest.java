@@ -49,7 +49,8 @@ class ScanExecutorTest {
     private final ScanExecutor executor = new ScanExecutor(pool, 1 << 20, 64 << 20);
     private final AtomicInteger blocksRead = new AtomicInteger();
     private Runnable checkpoint = () -> {};
-    private boolean reuses = true; private boolean reused;
+    private boolean reuses = true;
+    private boolean reused;
 
     @AfterEach
     void close() {
@@ -218,7 +219,8 @@ class ScanExecutorTest {
     }
 
     @Test
-    void aListingStopsAtItsLimit() { reuses = false;
+    void aListingStopsAtItsLimit() {
+        reuses = false;
         putMany(2, 100);
         var rows = new Fragment(List.of(), List.of(), List.of(ID), false, List.of(), List.of(), null);
         assertThat(run(rows.withTop(new Fragment.Top(List.of(), List.of(), 130))))
@@ -288,16 +290,17 @@ class ScanExecutorTest {
             }
         };
         checkpoint = cancelling;
-assertFails(total(Function.COUNT, X), "57014");
-assertThat(blocksRead).hasValueLessThan(10);
-checkpoint = () -> {};
-assertThat(value(total(Function.COUNT, X))).isEqualTo(4000L);
+        assertFails(total(Function.COUNT, X), "57014");
+        assertThat(blocksRead).hasValueLessThan(10);
+        checkpoint = () -> {};
+        assertThat(value(total(Function.COUNT, X))).isEqualTo(4000L);
 
-shard.delete(LongStream.range(0, 40).mapToObj(block -> Key.of(block * 100)).toList());
-checkpoint = cancelling;
-assertFails(total(Function.COUNT, X), "57014");
-checkpoint = () -> {};
-assertThat(value(total(Function.COUNT, X))).isEqualTo(3960L);
-assertThat(blocksRead).hasValue(0);
+        shard.delete(
+                LongStream.range(0, 40).mapToObj(block -> Key.of(block * 100)).toList());
+        checkpoint = cancelling;
+        assertFails(total(Function.COUNT, X), "57014");
+        checkpoint = () -> {};
+        assertThat(value(total(Function.COUNT, X))).isEqualTo(3960L);
+        assertThat(blocksRead).hasValue(0);
     }
 }

@@ -101,10 +101,17 @@ final class Twin implements AutoCloseable {
         try (ScanExecutor.Query query = executor.open(view, NO_DERIVER, Requester.UNKNOWN, () -> {})) {
             Results results = reuse ? query.runWithReuse(fragment, 0) : query.run(fragment);
             reused = results.reused();
-            return rowsOf(fragment, results); } }
+            return rowsOf(fragment, results);
+        }
+    }
 
-static List<List<Object>> rowsOf(Fragment fragment, Results results) {
-List<Object[]> rows = new ArrayList<>(); do { rows.addAll(RowBatches.rows(results.next(4096))); } while (results.hasMore()); return sorted(fragment, rows); }
+    static List<List<Object>> rowsOf(Fragment fragment, Results results) {
+        List<Object[]> rows = new ArrayList<>();
+        do {
+            rows.addAll(RowBatches.rows(results.next(4096)));
+        } while (results.hasMore());
+        return sorted(fragment, rows);
+    }
 
     void check(Fragment fragment, boolean reuse) {
         assertSame(fragment, actual(fragment, reuse), expected(fragment));
