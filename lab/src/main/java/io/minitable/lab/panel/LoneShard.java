@@ -5,12 +5,14 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.core.Settings;
+import io.minitable.protocol.FetchPageRequest;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.protocol.StoredRow;
+import io.minitable.protocol.Subscription;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sample.query.QueryService;
@@ -21,6 +23,7 @@ import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -103,8 +106,8 @@ final class LoneShard implements AutoCloseable {
         return store.rowCount();
     }
 
-    /** The answer to a query whose result fits in one page. */
-    RowBatch ask(PartialQuery query, long watermark, boolean reuse) {
+    /** The pages of the answer to a query. */
+    List<RowBatch> ask(PartialQuery query, Subscription subscription, long watermark, boolean reuse) {
         var request = SampleQueryRequest.newBuilder()
                 .setQueryId(++queries)
                 .setRate(Rate.WHOLE.toString())
@@ -112,11 +115,26 @@ final class LoneShard implements AutoCloseable {
                 .setWatermark(watermark)
                 .setColumnCount(ChurningPages.SCHEMA.columns().size())
                 .setQuery(query)
+                .setSubscription(subscription)
                 .setNoReuse(!reuse)
                 .build();
         QueryPage page = world.await(process.rpc()
                 .call(process.self().getAddress(), QueryMethods.SAMPLE_QUERY, request, Duration.ofMinutes(1)));
-        return page.getRows();
+        List<RowBatch> pages = new ArrayList<>(List.of(page.getRows()));
+        while (page.getMore()) {
+            var next = FetchPageRequest.newBuilder()
+                    .setQueryId(queries)
+                    .setPage(pages.size())
+                    .build();
+            page = world.await(process.rpc()
+                    .call(
+                            process.self().getAddress(),
+                            QueryMethods.SAMPLE_PAGING.fetch(),
+                            next,
+                            Duration.ofMinutes(1)));
+            pages.add(page.getRows());
+        }
+        return pages;
     }
 
     @Override

@@ -7,7 +7,7 @@ import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.engine.Folders;
 import io.minitable.protocol.PartialQuery;
-import io.minitable.protocol.RowBatch;
+import io.minitable.query.gather.StandingResults;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragments;
@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -124,11 +123,21 @@ public final class PanelBenchmark implements Callable<Integer> {
 
     private void ask(Panel panel, LoneGateway gateway, LoneShard shard, @Nullable ClickHouse peer, long now) {
         Plan plan = gateway.plan(panel.sqlAt(now));
-        BiFunction<String, Function<PartialQuery, RowBatch>, List<String>> answer = (way, asking) -> gateway.finish(
-                plan, measure(panel.name() + way, PanelBenchmark::ownCpuMicros, () -> LoneGateway.fetch(plan, asking)));
-        List<String> scanned = answer.apply("reuse off", query -> shard.ask(query, now, false));
-        check(panel, scanned, answer.apply("new", query -> shard.ask(disguised(query, now), now, true)));
-        check(panel, scanned, answer.apply("repeated", query -> shard.ask(query, now, true)));
+        BiFunction<String, LoneGateway.Shard, List<String>> answer = (way, asking) -> {
+            StandingResults results = way.equals("repeated") ? gateway.kept() : LoneGateway.newResults();
+            return gateway.finish(
+                    plan,
+                    measure(
+                            panel.name() + way,
+                            PanelBenchmark::ownCpuMicros,
+                            () -> LoneGateway.fetch(plan, results, asking)));
+        };
+        List<String> scanned = answer.apply("reuse off", (query, known) -> shard.ask(query, known, now, false));
+        check(
+                panel,
+                scanned,
+                answer.apply("new", (query, known) -> shard.ask(disguised(query, now), known, now, true)));
+        check(panel, scanned, answer.apply("repeated", (query, known) -> shard.ask(query, known, now, true)));
         if (peer != null) {
             // Leaves out what its background merges took since the last statement.
             peer.ask("SELECT 1");

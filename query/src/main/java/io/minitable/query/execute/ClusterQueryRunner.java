@@ -16,6 +16,7 @@ import io.minitable.query.fetch.SourceReader;
 import io.minitable.query.fetch.Spools;
 import io.minitable.query.fetch.TailFetcher;
 import io.minitable.query.gather.Rounds;
+import io.minitable.query.gather.StandingResults;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
@@ -46,6 +47,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final Engines engines;
     private final WatermarkReader watermarks;
     private final SampleFetcher samples;
+    private final StandingResults standing;
     private final SourceReader source;
     private final PlanReader plans;
     private final long maxDimensionRows;
@@ -66,6 +68,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         this.twoRoundRows = settings.orZero().count("gateway.two_round_rows", Rounds.DEFAULT_FEW_ROWS);
         Spools spools = engines.spools();
         this.samples = new SampleFetcher(environment.rpc(), spools, meters);
+        this.standing = new StandingResults(environment.memory(), settings, meters);
         this.source = new SourceReader(environment, cluster, client, spools);
         this.plans = new PlanReader(engines, settings, meters);
         this.maxDimensionRows = settings.orZero().count("gateway.dimension_rows", 3_000_000);
@@ -261,7 +264,7 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     private Feed fetchSample(Read.Partial read, SampleView view, Cancellation cancellation) {
         Fragment folded = constants.fold(read.fragment(), query -> rowOf(query, cancellation));
-        return new Rounds(twoRoundRows, engines.spools().memory(), round -> samples.fetch(round, view, cancellation))
+        return new Rounds(twoRoundRows, standing, samples.shards(view, cancellation))
                 .fetch(
                         read.with(folded),
                         view.reading().approximateRows(read.table().id(), requireNonNull(read.rate())));

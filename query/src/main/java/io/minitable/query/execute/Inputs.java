@@ -13,6 +13,7 @@ import io.minitable.rpc.memory.Use;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.emit.EngineValues;
 import io.minitable.sql.type.SqlType;
+import io.minitable.vector.page.Page;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Iterator;
@@ -103,7 +104,7 @@ final class Inputs implements AutoCloseable {
                 heldCells += cellsOf(chunk);
                 heldBytes += chunk instanceof Feed.Chunk.Encoded(RowBatch batch)
                         ? batch.getSerializedSize() + (long) Integer.BYTES * batch.getRowCount()
-                        : cellsOf(chunk) * HEAP_BYTES_FOR_A_CELL;
+                        : chunk instanceof Feed.Chunk.Columnar ? 0 : cellsOf(chunk) * HEAP_BYTES_FOR_A_CELL;
             }
         }
         return true;
@@ -124,6 +125,8 @@ final class Inputs implements AutoCloseable {
             case Feed.Chunk.Encoded(RowBatch batch) ->
                 (long) batch.getRowCount() * Math.max(1, batch.getTypesCount())
                         + batch.getSerializedSize() / BYTES_IN_A_CELL;
+            case Feed.Chunk.Columnar(Page page) ->
+                (long) page.liveCount() * Math.max(1, page.columns().size());
             case Feed.Chunk.Decoded(List<SqlType> types, var rows) ->
                 (long) rows.size() * Math.max(1, types.size())
                         + rows.stream().mapToLong(Rows::heapBytesOf).sum() / BYTES_IN_A_CELL;
@@ -181,6 +184,7 @@ final class Inputs implements AutoCloseable {
     static RowBatch encoded(Feed.Chunk chunk) {
         return switch (chunk) {
             case Feed.Chunk.Encoded(RowBatch batch) -> batch;
+            case Feed.Chunk.Columnar columns -> columns.batch();
             case Feed.Chunk.Decoded(List<SqlType> types, var rows) ->
                 RowBatches.of(
                         types.stream().map(DuckDbSql::type).toList(),

@@ -23,7 +23,7 @@ final class FanOut implements Feed {
     private final Executor threads;
     private final int maxWidth;
     private int width;
-    private int part = -1;
+
     private @Nullable Feed current;
 
     /** Starts {@code width} parts at once, and doubles that with each one that is used up, as far as {@code maxWidth}. */
@@ -58,9 +58,11 @@ final class FanOut implements Feed {
         }
     }
 
-    /** Blocks until the parts that were started are complete. */
-    void awaitStarted() {
-        started.forEach(statement::await);
+    /** Blocks until the parts that were started are complete, and gives them up. */
+    List<Feed> takeStarted() {
+        List<Feed> feeds = started.stream().map(statement::await).toList();
+        started.clear();
+        return feeds;
     }
 
     @Override
@@ -82,13 +84,7 @@ final class FanOut implements Feed {
             }
             current = statement.await(started.element());
             CompletableFuture<Feed> _ = started.remove();
-            part++;
         }
-    }
-
-    @Override
-    public int part() {
-        return part;
     }
 
     private void stopParts() {
@@ -97,7 +93,9 @@ final class FanOut implements Feed {
 
     @Override
     public void close() {
-        stopParts();
+        if (current != null || !started.isEmpty()) {
+            stopParts();
+        }
         started.forEach(part -> {
             CompletableFuture<Void> _ = part.thenAcceptAsync(Feed::close, Thread::startVirtualThread);
         });

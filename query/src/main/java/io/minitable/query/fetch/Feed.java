@@ -1,11 +1,14 @@
 package io.minitable.query.fetch;
 
+import com.google.common.collect.Lists;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
+import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.type.SqlType;
+import io.minitable.vector.page.Page;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -50,6 +53,28 @@ public interface Feed extends AutoCloseable {
         }
 
         record Decoded(List<SqlType> types, List<@Nullable Object[]> rows) implements Chunk {}
+
+        /** Its arrays are only lent: they must not be written, nor read once the feed is closed. */
+        record Columnar(Page page) implements Chunk {
+            @Override
+            public List<@Nullable Object[]> rows() {
+                return Lists.newArrayList(page.rows());
+            }
+
+            @Override
+            public Iterator<@Nullable Object[]> iterator() {
+                return page.rows();
+            }
+
+            @Override
+            public int rowCount() {
+                return page.liveCount();
+            }
+
+            public RowBatch batch() {
+                return RowBatches.of(page.types().stream().map(DuckDbSql::type).toList(), page::rows);
+            }
+        }
     }
 
     static Feed of(Chunk only) {
@@ -70,6 +95,11 @@ public interface Feed extends AutoCloseable {
                     }
                 }
                 return null;
+            }
+
+            @Override
+            public int part() {
+                return feeds.size() - left.size();
             }
 
             @Override

@@ -1,5 +1,6 @@
 package io.minitable.query.fetch;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.micrometer.core.instrument.Counter;
@@ -10,6 +11,7 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
+import io.minitable.protocol.Subscription;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.Rpc;
@@ -32,7 +34,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,20 +95,26 @@ public final class SampleFetcher {
 
     /** Blocks until every shard has answered in full. */
     public Feed fetch(Read.Partial read, SampleView view, Cancellation cancellation) {
-        return view.work().awaiting(() -> askShards(read, view, cancellation));
+        return shards(view, cancellation).rowsOf(read);
     }
 
-    private Feed askShards(Read.Partial read, SampleView view, Cancellation cancellation) {
-        List<SampleView.Part> parts = SampleView.parts(
-                view.reading().catalog(), read.table().id(), read.ranges().getFirst());
+    public Shards shards(SampleView view, Cancellation cancellation) {
+        return new ClusterShards(this, view, cancellation);
+    }
+
+    /** See {@link Shards#ask}. */
+    List<Feed> ask(
+            Read.Partial read, Map<Integer, Subscription> subscriptions, SampleView view, Cancellation cancellation) {
+        List<SampleView.Part> parts = view.partsOf(read);
         PartialQuery query = Fragments.encode(read.fragment());
         int rotation =
                 new SplittableRandom(Objects.hash(String.valueOf(read.rate()), FragmentHashes.family(query))).nextInt();
-        List<ShardRead> reads = IntStream.range(0, parts.size())
-                .mapToObj(i -> new ShardRead(read, query, view, parts.get(i), rotation + i))
+        List<ShardRead> reads = subscriptions.keySet().stream()
+                .map(i -> new ShardRead(
+                        read, query, requireNonNull(subscriptions.get(i)), view, parts.get(i), rotation + i))
                 .toList();
         if (reads.size() == 1) {
-            return reads.getFirst().run(cancellation);
+            return List.of(reads.getFirst().run(cancellation));
         }
         var shards = new FanOut(
                 reads.stream()
@@ -118,8 +125,7 @@ public final class SampleFetcher {
                 cancellation,
                 areAnsweredAtOnce(reads, cancellation) ? Runnable::run : Thread::startVirtualThread);
         try {
-            shards.awaitStarted();
-            return shards;
+            return shards.takeStarted();
         } catch (RuntimeException failure) {
             shards.close();
             throw failure;
@@ -157,6 +163,7 @@ public final class SampleFetcher {
     private final class ShardRead {
         private final Read.Partial read;
         private final PartialQuery query;
+        private final Subscription subscription;
         private final SampleView view;
         private final SampleView.Part part;
 
@@ -167,9 +174,16 @@ public final class SampleFetcher {
         /** The question to the next replica whether it keeps the result. That one stays untried, and a failure means only no. */
         private @Nullable RemoteQuery lookUp;
 
-        ShardRead(Read.Partial read, PartialQuery query, SampleView view, SampleView.Part part, int rotation) {
+        ShardRead(
+                Read.Partial read,
+                PartialQuery query,
+                Subscription subscription,
+                SampleView view,
+                SampleView.Part part,
+                int rotation) {
             this.read = read;
             this.query = query;
+            this.subscription = subscription;
             this.view = view;
             this.part = part;
 
@@ -234,6 +248,7 @@ public final class SampleFetcher {
                     .setWatermark(view.watermark())
                     .setColumnCount(read.table().schema().columns().size())
                     .setQuery(query)
+                    .setSubscription(subscription)
                     .setUser(view.requester().user())
                     .setSession(view.requester().session())
                     .setIsSuspect(mayBuild && view.work().isSuspect().get())

@@ -7,6 +7,7 @@ import io.minitable.protocol.ShardDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.sql.plan.Read;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,6 +28,10 @@ public record SampleView(
         Runnable requireFresh) {
     /** The part of a key range that one shard holds. */
     public record Part(ShardDescriptor shard, KeyRange keys) {}
+
+    List<Part> partsOf(Read.Partial read) {
+        return parts(reading.catalog(), read.table().id(), read.ranges().getFirst());
+    }
 
     /** The shards that serve these keys, in key order. Fails with 57P03 unless they hold each key exactly once. */
     public static List<Part> parts(Catalog catalog, long tableId, KeyRange keys) {

@@ -4,11 +4,11 @@ import io.minitable.query.gather.Round.Group;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The groups that a query may use, each with all its parts. {@code areAll} says that there are no others. */
-record Chosen(List<Group> groups, boolean areAll) {
+/** The groups that a query may use, each with all its parts. {@code areOfFew} says that one round has brought all the groups. */
+record Chosen(List<Group> groups, boolean areOfFew) {
     /** Some of a round's groups. */
     Chosen(List<Group> groups, Round among) {
-        this(groups, among.isWhole() && groups.size() == among.groups().size());
+        this(groups, among.isWhole());
     }
 
     List<@Nullable Object[]> rows() {

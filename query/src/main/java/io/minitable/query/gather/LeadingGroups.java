@@ -99,8 +99,12 @@ final class LeadingGroups {
 
     /** The groups that may be used, or nothing if all the groups have to be fetched. Each shard first names so many. */
     Optional<Chosen> find(int leaderCount) {
-        var leaders = new Bounds(new Round(fragment.withTop(top(leaderCount)), shards), Double.NaN);
+        var leaders = new Bounds(new Round(opening(leaderCount), shards), Double.NaN);
         return completed(leaders).or(() -> aboveShare(leaders).flatMap(this::completed));
+    }
+
+    Fragment opening(int leaderCount) {
+        return fragment.withTop(top(leaderCount));
     }
 
     private Top top(int count) {

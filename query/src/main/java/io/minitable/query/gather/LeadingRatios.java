@@ -22,18 +22,22 @@ import java.util.function.Function;
  * The floor is what keeps out the many tiny groups with extreme quotients.
  */
 record LeadingRatios(Fragment fragment, Rank.Ratio rank, Gathering.Leaders wanted, Function<Fragment, Feed> shards) {
-    /** The groups that may be used, or nothing if all the groups have to be fetched. Each shard first names so many. */
-    Optional<Chosen> find(int leaderCount) {
+    Fragment opening(int leaderCount) {
         Scalar quotient = Scalars.call(
                 "/", column(rank.dividend()), Scalars.call("nullif", column(rank.divisor()), Numbers.real(0)));
         var top = new Top(List.of(), List.of(new SortKey(quotient, rank.isLargestFirst(), false)), leaderCount);
-        Round first = new Round(fragment.withHaving(floors(1)).withTop(top), shards);
+        return fragment.withHaving(floors(1)).withTop(top);
+    }
+
+    /** The groups that may be used, or nothing if all the groups have to be fetched. Each shard first names so many. */
+    Optional<Chosen> find(int leaderCount) {
+        Fragment opening = opening(leaderCount);
+        Round first = new Round(opening, shards);
         int shardCount = first.rowsByShard().size();
         if (!first.isCut() && !wanted.floors().isEmpty()) {
             // Few groups reach the floors on one shard alone. Those that reach them at all have a share of the first on
             // some.
-            first = new Round(
-                    fragment.withHaving(floors(shardCount).subList(0, 1)).withTop(top), shards);
+            first = new Round(opening.withHaving(floors(shardCount).subList(0, 1)), shards);
             if (!first.isCut() && isCount(wanted.floors().getFirst())) {
                 Round all = first;
                 return all.completed(all.groups()).map(groups -> new Chosen(groups, all));

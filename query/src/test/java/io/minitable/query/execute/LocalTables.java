@@ -22,7 +22,6 @@ import io.minitable.protocol.TailRow;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Spools;
-import io.minitable.query.gather.Rounds;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.TailRows;
 import io.minitable.rpc.cluster.Catalog;
@@ -54,7 +53,6 @@ import io.minitable.sql.type.SqlType;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -63,7 +61,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -87,6 +84,7 @@ final class LocalTables implements AutoCloseable {
     private Rate surveyRate = Rate.WHOLE;
     private Dimensions dimensions = Dimensions.NONE;
     private long maxSideBytes = Long.MAX_VALUE;
+    private @Nullable Function<Read.Partial, Feed> samples;
     private int maxRows = Integer.MAX_VALUE;
     private long rowsShipped;
 
@@ -191,6 +189,16 @@ final class LocalTables implements AutoCloseable {
                 asked.limitedColumns().stream()
                         .filter(_ -> knowsLimits)
                         .collect(toMap(column -> column, this::limits)));
+    }
+
+    /** Runs some queries whose partial reads are made elsewhere. */
+    <T> T readingFrom(Function<Read.Partial, Feed> reader, Supplier<T> queries) {
+        samples = reader;
+        try {
+            return queries.get();
+        } finally {
+            samples = null;
+        }
     }
 
     /** Runs some queries as a cluster does whose tablets have not been scanned in time. */
@@ -399,12 +407,16 @@ final class LocalTables implements AutoCloseable {
                                 .toList(),
                         rows));
             }
-            case Read.Partial partial ->
-                new Rounds(0, memory, round -> partial(round, parts)).fetch(partial, Long.MAX_VALUE);
+            case Read.Partial partial when samples != null -> samples.apply(partial);
+            case Read.Partial partial -> new RowShards(parts, round -> answers(round, parts)).fetch(partial, memory);
         };
     }
 
     private Feed partial(Read.Partial read, int parts) {
+        return Feed.of(answers(read, parts));
+    }
+
+    private List<Feed> answers(Read.Partial read, int parts) {
         List<@Nullable Object[]> rows = entries(read.table(), read.ranges(), read.rate())
                 .<@Nullable Object[]>map(
                         row -> Trees.append(row.getValue(), row.getKey().hash()).toArray())
@@ -414,7 +426,7 @@ final class LocalTables implements AutoCloseable {
                 .collect(joining());
         String sql = FragmentSql.select(
                 Fragments.decode(Fragments.encode(read.fragment())), "part AS t(" + columns + "_commit_ts, _hash)");
-        Queue<Feed.Chunk> chunks = new ArrayDeque<>();
+        List<Feed> answers = new ArrayList<>();
         for (int part = 0; part < parts; part++) {
             try (EngineSession session = engine.session()) {
                 session.load(
@@ -428,20 +440,10 @@ final class LocalTables implements AutoCloseable {
                 FragmentSql.loadSides(read.fragment(), session::load);
                 RowBatch batch = session.query(sql).nextBatch(Integer.MAX_VALUE);
                 rowsShipped += batch.getRowCount();
-                chunks.add(new Feed.Chunk.Encoded(batch));
+                answers.add(Feed.of(new Feed.Chunk.Encoded(batch)));
             }
         }
-        return new Feed() {
-            @Override
-            public @Nullable Chunk next() {
-                return chunks.poll();
-            }
-
-            @Override
-            public int part() {
-                return parts - chunks.size() - 1;
-            }
-        };
+        return answers;
     }
 
     private List<@Nullable Object[]> rows(Table.Stored table, List<KeyRange> ranges, @Nullable Rate rate) {

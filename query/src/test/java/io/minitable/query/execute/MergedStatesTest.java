@@ -85,12 +85,13 @@ class MergedStatesTest extends OnCrawlTables {
         long[] many = new long[7_000_000];
         Plan plan =
                 tables.prepare("SELECT count(DISTINCT host) FROM docs", "50%").plan(1L);
-        var rounds = new Rounds(0, new MemoryAccount(Runtime.getRuntime().maxMemory()), _ -> {
+        var shards = new RowShards(1, _ -> {
             throw new AssertionError(
                     ValueCounts.encode(many, false, many, 0, many.length).length + " bytes were encoded");
         });
 
-        assertThatThrownBy(() -> rounds.fetch((Read.Partial) plan.reads().getFirst(), many.length))
+        assertThatThrownBy(
+                        () -> shards.fetch((Read.Partial) plan.reads().getFirst(), new MemoryAccount(Long.MAX_VALUE)))
                 .isInstanceOf(Rounds.NoRoom.class);
     }
 

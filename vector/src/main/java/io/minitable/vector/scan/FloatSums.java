@@ -44,7 +44,7 @@ final class FloatSums implements Accumulator {
         double error = 0;
         for (int i = 0; i < count; i++) {
             double value = longBitsToDouble(values[i]);
-            error += errorOf(sum, value);
+            error += TwoSum.errorOf(sum, value);
             sum += value;
         }
         add(rows.only(), sum);
@@ -54,13 +54,7 @@ final class FloatSums implements Accumulator {
     private void add(int group, double value) {
         double sum = sums[2 * group];
         sums[2 * group] = sum + value;
-        sums[2 * group + 1] += errorOf(sum, value);
-    }
-
-    private static double errorOf(double a, double b) {
-        double sum = a + b;
-        double taken = sum - a;
-        return (a - (sum - taken)) + (b - taken);
+        sums[2 * group + 1] += TwoSum.errorOf(sum, value);
     }
 
     @Override
@@ -83,8 +77,7 @@ final class FloatSums implements Accumulator {
     }
 
     private double total(int group) {
-        double error = sums[2 * group + 1];
-        return sums[2 * group] + (Double.isFinite(error) ? error : 0);
+        return TwoSum.total(sums[2 * group], sums[2 * group + 1]);
     }
 
     @Override

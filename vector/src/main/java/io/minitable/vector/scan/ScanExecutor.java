@@ -171,7 +171,7 @@ public final class ScanExecutor {
         }
 
         /** The rows that have passed its filters, in all its passes over blocks. */
-        long rowsTaken() {
+        public long rowsTaken() {
             return scan.rowsTaken();
         }
 

@@ -57,6 +57,12 @@ public final class ShapeCache<V> {
             return value;
         }
 
+        public boolean isEvicted() {
+            synchronized (ShapeCache.this) {
+                return dropped;
+            }
+        }
+
         /** Notes its size, and what a query has spent on it. Every claim must be followed by this. */
         public void weigh(long valueBytes, long spentNanos) {
             synchronized (ShapeCache.this) {

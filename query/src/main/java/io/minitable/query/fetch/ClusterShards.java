@@ -1,0 +1,43 @@
+package io.minitable.query.fetch;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.minitable.core.KeyRange;
+import io.minitable.protocol.Subscription;
+import io.minitable.sql.plan.Read;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.locks.Lock;
+
+/** Shards on sample servers. */
+record ClusterShards(SampleFetcher fetcher, SampleView view, Cancellation cancellation) implements Shards {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
+    @Override
+    public long watermark() {
+        return view.watermark();
+    }
+
+    @Override
+    public List<KeyRange> partsOf(Read.Partial read) {
+        return view.partsOf(read).stream().map(SampleView.Part::keys).toList();
+    }
+
+    @Override
+    public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards) {
+        return view.work().awaiting(() -> fetcher.ask(read, shards, view, cancellation));
+    }
+
+    @Override
+    public void check() {
+        cancellation.check();
+    }
+
+    @Override
+    public void queueFor(Lock lock) {
+        while (!view.work().awaiting(() -> Uninterruptibles.tryLockUninterruptibly(lock, CHECK_INTERVAL))) {
+            cancellation.check();
+            view.requireFresh().run();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.minitable.query.gather;
+
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.protocol.RowBatch;
+import io.minitable.protocol.Subscription;
+import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.Shards;
+import io.minitable.sql.plan.Read;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** The shards' answers to one read, of which only the first chunk has been looked at. */
+final class Replies implements AutoCloseable {
+    private final Read.Partial read;
+    private final Shards shards;
+    private final NavigableMap<Integer, Reply> replies = new TreeMap<>();
+
+    /** {@code chunks} starts with the first again. */
+    record Reply(RowBatch first, Feed chunks) {
+        boolean isRows() {
+            return !first.hasChanges();
+        }
+
+        /** Whether it has everything, and not only changes. */
+        boolean isWhole() {
+            return isRows() || first.getChanges().getIsWhole();
+        }
+    }
+
+    Replies(Read.Partial read, Shards shards) {
+        this.read = read;
+        this.shards = shards;
+    }
+
+    /** Asks some shards, perhaps again. */
+    void ask(IntStream numbers, IntFunction<Subscription> subscriptions) {
+        NavigableMap<Integer, Subscription> asked = new TreeMap<>();
+        numbers.forEach(shard -> asked.put(shard, subscriptions.apply(shard)));
+        if (asked.isEmpty()) {
+            return;
+        }
+        asked.keySet().stream()
+                .map(replies::remove)
+                .filter(Objects::nonNull)
+                .forEach(earlier -> earlier.chunks.close());
+        List<Feed> feeds = shards.ask(read, asked);
+        try {
+            Iterator<Integer> senders = asked.keySet().iterator();
+            for (Feed feed : feeds) {
+                var first = (Feed.Chunk.Encoded) requireNonNull(feed.next());
+                replies.put(senders.next(), new Reply(first.batch(), Feed.of(List.of(Feed.of(first), feed))));
+            }
+        } catch (RuntimeException failure) {
+            feeds.forEach(Feed::close);
+            throw failure;
+        }
+    }
+
+    Reply of(int shard) {
+        return requireNonNull(replies.get(shard));
+    }
+
+    IntStream shardsWhose(Predicate<Reply> test) {
+        return IntStream.range(0, replies.size()).filter(shard -> test.test(of(shard)));
+    }
+
+    /** All the chunks, shard after shard. They are then the caller's to close. */
+    Feed handOver() {
+        Feed all = Feed.of(replies.values().stream().map(Reply::chunks).toList());
+        replies.clear();
+        return all;
+    }
+
+    @Override
+    public void close() {
+        handOver().close();
+    }
+}

@@ -1,0 +1,117 @@
+package io.minitable.query.gather;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.core.KeyRange;
+import io.minitable.core.Rate;
+import io.minitable.core.Settings;
+import io.minitable.query.fetch.Shards;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Shape;
+import io.minitable.sql.plan.Gathering;
+import io.minitable.sql.plan.Read;
+import io.minitable.vector.scan.ShapeCache;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's {@link StandingResult}s, within a bound on their memory. Any thread may use it. */
+public final class StandingResults {
+    /** Every shard's copy and the merged rows, with room to grow. */
+    private static final int BYTES_FOR_A_VALUE = 24;
+
+    private static final int BYTES_FOR_A_GROUP = 64;
+
+    /** So that a few large builds finish, instead of many running out of memory together. */
+    private final Semaphore largeBuilds = new Semaphore(2, true);
+
+    private final long maxBytes;
+    private final ShapeCache<StandingResult> cache;
+    private final MemoryAccount memory;
+    private final Map<Outcome, Counter> answers = new EnumMap<>(Outcome.class);
+
+    /** What a query has got of one shard. */
+    enum Outcome {
+        CHANGES,
+        WHOLE,
+        ROWS,
+        /** What another query fetched while this one waited. */
+        SHARED
+    }
+
+    /** What reads must have in common, beside their form. It only finds a result: the shards' versions decide what is still true. */
+    private record Scope(
+            long tableId,
+            @Nullable Rate rate,
+            List<KeyRange> keys,
+            @Nullable Gathering gathering,
+            Fragment.@Nullable Top top) {}
+
+    public StandingResults(MemoryAccount memory, Settings settings, MeterRegistry meters) {
+        this(
+                settings.orZero()
+                        .bytes("gateway.standing_memory", Runtime.getRuntime().maxMemory() / 5),
+                memory,
+                meters);
+    }
+
+    public StandingResults(long maxBytes, MemoryAccount memory, MeterRegistry meters) {
+        this.maxBytes = maxBytes;
+        this.cache = new ShapeCache<>(maxBytes);
+        this.memory = memory;
+        Gauge.builder("minitable.gateway.standing.bytes", cache::sizeBytes)
+                .description("Memory of the merged groups that are kept for repeated queries")
+                .register(meters);
+        FunctionCounter.builder("minitable.gateway.standing.evictions", cache, ShapeCache::evictions)
+                .description("Standing results that were dropped, for room or because nobody asked for them")
+                .register(meters);
+        for (Outcome outcome : Outcome.values()) {
+            answers.put(
+                    outcome,
+                    Counter.builder("minitable.gateway.standing.answers")
+                            .tag("as", outcome.name().toLowerCase(Locale.ROOT))
+                            .description(
+                                    "Shards' answers to aggregates: as changes, whole, as rows that are not kept, or shared with another query")
+                            .register(meters));
+        }
+    }
+
+    /** Waits until no other query is updating the result of a read's shape. */
+    Visit visit(Read.Partial read, Shards shards) {
+        var scope = new Scope(
+                read.table().id(),
+                read.rate(),
+                read.ranges(),
+                read.gathering(),
+                read.fragment().top());
+        return new Visit(this, cache.claim(scope, Shape.of(read.fragment()), StandingResult::new), read, shards);
+    }
+
+    /** A shard that has more groups than this could not be kept, and sends rows, which can be spooled. */
+    int maxGroups(Fragment fragment) {
+        return Ints.saturatedCast(maxBytes
+                / (BYTES_FOR_A_GROUP
+                        + (long) BYTES_FOR_A_VALUE * fragment.results().size()));
+    }
+
+    MemoryAccount memory() {
+        return memory;
+    }
+
+    Semaphore largeBuilds() {
+        return largeBuilds;
+    }
+
+    void count(Outcome outcome, int shardCount) {
+        requireNonNull(answers.get(outcome)).increment(shardCount);
+    }
+}

@@ -1,0 +1,270 @@
+package io.minitable.query.gather;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.minitable.core.KeyRange;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.GroupChanges;
+import io.minitable.protocol.Subscription;
+import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.Shards;
+import io.minitable.query.gather.Replies.Reply;
+import io.minitable.query.gather.StandingResult.Copy;
+import io.minitable.query.gather.StandingResult.Fetch;
+import io.minitable.query.gather.StandingResults.Outcome;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.vector.scan.ShapeCache;
+import io.minitable.vector.scan.Unsupported;
+import io.minitable.vector.standing.MergedGroups;
+import io.minitable.vector.standing.RowsAsChanges;
+import io.minitable.vector.standing.SummaryColumns;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query's turn at a {@link StandingResult}, in which it brings that to its own watermark and window.
+ *
+ * <p>Nothing is changed until every shard has answered, so a lost reply or a failed shard leaves the result as it was. A failure while
+ * the answers are merged drops it.
+ */
+final class Visit implements AutoCloseable {
+    private static final int MAX_ROWS_PAUSE = 64;
+
+    /** An update that needs this share of the spare memory is a large build. */
+    private static final int LARGE_SHARE = 16;
+
+    private static final Duration LARGE_BUILD_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
+    /** An expression's node, in the fragment and in its shape. */
+    private static final int TERM_BYTES = 200;
+
+    /** The objects of a column or of a shard's copy of it, without their arrays. */
+    private static final int COLUMN_BYTES = 150;
+
+    private final StandingResults owner;
+    private final ShapeCache<StandingResult>.Entry entry;
+    private final StandingResult result;
+    private final Read.Partial read;
+    private final Shards shards;
+    private final Claim growth;
+    private final long arrivalNanos = System.nanoTime();
+    private final long startNanos;
+    private final long startBytes;
+    private boolean isLargeBuild;
+
+    Visit(StandingResults owner, ShapeCache<StandingResult>.Entry entry, Read.Partial read, Shards shards) {
+        this.owner = owner;
+        this.entry = entry;
+        this.result = entry.value();
+        this.read = read;
+        this.shards = shards;
+        this.growth = owner.memory().claim(Use.SPARE);
+        if (!result.lock.tryLock()) {
+            shards.queueFor(result.lock);
+        }
+        this.startNanos = System.nanoTime();
+        this.startBytes = result.sizeBytes();
+    }
+
+    StandingResult result() {
+        return result;
+    }
+
+    /**
+     * The groups of a fragment without states, as one {@link Feed.Chunk.Columnar} that has them all. If a shard has more than so many, or
+     * there is no room, it gives each shard's plain rows instead, to which the fragment's {@code HAVING} and top apply.
+     */
+    Feed groups(Fragment fragment, int maxGroups) {
+        if (maxGroups == 0 || result.rowsPauseLeft > 0) {
+            result.rowsPauseLeft = Math.max(0, result.rowsPauseLeft - 1);
+            owner.count(Outcome.ROWS, shards.partsOf(read).size());
+            return shards.rowsOf(read.with(fragment));
+        }
+        try (var replies = new Replies(read.with(fragment), shards)) {
+            Copy copy = copyFor(fragment, () -> null);
+            if (isShared(copy, fragment)) {
+                return lend(copy);
+            }
+            askForChanges(replies, copy, maxGroups);
+            if (replies.shardsWhose(Reply::isRows).findAny().isEmpty()) {
+                merge(replies, copy, fragment);
+                result.rowsPause = 0;
+                return lend(copy);
+            }
+            replies.ask(replies.shardsWhose(reply -> !reply.isRows()), _ -> Subscription.getDefaultInstance());
+            turnToRows();
+            owner.count(Outcome.ROWS, copy.parts.size());
+            return replies.handOver();
+        } catch (Rounds.NoRoom _) {
+            turnToRows();
+            return groups(fragment, 0);
+        }
+    }
+
+    private void turnToRows() {
+        result.forgetGroups();
+        result.rowsPauseLeft = result.rowsPause;
+        result.rowsPause = Math.clamp(2L * result.rowsPause, 1, MAX_ROWS_PAUSE);
+    }
+
+    /** Updates the groups of a fragment with states. A shard that has more than so many sends those of the fragment's top. */
+    Copy summarized(Fragment fragment, int maxGroups, Supplier<SummaryColumns> summaries) {
+        Copy copy = copyFor(fragment, summaries);
+        if (isShared(copy, fragment)) {
+            return copy;
+        }
+        try (var replies = new Replies(read.with(fragment), shards)) {
+            askForChanges(replies, copy, maxGroups);
+            if (!replies.shardsWhose(Reply::isWhole).allMatch(copy.groups::canReplace)) {
+                replies.ask(
+                        replies.shardsWhose(reply -> !reply.isWhole()),
+                        _ -> Subscription.newBuilder().setMaxGroups(maxGroups).build());
+                result.forgetGroups();
+                copy = copyFor(fragment, summaries);
+            }
+            merge(replies, copy, fragment);
+            return copy;
+        }
+    }
+
+    Feed lend(Copy copy) {
+        return copy.loan.lend(copy.groups.page());
+    }
+
+    private Copy copyFor(Fragment fragment, Supplier<? extends @Nullable SummaryColumns> summaries) {
+        List<KeyRange> parts = shards.partsOf(read);
+        Copy copy = result.copy;
+        if (copy == null || !copy.parts.equals(parts)) {
+            result.forgetGroups();
+            try {
+                copy = new Copy(parts, fragment, summaries.get(), owner.memory());
+            } catch (Unsupported _) {
+                throw new Rounds.NoRoom(
+                        SqlState.LIMIT_EXCEEDED.error("groups with such keys cannot be merged in memory"));
+            }
+            result.copy = copy;
+        }
+        return copy;
+    }
+
+    private boolean isShared(Copy copy, Fragment fragment) {
+        Fetch latest = copy.latest;
+        boolean isShared = latest != null
+                && latest.endNanos() - arrivalNanos > 0
+                && latest.equals(new Fetch(read.table(), fragment, shards.watermark(), latest.endNanos()));
+        if (isShared) {
+            owner.count(Outcome.SHARED, copy.parts.size());
+        }
+        return isShared;
+    }
+
+    private static void askForChanges(Replies replies, Copy copy, int maxGroups) {
+        replies.ask(
+                IntStream.range(0, copy.parts.size()),
+                shard -> Subscription.newBuilder()
+                        .setKnown(copy.groups.versionOf(shard))
+                        .setMaxGroups(maxGroups)
+                        .build());
+    }
+
+    private void merge(Replies replies, Copy copy, Fragment fragment) {
+        boolean isMerged = false;
+        try {
+            for (int shard = 0; shard < copy.parts.size(); shard++) {
+                apply(replies.of(shard), shard, copy.groups, fragment);
+            }
+            if (copy.groups.hasChanges() && copy.loan.hasReaders()) {
+                long bytes = copy.groups.page().sizeBytes();
+                makeRoom(bytes);
+                copy.loan.disown(bytes);
+                copy.loan = new Loan(owner.memory());
+                copy.groups.detach();
+            }
+            copy.groups.settle(shards::check);
+            isMerged = true;
+        } finally {
+            if (!isMerged) {
+                result.forgetGroups();
+            }
+        }
+        copy.latest = replies.shardsWhose(Reply::isRows).findAny().isPresent()
+                ? null
+                : new Fetch(read.table(), fragment, shards.watermark(), System.nanoTime());
+    }
+
+    private void apply(Reply reply, int shard, MergedGroups groups, Fragment fragment) {
+        owner.count(reply.isRows() ? Outcome.ROWS : reply.isWhole() ? Outcome.WHOLE : Outcome.CHANGES, 1);
+        RowsAsChanges rows = reply.isRows() ? new RowsAsChanges(fragment) : null;
+        for (Feed.Chunk chunk = reply.chunks().next();
+                chunk != null;
+                chunk = reply.chunks().next()) {
+            GroupChanges changes =
+                    rows == null ? ((Feed.Chunk.Encoded) chunk).batch().getChanges() : rows.next(chunk.rows());
+            groups.apply(shard, changes, this::makeRoom);
+        }
+    }
+
+    /** What the result has grown by is spare memory until the cache counts it. */
+    private void makeRoom(long moreBytes) {
+        shards.check();
+        long bytes = Math.max(0, result.sizeBytes() + moreBytes - startBytes);
+        boolean isLarge = bytes > owner.memory().limitBytes(Use.SPARE) / LARGE_SHARE;
+        for (long waits = LARGE_BUILD_PATIENCE.dividedBy(CHECK_INTERVAL);
+                isLarge && !isLargeBuild && waits > 0;
+                waits--) {
+            isLargeBuild = Uninterruptibles.tryAcquireUninterruptibly(owner.largeBuilds(), CHECK_INTERVAL);
+            shards.check();
+        }
+        if ((isLarge && !isLargeBuild) || !growth.tryResize(bytes)) {
+            throw new Rounds.NoRoom(ValueCounts.tooLarge());
+        }
+    }
+
+    @Override
+    public void close() {
+        try (growth) {
+            Copy copy = result.copy;
+            if (copy != null && !copy.groups.isWorthKeeping()) {
+                result.forgetGroups();
+            }
+            entry.weigh(result.sizeBytes() + overheadBytes(), System.nanoTime() - startNanos);
+            if (copy != null && entry.isEvicted()) {
+                copy.loan.disown(copy.groups.sizeBytes());
+            }
+        } finally {
+            if (isLargeBuild) {
+                owner.largeBuilds().release();
+            }
+            result.lock.unlock();
+        }
+    }
+
+    /** A shape holds on to the sides of its joins. */
+    private long overheadBytes() {
+        Fragment fragment = read.fragment();
+        int shardCount = result.copy == null ? 0 : result.copy.parts.size();
+        return TERM_BYTES * termsIn(fragment.scalars())
+                + (long) COLUMN_BYTES
+                        * (shardCount + 2)
+                        * (fragment.outputs().size() + fragment.aggregates().size() + 1)
+                + fragment.joins().stream()
+                        .mapToLong(join -> join.side().bytes())
+                        .sum();
+    }
+
+    private static long termsIn(List<Scalar> scalars) {
+        long count = scalars.size();
+        for (Scalar scalar : scalars) {
+            count += termsIn(scalar.children());
+        }
+        return count;
+    }
+}

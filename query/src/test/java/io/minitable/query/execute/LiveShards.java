@@ -1,0 +1,182 @@
+package io.minitable.query.execute;
+
+import com.google.common.collect.Iterables;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.engine.query.Requester;
+import io.minitable.engine.worker.EngineWorkers;
+import io.minitable.engine.worker.WorkerOptions;
+import io.minitable.protocol.RowBatch;
+import io.minitable.protocol.Subscription;
+import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.Shards;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.plan.Read;
+import io.minitable.vector.block.ShardView;
+import io.minitable.vector.derive.Derivations;
+import io.minitable.vector.derive.QueryDeriver;
+import io.minitable.vector.scan.Results;
+import io.minitable.vector.scan.ScanExecutor;
+import io.minitable.vector.scan.ScanPool;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** The shards of a {@link LiveTable} on two servers, which run the real executor and count what they do. */
+final class LiveShards implements Shards, AutoCloseable {
+    private final ScanPool pool = new ScanPool(2, Thread::startVirtualThread);
+    private final EngineWorkers workers;
+    private final Derivations derivations;
+    private final ScanExecutor[] servers = {newServer(), newServer()};
+    private final List<KeyRange> parts = new ArrayList<>();
+    private final Set<KeyRange> onSecondServer = new HashSet<>();
+
+    LiveTable table;
+    long watermark;
+
+    /** Run between a shard's units of work, between the gateway's, and before the gateway gets its replies. Each may throw. */
+    Runnable atShard = () -> {};
+
+    Runnable atGateway = () -> {};
+    Runnable atReply = () -> {};
+
+    final AtomicLong scans = new AtomicLong();
+    final AtomicLong requests = new AtomicLong();
+    final AtomicLong rowsSent = new AtomicLong();
+    final AtomicLong bytesSent = new AtomicLong();
+    final AtomicLong rowsRead = new AtomicLong();
+    final AtomicLong queued = new AtomicLong();
+
+    LiveShards(Path folder) {
+        workers = new EngineWorkers(
+                folder,
+                new WorkerOptions(256L << 20, 1, Duration.ofMinutes(10), true, List.of(Engines.Setup.class)),
+                Thread::startVirtualThread,
+                new SimpleMeterRegistry(),
+                "sample");
+        derivations = new Derivations(workers, 64 << 20, new SimpleMeterRegistry());
+    }
+
+    private ScanExecutor newServer() {
+        return new ScanExecutor(pool, 256 << 20, 256 << 20);
+    }
+
+    /** Starts again with one shard. */
+    void load(LiveTable rows) {
+        table = rows;
+        watermark = rows.now();
+        parts.clear();
+        parts.add(KeyRange.ALL);
+        restart(0);
+        restart(1);
+    }
+
+    /** Loses the kept groups, as an eviction does. */
+    void restart(int server) {
+        servers[server] = newServer();
+    }
+
+    void split(double share) {
+        Key key = table.keyAt(share);
+        int shard = Iterables.indexOf(parts, part -> part.contains(key));
+        if (!parts.get(shard).start().equals(key)) {
+            parts.addAll(shard, parts.remove(shard).splitAt(key));
+        }
+    }
+
+    void failOver(RandomGenerator random) {
+        KeyRange part = parts.get(random.nextInt(parts.size()));
+        if (!onSecondServer.remove(part)) {
+            onSecondServer.add(part);
+        }
+    }
+
+    void resetCounts() {
+        Stream.of(scans, requests, rowsSent, bytesSent, rowsRead, queued).forEach(count -> count.set(0));
+    }
+
+    @Override
+    public long watermark() {
+        return watermark;
+    }
+
+    @Override
+    public List<KeyRange> partsOf(Read.Partial read) {
+        return List.copyOf(parts);
+    }
+
+    @Override
+    public void check() {
+        atGateway.run();
+    }
+
+    @Override
+    public void queueFor(Lock lock) {
+        queued.incrementAndGet();
+        lock.lock();
+    }
+
+    @Override
+    public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards) {
+        List<Feed> answers = new ArrayList<>();
+        Fragment sent = Fragments.decode(Fragments.encode(read.fragment()));
+        shards.forEach((shard, subscription) -> {
+            List<RowBatch> pages = run(read, parts.get(shard), atShard, query -> {
+                Results results = query.runWithReuse(sent, 0, subscription);
+                scans.addAndGet(results.reused() ? 0 : 1);
+                rowsRead.addAndGet(query.rowsTaken());
+                return results;
+            });
+            requests.incrementAndGet();
+            rowsSent.addAndGet(pages.stream().mapToLong(RowBatch::getRowCount).sum());
+            bytesSent.addAndGet(
+                    pages.stream().mapToLong(RowBatch::getSerializedSize).sum());
+            answers.add(feedOf(pages));
+        });
+        atReply.run();
+        return answers;
+    }
+
+    /** The rows of one scan of the whole table, for which nothing is kept or reused. */
+    Feed scan(Read.Partial read) {
+        return feedOf(run(read, KeyRange.ALL, () -> {}, query -> query.run(read.fragment())));
+    }
+
+    private List<RowBatch> run(
+            Read.Partial read, KeyRange keys, Runnable checkpoint, Function<ScanExecutor.Query, Results> start) {
+        ShardView view = table.view(keys, read.rate(), watermark);
+        try (QueryDeriver deriver = derivations.open();
+                ScanExecutor.Query query = servers[onSecondServer.contains(keys) ? 1 : 0].open(
+                        view, deriver, Requester.UNKNOWN, checkpoint)) {
+            Results results = start.apply(query);
+            List<RowBatch> pages = new ArrayList<>();
+            do {
+                pages.add(results.next(4096));
+            } while (results.hasMore());
+            return pages;
+        }
+    }
+
+    private static Feed feedOf(List<RowBatch> pages) {
+        return Feed.of(pages.stream()
+                .map(page -> Feed.of(new Feed.Chunk.Encoded(page)))
+                .toList());
+    }
+
+    @Override
+    public void close() {
+        pool.close();
+        workers.close();
+    }
+}

@@ -1,0 +1,141 @@
+package io.minitable.query.execute;
+
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.HashBand;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.StoredRow;
+import io.minitable.vector.block.BandBlocks;
+import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.Block;
+import io.minitable.vector.block.Memory;
+import io.minitable.vector.block.RowEncoder;
+import io.minitable.vector.block.ShardColumns;
+import io.minitable.vector.block.ShardView;
+import io.minitable.vector.block.Visibility;
+import java.lang.foreign.Arena;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** A table of clicks in blocks, which keeps every version. Each write has the next timestamp, from 1. */
+final class LiveTable {
+    static final Instant START = Instant.parse("2026-01-01T00:00:00Z");
+    static final Duration SPAN = Duration.ofHours(40);
+    static final TableSchema SCHEMA = TableSchema.of(
+            List.of(
+                    Column.of("id", ColumnType.BIGINT),
+                    Column.of("at", ColumnType.TIMESTAMPTZ),
+                    Column.of("host", ColumnType.TEXT),
+                    Column.of("kind", ColumnType.TEXT),
+                    Column.of("visitor", ColumnType.UUID),
+                    Column.of("bytes", ColumnType.INTEGER),
+                    Column.of("score", ColumnType.DOUBLE),
+                    Column.of("cost", ColumnType.numeric(10, 2)),
+                    Column.of("wei", ColumnType.numeric(30, 0)),
+                    Column.of("ok", ColumnType.BOOLEAN)),
+            "id");
+    private static final AtomicLong ORIGINS = new AtomicLong();
+
+    private final long origin = ORIGINS.incrementAndGet();
+    private final ShardColumns columns = new ShardColumns(SCHEMA, Memory.HEAP, SqlState.UNAVAILABLE::error);
+    private final List<BandBlocks.Entry> blocks = new ArrayList<>();
+    private final Map<Long, Place> places = new HashMap<>();
+    private final RandomGenerator random;
+    private final int ids;
+    private long now;
+
+    /** Is added to the numbers of new rows, so that quantiles can be made to move. */
+    private int level;
+
+    private record Place(int block, int row) {}
+
+    LiveTable(int ids, RandomGenerator random) {
+        this.ids = ids;
+        this.random = random;
+        write(LongStream.range(0, ids));
+    }
+
+    long now() {
+        return now;
+    }
+
+    Key keyAt(double share) {
+        return SCHEMA.key(List.of((long) (share * ids)));
+    }
+
+    void raiseLevel() {
+        level += 300;
+    }
+
+    void addColumn(Column column) {
+        columns.widen(columns.latest().withColumn(column));
+    }
+
+    /** Updates, deletes or inserts again about so many rows. */
+    void churn(int count) {
+        write(random.longs(count, 0, ids).distinct());
+    }
+
+    private void write(LongStream changed) {
+        now++;
+        List<StoredRow> rows = new ArrayList<>();
+        changed.forEach(id -> {
+            Place old = places.remove(id);
+            if (old != null) {
+                BandBlocks.Entry entry = blocks.get(old.block);
+                blocks.set(
+                        old.block,
+                        new BandBlocks.Entry(entry.block(), entry.visibility().withDeath(old.row, now)));
+            }
+            if (random.nextInt(5) > 0) {
+                List<Object> row = row(id);
+                rows.add(StoredRow.newBuilder()
+                        .setKey(SCHEMA.keyOf(row).toByteString())
+                        .setValue(SCHEMA.encode(row))
+                        .setCommitTimestamp(now)
+                        .build());
+            }
+        });
+        RowEncoder.encode(columns, RowEncoder.sorted(rows), written -> {
+            Block block = written.toBlock(Arena.ofAuto());
+            var keys = block.values(0);
+            IntStream.range(0, block.rowCount())
+                    .forEach(row -> places.put((Long) keys.get(row), new Place(blocks.size(), row)));
+            blocks.add(new BandBlocks.Entry(block, Visibility.of(Bitmaps.all(block.rowCount()))));
+        });
+    }
+
+    private List<Object> row(long id) {
+        return Arrays.asList(
+                id,
+                START.plusSeconds(random.nextLong(SPAN.toSeconds())),
+                "h" + (int) Math.pow(ids / 4.0, random.nextDouble()),
+                random.nextInt(20) == 0 ? null : "k" + random.nextInt(5),
+                new UUID(random.nextInt(3), random.nextInt(ids / 6)),
+                random.nextInt(30) == 0 ? null : (Object) (level + (int) Math.exp(random.nextGaussian(7, 1))),
+                level + random.nextInt(-20_000, 40_000) / 64.0,
+                BigDecimal.valueOf(random.nextInt(-2_000, 10_000), 2),
+                BigDecimal.valueOf(random.nextLong()).multiply(BigDecimal.valueOf(random.nextInt(3))),
+                random.nextInt(9) > 0);
+    }
+
+    ShardView view(KeyRange keys, Rate rate, long at) {
+        var band = new BandBlocks(origin, now, HashBand.ALL, 0, List.copyOf(blocks));
+        return new ShardView(columns.schema(), new ShardView.Scope(keys, rate.lastHash(), at), List.of(band), () -> {});
+    }
+}

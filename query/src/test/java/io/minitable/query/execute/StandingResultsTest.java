@@ -1,0 +1,286 @@
+package io.minitable.query.execute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.query.fetch.Feed;
+import io.minitable.query.gather.Rounds;
+import io.minitable.query.gather.StandingResults;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
+import io.minitable.sql.estimate.Unsettled;
+import io.minitable.sql.estimate.Variant;
+import io.minitable.sql.plan.Plan;
+import io.minitable.sql.plan.Read;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What gateways and shards keep gives the answers of fresh scans, for work in proportion to the changes. */
+class StandingResultsTest {
+    private static final long ROOMY = 256 << 20;
+
+    @AutoClose
+    static LocalTables tables;
+
+    @AutoClose
+    static LiveShards shards;
+
+    private final MemoryAccount memory = new MemoryAccount(1L << 30);
+
+    /** A gateway, which keeps results of its own. */
+    private final class Gateway {
+        final MeterRegistry meters = new SimpleMeterRegistry();
+        final Rounds rounds;
+
+        Gateway(long keptBytes, int fewRows) {
+            this.rounds = new Rounds(fewRows, new StandingResults(keptBytes, memory, meters), shards);
+        }
+
+        Feed fetch(Read.Partial read) {
+            return rounds.fetch(read, Long.MAX_VALUE);
+        }
+
+        Feed fetch(String sql) {
+            return fetch(readOf(sql));
+        }
+
+        /** The scan counts and ranks values in SQL, so it shares nothing with the summaries. */
+        void check(String sql, String rate, Variant variant) {
+            PreparedQuery query = tables.prepare(sql, rate);
+            assertThat(answer(sql, query, query.plan(1L), variant, this::fetch))
+                    .as("%s at %s in %s", sql, rate, variant)
+                    .isEqualTo(answer(sql, query, query.withoutRoom().plan(1L), variant, shards::scan));
+        }
+
+        void check(String sql) {
+            check(sql, "100%", Variant.WHOLE);
+        }
+
+        double answers(String kind) {
+            return meters.counter("minitable.gateway.standing.answers", "as", kind)
+                    .count();
+        }
+
+        double keptBytes() {
+            return meters.get("minitable.gateway.standing.bytes").gauge().value();
+        }
+    }
+
+    @BeforeAll
+    static void start(@TempDir Path directory) {
+        tables = new LocalTables(directory.resolve("gateway"));
+        tables.create("clicks", LiveTable.SCHEMA, true, Stream.empty());
+        shards = new LiveShards(directory.resolve("shards"));
+    }
+
+    @AfterEach
+    void nothingIsLeftInTheAccount() {
+        assertThat(memory.usedBytes(Use.SPARE) + memory.usedBytes(Use.SMALL)).isZero();
+    }
+
+    private static Read.Partial readOf(String sql) {
+        return (Read.Partial) tables.prepare(sql, "100%").plan(1L).reads().getFirst();
+    }
+
+    private static List<String> answer(
+            String sql, PreparedQuery query, Plan plan, Variant variant, Function<Read.Partial, Feed> reader) {
+        try {
+            return Crawl.comparable(
+                    sql,
+                    tables.readingFrom(
+                            reader,
+                            () -> tables.run(query, new Plan(plan.reads(), variant.apply(plan.finalQuery())), 1)));
+        } catch (Unsettled refusal) {
+            return List.of(refusal.reason().name());
+        }
+    }
+
+    private static void load(int ids, RandomGenerator random) {
+        shards.load(new LiveTable(ids, random));
+        shards.split(0.3);
+        shards.split(0.7);
+    }
+
+    private static void churn(int rows) {
+        shards.table.churn(rows);
+        shards.watermark = shards.table.now();
+    }
+
+    /** {@code -Dhistories=200} runs more. */
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("histories", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyAnswerIsThatOfAFreshScan(int seed) {
+        var random = new SplittableRandom(seed);
+        load(2_000, random);
+        // The first goes in rounds even here, and the last has room for hardly one result.
+        List<Gateway> gateways =
+                List.of(new Gateway(ROOMY, 5), new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS), new Gateway(60_000, 50));
+        List<String> panels =
+                Stream.generate(new RandomPanels(random)::panel).limit(3).toList();
+        String rate = seed % 2 == 0 ? "100%" : "60%";
+        for (int step = 0; step < 20; step++) {
+            churn(random.nextInt(8) == 0 ? 1_500 : random.nextInt(30));
+            disturb(random);
+            shards.watermark = Math.max(1, shards.table.now() - random.nextInt(3));
+            for (String panel : panels) {
+                Gateway gateway = gateways.get(random.nextInt(5) / 2);
+                String sql = RandomPanels.at(panel, 120L * step - random.nextInt(200));
+                if (random.nextInt(6) == 0) {
+                    failOnce(random, () -> gateway.check(sql, rate, Variant.WHOLE));
+                }
+                gateway.check(
+                        sql, rate, sql.endsWith(") t") ? Variant.subsets().get(random.nextInt(7)) : Variant.WHOLE);
+            }
+        }
+        assertThat(gateways.getFirst().answers("changes") + gateways.get(1).answers("changes"))
+                .isPositive();
+    }
+
+    private static void disturb(RandomGenerator random) {
+        switch (random.nextInt(30)) {
+            case 0 -> shards.split(random.nextDouble());
+            case 1, 2 -> shards.failOver(random);
+            case 3 -> shards.restart(random.nextInt(2));
+            case 4 -> shards.table = new LiveTable(2_000, random); // Emptied and loaded again.
+            case 5 -> shards.table.addColumn(Column.of("c" + shards.table.now(), ColumnType.TEXT));
+            case 6, 7 -> shards.table.raiseLevel();
+            default -> {}
+        }
+    }
+
+    /** Loses the replies, or cancels the query in the middle of a shard's update or of the gateway's. */
+    private static void failOnce(RandomGenerator random, Runnable query) {
+        int place = random.nextInt(3);
+        var callsLeft = new AtomicInteger(place == 0 ? 0 : random.nextInt(6));
+        Runnable fault = () -> {
+            if (callsLeft.getAndDecrement() <= 0) {
+                throw SqlState.QUERY_CANCELED.error("planted");
+            }
+        };
+        switch (place) {
+            case 0 -> shards.atReply = fault;
+            case 1 -> shards.atShard = fault;
+            default -> shards.atGateway = fault;
+        }
+        try {
+            query.run();
+        } catch (MinitableException failure) {
+            assertThat(failure).hasMessage("planted");
+        } finally {
+            shards.atReply = shards.atShard = shards.atGateway = () -> {};
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT visitor, count(*), sum(cost) FROM clicks WHERE # GROUP BY 1",
+                "SELECT n, count(*) FROM (SELECT bytes, kind, count(*) n FROM clicks WHERE # GROUP BY 1, 2) t GROUP BY 1",
+                "SELECT kind, count(DISTINCT visitor), count(DISTINCT host) FROM clicks WHERE # GROUP BY 1",
+                "SELECT ok, percentile_cont(0.9) WITHIN GROUP (ORDER BY score) FROM clicks WHERE # GROUP BY 1"
+            })
+    void aRepeatReadsAndSendsInProportionToTheChanges(String panel) {
+        int changes = 20;
+        load(40_000, new SplittableRandom(1));
+        List<Gateway> gateways = Stream.generate(() -> new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS))
+                .limit(4)
+                .toList();
+        IntFunction<String> sql = step -> RandomPanels.at(panel.replace("#", RandomPanels.WINDOW), 10L * step);
+        shards.resetCounts();
+        gateways.forEach(gateway -> gateway.fetch(sql.apply(0)).close());
+        long wholeBytes = shards.bytesSent.get() / gateways.size();
+        // Each gateway has another version, and every third asker is behind the one before it.
+        for (int step = 1; step <= 12; step++) {
+            churn(changes);
+            shards.watermark -= step % 3 == 0 ? 2 : 0;
+            shards.resetCounts();
+            gateways.get(step % gateways.size()).fetch(sql.apply(step)).close();
+            // An update is two rows, and about six cross the window's ends at each step.
+            int rowsInAStep = 2 * changes + 12;
+            assertThat(shards.scans).hasValue(0);
+            assertThat(shards.requests).hasValue(3);
+            assertThat(shards.rowsRead).hasValueBetween(1, 3L * rowsInAStep);
+            assertThat(shards.rowsSent).hasValueBetween(1, (gateways.size() + 2L) * rowsInAStep);
+            assertThat(shards.bytesSent).hasValueLessThan(wholeBytes / 20);
+        }
+        gateways.getFirst().check(sql.apply(12));
+    }
+
+    @Test
+    void aQuantileIsSearchedAgainOnlyOnceItHasLeftItsStretch() {
+        String sql = "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY score) FROM clicks";
+        load(20_000, new SplittableRandom(2));
+        var gateway = new Gateway(ROOMY, 100);
+        gateway.check(sql);
+        assertThat(gateway.keptBytes()).isLessThan(50_000);
+        churn(200);
+        shards.resetCounts();
+        gateway.check(sql);
+        assertThat(shards.scans).hasValue(0);
+        shards.table.raiseLevel();
+        churn(10_000);
+        gateway.check(sql);
+        assertThat(shards.requests).hasValueGreaterThan(6);
+    }
+
+    @Test
+    void aReaderKeepsItsVersionWhileOthersUpdateTheResult() {
+        String sql = "SELECT host, count(*), min(kind), count(DISTINCT bytes) FROM clicks GROUP BY 1";
+        load(20_000, new SplittableRandom(3));
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        try (Feed slow = gateway.fetch(sql)) {
+            Feed.Chunk lent = slow.next();
+            List<Object[]> before = lent.rows();
+            churn(500);
+            gateway.check(sql);
+            assertThat(Arrays.deepEquals(lent.rows().toArray(), before.toArray()))
+                    .isTrue();
+            assertThat(memory.usedBytes(Use.SPARE) + memory.usedBytes(Use.SMALL))
+                    .isPositive();
+        }
+    }
+
+    @Test
+    void askersThatWaitTogetherShareOneFetch() {
+        Read.Partial read = readOf("SELECT host, count(*) FROM clicks GROUP BY 1");
+        load(2_000, new SplittableRandom(4));
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        shards.resetCounts();
+        shards.atReply = () -> await().until(() -> shards.queued.get() == 4);
+        try (var askers = Executors.newVirtualThreadPerTaskExecutor()) {
+            IntStream.range(0, 5)
+                    .forEach(_ -> askers.execute(() -> gateway.fetch(read).close()));
+        } finally {
+            shards.atReply = () -> {};
+        }
+        assertThat(shards.requests).hasValue(3);
+        assertThat(gateway.answers("shared")).isEqualTo(4 * 3);
+    }
+}

@@ -1,0 +1,168 @@
+package io.minitable.vector.standing;
+
+import com.google.common.collect.Maps;
+import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.sql.plan.Gathering;
+import io.minitable.sql.plan.Summary;
+import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.page.Column;
+import io.minitable.vector.page.Page;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/** The merged states of a read, and a column for each of its summaries in each subset of the sample. */
+public final class SummaryColumns {
+    private static final int CHECKPOINT_SCOPES = 1024;
+
+    private final Gathering.Summarized wanted;
+    private final Scopes scopes;
+
+    /** For each subset, a bit for each hash part that it has. */
+    private final int[] subsets;
+
+    private final List<CountedValues> states = new ArrayList<>();
+    private final List<GrowingColumn> columns = new ArrayList<>();
+    private boolean isResolved = true;
+
+    /** The states that have quantiles have a resolution, under their numbers. */
+    public SummaryColumns(
+            Gathering.Summarized wanted, List<PartialAggregate> counted, Map<Integer, Resolution> resolutions) {
+        int partCount = wanted.subsets().size() > 1 ? Probe.PARTS : 1;
+        this.wanted = wanted;
+        this.scopes = new Scopes(partCount > 1);
+        this.subsets = wanted.subsets().stream()
+                .mapToInt(subset -> IntStream.range(0, partCount)
+                        .filter(subset::includes)
+                        .map(part -> 1 << part)
+                        .sum())
+                .toArray();
+        int mostTimes = wanted.summaries().stream()
+                .mapToInt(summary -> summary instanceof Summary.Distinct distinct ? distinct.times() : 0)
+                .max()
+                .orElseThrow();
+        for (PartialAggregate state : counted) {
+            Resolution resolution = resolutions.get(states.size());
+            boolean isWide =
+                    ValueCounts.hasWideCodes(state.arguments().getFirst().type());
+            states.add(
+                    resolution == null
+                            ? new DistinctCounts(isWide, partCount, subsets, mostTimes)
+                            : new RankedValues(resolution, partCount));
+        }
+        wanted.summaries()
+                .forEach(summary -> wanted.subsets().forEach(_ -> columns.add(new GrowingColumn(summary.type()))));
+    }
+
+    List<GrowingColumn> columns() {
+        return columns;
+    }
+
+    void addRows(Page keys, boolean areUnique) {
+        scopes.addRows(keys, areUnique);
+        states.forEach(state -> state.makeRoom(scopes.count()));
+        columns.forEach(column -> column.makeRoom(scopes.rowCount()));
+    }
+
+    /** Takes in a page of {@code GroupChanges.pairs}, which is all of one state. */
+    void add(Page page, ShardCopy shard, LongConsumer room) {
+        List<long[]> sent = page.columns().stream().map(Column::values).toList();
+        long[] groups = sent.get(1);
+        int[] owners = new int[page.rowCount()];
+        int[] parts = new int[page.rowCount()];
+        for (int i = 0; i < owners.length; i++) {
+            int row = shard.rowOf((int) groups[i]);
+            owners[i] = scopes.scopeOf(row);
+            parts[i] = scopes.partOf(row);
+        }
+        states.get((int) sent.getFirst()[0])
+                .add(
+                        new CountedValues.Pairs(
+                                owners, parts, sent.get(2), sent.get(3), sent.size() > 4 ? sent.get(4) : null),
+                        room);
+    }
+
+    void detach() {
+        columns.forEach(GrowingColumn::detach);
+    }
+
+    /** Reads the summaries anew for the scopes of some rows, and reports each row that it writes. */
+    void settle(int[] changedRows, IntConsumer written, Runnable checkpoint) {
+        var changed = new BitSet();
+        for (int row : changedRows) {
+            changed.set(scopes.scopeOf(row));
+        }
+        int[] all = Bitmaps.rows(changed.toLongArray());
+        for (int from = 0; from < all.length && isResolved; from += CHECKPOINT_SCOPES) {
+            checkpoint.run();
+            int[] batch = Arrays.copyOfRange(all, from, Math.min(all.length, from + CHECKPOINT_SCOPES));
+            for (int column = 0; column < columns.size(); column++) {
+                write(
+                        wanted.summaries().get(column / subsets.length),
+                        column % subsets.length,
+                        batch,
+                        columns.get(column));
+            }
+            for (int scope : batch) {
+                for (int row = scopes.firstRow(scope); row >= 0; row = scopes.nextRow(row)) {
+                    written.accept(row);
+                }
+            }
+        }
+    }
+
+    /** Every row of a scope has its summaries, so that a variant has them exactly when it has the group. */
+    private void write(Summary summary, int subset, int[] batch, GrowingColumn column) {
+        CountedValues state = states.get(summary.state());
+        double share = wanted.subsets().get(subset).share();
+        for (int scope : batch) {
+            int first = scopes.firstRow(scope);
+            if (summary instanceof Summary.Distinct distinct) {
+                column.set(first, ((DistinctCounts) state).valuesSeen(scope, subset, distinct.times()), 0);
+            } else {
+                isResolved &= ((RankedValues) state)
+                        .write((Summary.Quantile) summary, scope, subsets[subset], share, column, first);
+            }
+            for (int row = scopes.nextRow(first); row >= 0; row = scopes.nextRow(row)) {
+                column.set(row, column.view(scopes.rowCount()), first);
+            }
+        }
+    }
+
+    /** Whether the resolutions have been fine enough for every quantile. If not, the columns are of no use from now on. */
+    public boolean isResolved() {
+        return isResolved;
+    }
+
+    /** The resolutions for the next round. {@code fewPairs} cost less to send than another scan does. */
+    public Map<Integer, Resolution> refined(long fewPairs) {
+        Map<Integer, Refinement> refinements = new HashMap<>();
+        for (Summary summary : wanted.summaries()) {
+            if (summary instanceof Summary.Quantile quantile) {
+                Refinement refinement = refinements.computeIfAbsent(
+                        quantile.state(), state -> new Refinement((RankedValues) states.get(state)));
+                for (int subset = 0; subset < subsets.length; subset++) {
+                    refinement.want(
+                            quantile,
+                            subsets[subset],
+                            wanted.subsets().get(subset).share());
+                }
+            }
+        }
+        return Map.copyOf(Maps.transformValues(refinements, refinement -> refinement.next(fewPairs)));
+    }
+
+    long sizeBytes() {
+        return scopes.sizeBytes()
+                + states.stream().mapToLong(CountedValues::sizeBytes).sum()
+                + columns.stream().mapToLong(GrowingColumn::sizeBytes).sum();
+    }
+}
