@@ -22,6 +22,10 @@ final class EngineErrors {
     private static final Pattern KIND_AND_MESSAGE = Pattern.compile("([A-Za-z ]+?) Error: (.*)");
     private static final Pattern RAISED = Pattern.compile("Invalid Input Error: ((?:22|21|0A|54)[0-9A-Z]{3}): (.*)");
 
+    /** A double becomes a decimal by way of its digits. */
+    private static final Pattern HUGE_DOUBLE =
+            Pattern.compile("Conversion Error: Could not convert string \"-?\\d+(\\.\\d+)?(e\\+\\d+)?\" to DECIMAL");
+
     /** What the driver puts in front of a failure while streaming. */
     private static final Pattern WRAPPER = Pattern.compile(
             "^(?:(?:Invalid Input Error: )?Attempting to execute an unsuccessful or closed pending query result\\s*Error: )+");
@@ -55,7 +59,8 @@ final class EngineErrors {
                     "22003"),
             rule("Conversion Error", "22P02"),
             rule("Out of Range Error: cannot take logarithm", "2201E"),
-            rule("Out of Range Error: cannot take square root", "2201F"),
+            rule("[A-Za-z ]+ Error: (cannot take square root|zero raised to a negative)", "2201F"),
+            rule("Invalid Input Error: A(SIN|COS) is undefined", "22003"),
             rule(
                     "Out of Range Error: Overflow in (\\w+ of DECIMAL\\(38|HUGEINT|\\w+ of INT128)",
                     "22003",
@@ -108,6 +113,9 @@ final class EngineErrors {
         Matcher raised = RAISED.matcher(line);
         if (raised.matches()) {
             return new MinitableException(new SqlState(raised.group(1)), raised.group(2), null, failure);
+        }
+        if (HUGE_DOUBLE.matcher(line).lookingAt()) {
+            return new MinitableException(SqlState.NUMERIC_OUT_OF_RANGE, "numeric field overflow", null, failure);
         }
         String ownWords = OF_STORAGE.matcher(line).lookingAt()
                 ? line

@@ -1,5 +1,6 @@
 package io.minitable.engine.function;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -27,14 +28,14 @@ public final class Arithmetic {
         return Math.min(scale, MAX_SCALE);
     }
 
-    static BigDecimal remainder(BigDecimal dividend, BigDecimal divisor) {
+    public static BigDecimal remainder(BigDecimal dividend, BigDecimal divisor) {
         requireNonZero(divisor);
         return dividend.remainder(divisor).setScale(Math.max(dividend.scale(), divisor.scale()), RoundingMode.DOWN);
     }
 
     static BigDecimal root(BigDecimal value) {
         if (value.signum() < 0) {
-            throw new SqlState("2201F").error("cannot take square root of a negative number");
+            throw negativeRoot();
         }
         int scale = Math.max(SIGNIFICANT_DIGITS - (2 * group(value) + 1), value.scale());
         return root(value, Math.min(scale, MAX_SCALE));
@@ -52,16 +53,35 @@ public final class Arithmetic {
     }
 
     /** A numeric has no negative scale: 1,200 rounded to hundreds keeps its zeros. */
-    static BigDecimal cut(BigDecimal value, int digits, RoundingMode mode) {
+    public static BigDecimal cut(BigDecimal value, int digits, RoundingMode mode) {
         // Past these, the result is zero or has too many digits anyway.
         int scale = Math.clamp(digits, -MAX_SCALE - 1, MAX_SCALE + 1);
         return value.setScale(scale, mode).setScale(Math.max(scale, 0), mode);
     }
 
+    /** Checks the arguments of {@code width_bucket}. */
+    public static void requireBuckets(boolean isCountPositive, boolean boundsDiffer) {
+        if (!isCountPositive || !boundsDiffer) {
+            throw new SqlState("2201G")
+                    .error(
+                            isCountPositive
+                                    ? "lower bound cannot equal upper bound"
+                                    : "count must be greater than zero");
+        }
+    }
+
     private static void requireNonZero(BigDecimal divisor) {
         if (divisor.signum() == 0) {
-            throw new SqlState("22012").error("division by zero");
+            throw divisionByZero();
         }
+    }
+
+    public static MinitableException divisionByZero() {
+        return new SqlState("22012").error("division by zero");
+    }
+
+    public static MinitableException negativeRoot() {
+        return new SqlState("2201F").error("cannot take square root of a negative number");
     }
 
     /** The place of the first group that is not zero: 0 for the units to the thousands, -1 just after the point. */

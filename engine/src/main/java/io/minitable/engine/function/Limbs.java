@@ -19,7 +19,7 @@ public final class Limbs {
     private Limbs() {}
 
     /** Fields of one length: the value's scale, and then so many limbs before and after the point. */
-    static String cut(BigDecimal value, int whole, int fraction) {
+    public static String cut(BigDecimal value, int whole, int fraction) {
         int scale = value.scale();
         String digits = value.unscaledValue().abs().toString();
         int first = whole * DIGITS - (digits.length() - scale);

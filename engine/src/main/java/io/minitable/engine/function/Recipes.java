@@ -25,8 +25,33 @@ public final class Recipes {
 
     private Recipes() {}
 
-    public static BigDecimal evaluate(String recipe) {
+    /** A recipe that has been worked out, which Java passes on in place of a text. Its digits are a recipe too. */
+    public record Worked(BigDecimal value) {
+        @Override
+        public String toString() {
+            return value.toPlainString();
+        }
+    }
+
+    /** The recipe is a text, or is {@link Worked}. */
+    public static BigDecimal evaluate(Object recipe) {
+        return recipe instanceof Worked(BigDecimal value) ? value : evaluateAll(recipe);
+    }
+
+    /** The value of some recipes and words in a row. */
+    public static BigDecimal evaluateAll(Object... parts) {
         Recipes machine = new Recipes();
+        for (Object part : parts) {
+            if (part instanceof Worked(BigDecimal value)) {
+                machine.stack.push(value);
+            } else {
+                machine.run((String) part);
+            }
+        }
+        return machine.stack.pop();
+    }
+
+    private void run(String recipe) {
         for (int start = 0, words = 1; start <= recipe.length(); words++) {
             if (words > MAX_WORDS) {
                 throw SqlState.LIMIT_EXCEEDED.error("a numeric is computed in more than " + MAX_WORDS + " steps");
@@ -35,22 +60,21 @@ public final class Recipes {
             int end = separator < 0 ? recipe.length() : separator;
             String word = recipe.substring(start, end);
             if (word.equals("list")) {
-                machine.lists.push(machine.stack.size());
+                lists.push(stack.size());
             } else {
-                machine.stack.push(Numerics.bounded(machine.apply(word)));
+                stack.push(Numerics.bounded(apply(word)));
             }
             start = end + 1;
         }
-        return machine.stack.pop();
     }
 
     /** A text that is equal and sorts as the value does. */
-    public static String sortKey(String recipe) {
+    public static String sortKey(Object recipe) {
         return SortKeys.of(evaluate(recipe));
     }
 
     /** The same, followed by a bar and the value's digits. */
-    static String ranked(String recipe) {
+    public static String ranked(Object recipe) {
         BigDecimal value = evaluate(recipe);
         return SortKeys.of(value) + '|' + value.toPlainString();
     }
@@ -128,11 +152,7 @@ public final class Recipes {
         BigDecimal count = stack.pop();
         BigDecimal last = stack.pop();
         BigDecimal first = stack.pop();
-        if (count.signum() <= 0) {
-            throw new SqlState("2201G").error("count must be greater than zero");
-        } else if (first.compareTo(last) == 0) {
-            throw new SqlState("2201G").error("lower bound cannot equal upper bound");
-        }
+        Arithmetic.requireBuckets(count.signum() > 0, first.compareTo(last) != 0);
         BigDecimal passed =
                 stack.pop().subtract(first).multiply(count).divide(last.subtract(first), 0, RoundingMode.FLOOR);
         return passed.min(count).add(BigDecimal.ONE).max(BigDecimal.ZERO);

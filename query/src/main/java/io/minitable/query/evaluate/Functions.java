@@ -1,8 +1,9 @@
 package io.minitable.query.evaluate;
 
 import io.minitable.engine.function.Recipes;
-import io.minitable.sql.estimate.Buckets;
-import io.minitable.sql.estimate.Formula;
+import io.minitable.sql.compute.BoxedArguments;
+import io.minitable.sql.estimate.Refusal;
+import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.function.Quotient;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
@@ -10,9 +11,10 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.DoubleUnaryOperator;
-import java.util.function.ToDoubleFunction;
 
 /** Compiles arithmetic, rounding, concatenation and the formulas of estimates. The caller fits a result to its type. */
 final class Functions {
@@ -57,7 +59,8 @@ final class Functions {
             case "isfinite" -> scalars.strict(first, value -> Double.isFinite(Arithmetic.real(value)));
             case Templates.QUOTIENT -> scalars.strict(arguments, Arithmetic::divide);
 
-            default -> formula(Formula.named(call.name()).orElseThrow(LeftToEngine::new), scalars.compile(arguments));
+            case "sign" -> scalars.strict(first, value -> Math.signum(Arithmetic.real(value)));
+            default -> throw new LeftToEngine();
         };
     }
 
@@ -137,22 +140,14 @@ final class Functions {
         throw new LeftToEngine();
     }
 
-    static Computation bucket(Scalar.Raw bucket, Computation[] keys) {
-        return row -> Buckets.of(bucket, Computation.valuesIn(keys, row)).orElseThrow(LeftToEngine::new);
-    }
-
-    private static Computation formula(ToDoubleFunction<double[]> formula, Computation[] arguments) {
+    static Computation ofBody(Call call, Computation[] arguments) {
+        JavaBody body = Optional.ofNullable(call.function().inJava(call)).orElseThrow(LeftToEngine::new);
         return row -> {
-            double[] inputs = new double[arguments.length];
-            for (int i = 0; i < inputs.length; i++) {
-                Object input = arguments[i].valueIn(row);
-                if (input == null) {
-                    return null;
-                }
-                inputs[i] = Arithmetic.real(input);
-            }
-            double result = formula.applyAsDouble(inputs);
-            return Double.isFinite(result) ? (Double) result : null;
+            var values = Arrays.asList(Computation.valuesIn(arguments, row));
+            LeftToEngine.unless(!Refusal.mayBeRaisedBy(call));
+            return call.function().isStrict() && values.contains(null)
+                    ? null
+                    : body.apply(new BoxedArguments(values, call.arguments()));
         };
     }
 }

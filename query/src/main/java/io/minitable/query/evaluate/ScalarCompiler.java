@@ -2,10 +2,10 @@ package io.minitable.query.evaluate;
 
 import com.google.common.base.Suppliers;
 import io.minitable.engine.function.Recipes;
-import io.minitable.sql.estimate.Buckets;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.CompareKeys;
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
@@ -38,7 +38,11 @@ record ScalarCompiler(Evaluator query, List<Variable> columns) {
                 orByEngine(
                         cast,
                         () -> strict(cast.value(), Conversions.cast(cast.value().type(), cast.type())));
-            case Scalar.Raw raw when Buckets.is(raw) -> Functions.bucket(raw, compile(raw.arguments()));
+            case Call call
+            when FinalFunction.UNROUNDED.is(call) -> compile(call.arguments().getFirst());
+            case Call call
+            when call.function().needsGateway() && !call.name().startsWith("final ") ->
+                Functions.ofBody(call, compile(call.arguments()));
             case Scalar.Raw raw -> template(raw);
             case Call(Builtin function, List<Scalar> arguments, SqlType type)
             when function.isNamed(Templates.CAST) ->

@@ -4,6 +4,7 @@ import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -85,11 +86,11 @@ final class AddedAggregates {
 
     /** Whether it is a count, or a sum with no negative value. */
     Scalar isPositiveTotal(Aggregate aggregate) {
-        return aggregate.name().equals("avg")
-                ? Numbers.real(0)
-                : real(
-                        "coalesce({0}, 0) = 0",
-                        sum(Scalars.call("least", valueOf(aggregate), Numbers.real(0)), aggregate, aggregate));
+        if (aggregate.name().equals("avg")) {
+            return Reals.ZERO;
+        }
+        Scalar negatives = sum(Scalars.call("least", valueOf(aggregate), Reals.ZERO), aggregate, aggregate);
+        return Reals.minus(Reals.ONE, PlanFunction.SIZE_POWER.call(SqlType.DOUBLE, negatives, Reals.ZERO));
     }
 
     static Optional<Scalar> products(Term.Fold one, Term.Fold other) {
@@ -108,18 +109,14 @@ final class AddedAggregates {
         if (!one.name().equals("avg")) {
             return both;
         }
-        Scalar centred = real("{0} - {1} * {2}", both, added.add(one), sum(valueOf(other), one, other));
+        Scalar centred = Reals.minus(both, Reals.times(added.add(one), sum(valueOf(other), one, other)));
         if (other.name().equals("avg")) {
-            centred = real(
-                    "({0} - {1} * ({2} - {3} * {4})) / {5}",
-                    centred,
-                    added.add(other),
-                    sum(valueOf(one), one, other),
-                    added.add(one),
-                    sum(Numbers.real(1), one, other),
-                    sum(Numbers.real(1), other, other));
+            Scalar mean = added.add(other);
+            Scalar offsets =
+                    Reals.minus(sum(valueOf(one), one, other), Reals.times(added.add(one), sum(Reals.ONE, one, other)));
+            centred = Reals.over(Reals.minus(centred, Reals.times(mean, offsets)), sum(Reals.ONE, other, other));
         }
-        return real("{0} / {1}", centred, sum(Numbers.real(1), one, one));
+        return Reals.over(centred, sum(Numbers.real(1), one, one));
     }
 
     private static Scalar valueOf(Aggregate aggregate) {
@@ -140,14 +137,6 @@ final class AddedAggregates {
         Scalar filter = conditions.isEmpty() ? null : Scalars.and(conditions);
         Scalar term =
                 value instanceof Constant ? value : PlanFunction.POWER.call(SqlType.DOUBLE, value, Numbers.real(1));
-        return real("coalesce({0}, 0)", added.add(Aggregates.call("sum", filter, SqlType.DOUBLE, term)));
-    }
-
-    /** An expression in doubles, whatever the operands' types. */
-    static Scalar real(String template, Scalar... operands) {
-        return new Scalar.Raw(
-                "CAST(" + template.replaceAll("\\{\\d+}", "CAST($0 AS DOUBLE)") + " AS DOUBLE)",
-                List.of(operands),
-                SqlType.DOUBLE);
+        return Numbers.orZero(added.add(Aggregates.call("sum", filter, SqlType.DOUBLE, term)));
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.sql.estimate;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.statistics.GroupTail;
 import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.statistics.Moments;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.DoubleFunction;
-import java.util.stream.Stream;
 
 /**
  * Turns {@code minitable_low}, {@code minitable_high} and {@code count(DISTINCT)} over sampled rows into a formula on
@@ -102,20 +102,13 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
     private List<Scalar> groupTail(Aggregate aggregate, Scalar extreme, boolean reachesZero) {
         scaling.note(Caveat.OUTLIERS);
         Scalar value = aggregate.arguments().getFirst();
-        String sign = aggregate.side() == Side.LOW ? "-" : "+";
-        String edge = reachesZero ? "greatest(" + sign + "{2}, 0)" : "(" + sign + "{2})";
-        String excess = "greatest(" + sign + "r[1] - " + edge + ", 0)";
-        List<Scalar> operands = List.of(
+        Scalar sign = Numbers.real(aggregate.side() == Side.LOW ? -1 : 1);
+        return TailSums.of(
                 aggregates.add(FollowTails.values(value, aggregate.filter())),
                 aggregates.add(FollowTails.weights(value, aggregate.filter())),
-                extreme);
-        return Stream.of(
-                        "coalesce(list_sum(%s r[2] * " + excess + ")), 0)",
-                        "coalesce(list_sum(%s r[2] * (r[2] - 1) * pow(" + excess + ", 2))), 0)",
-                        "coalesce(list_max(%s " + sign + "r[1])), " + sign + "{2})")
-                .<Scalar>map(template -> new Scalar.Raw(
-                        template.formatted("list_transform(list_zip({0}, {1}), lambda r:"), operands, SqlType.DOUBLE))
-                .toList();
+                sign,
+                Reals.times(sign, extreme),
+                reachesZero);
     }
 
     private Scalar apply(Formula formula, Aggregate aggregate, List<Scalar> inputs) {

@@ -1,10 +1,9 @@
 package io.minitable.sql.estimate;
 
-import static io.minitable.sql.estimate.AddedAggregates.real;
-
 import io.minitable.core.Rate;
-import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.statistics.Propagation;
 import io.minitable.sql.statistics.Propagation.Operator;
@@ -88,7 +87,7 @@ final class BoundArithmetic {
 
     /** A bound that the type cannot hold is open. */
     private static Scalar fitted(Scalar bound, SqlType type) {
-        return new Scalar.Raw("TRY_CAST({0} AS " + DuckDbSql.type(type) + ")", List.of(bound), type);
+        return FinalFunction.STORED_OR_NULL.call(type, bound);
     }
 
     private boolean keepsOrder(Call call) {
@@ -224,29 +223,29 @@ final class BoundArithmetic {
         private static Term absolute(Call call, Term signed) {
             return new Term(
                     call,
-                    real("greatest({0}, -{1}, 0)", signed.low(), signed.high()),
-                    real("greatest(-{0}, {1})", signed.low(), signed.high()),
+                    Reals.call("greatest", signed.low(), Reals.call("-", signed.high()), Reals.ZERO),
+                    Reals.call("greatest", Reals.call("-", signed.low()), signed.high()),
                     null);
         }
 
         private Term extreme(Call call) {
-            String template = call.name() + "({0}, {1})";
+
             return call.arguments().stream()
                     .map(this::whole)
                     .reduce((one, other) -> new Term(
                             call,
-                            real(template, one.low(), other.low()),
-                            real(template, one.high(), other.high()),
+                            Reals.call(call.name(), one.low(), other.low()),
+                            Reals.call(call.name(), one.high(), other.high()),
                             null))
                     .orElseThrow();
         }
 
         private static Scalar lowOf(Scalar bound) {
-            return real("coalesce({0}, '-inf')", bound);
+            return Reals.call("coalesce", bound, Numbers.real(Double.NEGATIVE_INFINITY));
         }
 
         private static Scalar highOf(Scalar bound) {
-            return real("coalesce({0}, 'inf')", bound);
+            return Reals.call("coalesce", bound, Numbers.real(Double.POSITIVE_INFINITY));
         }
 
         /** The inputs are in the order that {@link Propagation} reads them. */

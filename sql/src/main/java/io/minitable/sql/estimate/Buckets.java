@@ -3,19 +3,22 @@ package io.minitable.sql.estimate;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.hash.Hashing;
+import io.minitable.sql.function.Arguments;
+import io.minitable.sql.function.Builtin;
+import io.minitable.sql.function.Invocation;
+import io.minitable.sql.function.JavaBody;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.function.Typing;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.Coercions;
+import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.Interval;
+import io.minitable.sql.value.PgType;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,62 +33,58 @@ public final class Buckets {
 
     static final long NONE = -1;
 
-    private static final String START = "CAST(md5_number_lower(concat(''";
+    private static final Builtin BUCKET = Builtin.ofFinalStep("probe bucket", false, Buckets::sql, Buckets::inJava);
 
     private Buckets() {}
 
     static Scalar of(List<? extends Scalar> keys) {
-        String texts = IntStream.range(0, keys.size())
-                .mapToObj(i -> ", " + textOf("{" + i + "}", keys.get(i).type()) + ", '|'")
-                .collect(joining());
-        return keys.isEmpty()
-                ? new Constant(0L, SqlType.BIGINT)
-                : new Scalar.Raw(START + texts + ")) % " + COUNT + " AS BIGINT)", List.copyOf(keys), SqlType.BIGINT);
+        return keys.isEmpty() ? Numbers.whole(0) : new Call(BUCKET, List.copyOf(keys), SqlType.BIGINT);
     }
 
     /** A bucket within that of a partition, or {@link #NONE} if a value is NULL. Those of one partition are next to each other. */
     static Scalar within(Scalar partition, List<? extends Scalar> keys, Scalar value) {
-        return new Scalar.Raw(
-                "CASE WHEN {2} IS NULL THEN CAST(%d AS BIGINT) ELSE {0} * %d + {1} END".formatted(NONE, COUNT),
-                List.of(partition, of(keys), value),
-                SqlType.BIGINT);
+        return Numbers.choice(
+                Scalars.call("is null", value),
+                Numbers.whole(NONE),
+                Scalars.call("+", Scalars.call("*", partition, Numbers.whole(COUNT)), of(keys)));
+    }
+
+    private static String sql(Invocation call) {
+        String texts = IntStream.range(0, call.arguments().size())
+                .mapToObj(i -> ", " + textOf("{" + i + "}", call.argument(i).type()) + ", '|'")
+                .collect(joining());
+        return call.fill("CAST(md5_number_lower(concat(''" + texts + ")) % " + COUNT + " AS BIGINT)");
     }
 
     private static String textOf(String key, SqlType type) {
         return switch (type.kind()) {
-            case DATE, TIMESTAMP, TIMESTAMPTZ -> "epoch_us(" + key + ")";
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> "epoch_us(" + key + ")";
             case NUMERIC, FLOAT4, FLOAT8 -> "CAST(CAST(CAST(" + key + " AS DOUBLE) + 0 AS BIT) AS BIGINT)";
             default -> "CAST(" + key + " AS VARCHAR)";
         };
     }
 
-    /** Whether the expression is a bucket. Its arguments are the keys. */
-    public static boolean is(Scalar.Raw expression) {
-        return expression.template().startsWith(START);
+    private static @Nullable JavaBody inJava(Call call) {
+        List<PgType> kinds = Typing.kinds(call.arguments());
+        return kinds.stream().anyMatch(kind -> kind.isArray() || kind == PgType.BYTEA)
+                ? null
+                : row -> {
+                    var text = new StringBuilder();
+                    for (int i = 0; i < row.count(); i++) {
+                        text.append(row.isNull(i) ? "" : written(row, i, kinds.get(i)))
+                                .append('|');
+                    }
+                    return Long.remainderUnsigned(lastHalfOfMd5(text), COUNT);
+                };
     }
 
-    /** The bucket of these values of its keys. Empty if only the engine can write one of them. */
-    public static OptionalLong of(Scalar.Raw bucket, @Nullable Object[] keys) {
-        var text = new StringBuilder();
-        for (int i = 0; i < keys.length; i++) {
-            Object written = written(keys[i], bucket.arguments().get(i).type());
-            if (written == null) {
-                return OptionalLong.empty();
-            }
-            text.append(written).append('|');
-        }
-        return OptionalLong.of(Long.remainderUnsigned(lastHalfOfMd5(text), COUNT));
-    }
-
-    private static @Nullable Object written(@Nullable Object key, SqlType type) {
-        return switch (key) {
-            case null -> "";
-            case Number number when !type.isInteger() -> Double.doubleToLongBits(number.doubleValue() + 0.0);
-            case String _ when Coercions.isString(type.kind()) -> key;
-            case Long _, Boolean _, UUID _ -> key;
-            case LocalDate date -> written(date.atStartOfDay(), type);
-            case LocalDateTime time -> ChronoUnit.MICROS.between(LocalDate.EPOCH.atStartOfDay(), time);
-            default -> null;
+    private static Object written(Arguments row, int key, PgType kind) {
+        return switch (kind) {
+            case DATE -> row.whole(key) * Interval.DAY_MICROS;
+            case TIME, TIMESTAMP, TIMESTAMPTZ -> row.whole(key);
+            case INTERVAL -> row.interval(key).lengthMicros();
+            case NUMERIC, FLOAT4, FLOAT8 -> Double.doubleToLongBits(row.real(key) + 0.0);
+            default -> row.value(key);
         };
     }
 

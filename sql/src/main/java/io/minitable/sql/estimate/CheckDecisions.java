@@ -10,6 +10,7 @@ import io.minitable.sql.function.Role;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -153,6 +154,8 @@ record CheckDecisions(ScalarReader reader) {
                         : List.of();
             case "[]", "substr", "substring", "split_part", "left", "right" ->
                 mustBeKnown(call.arguments().subList(1, call.arguments().size()));
+            // The parts of a confidence bound decide nothing.
+            case String _ when Scalars.isOfRewrite(call) -> List.of();
             default -> Builtins.of(call).role() == Role.UNLISTED ? mustBeKnown(call.arguments()) : List.of();
         };
     }
@@ -231,12 +234,13 @@ record CheckDecisions(ScalarReader reader) {
         Function<Scalar, Scalar> certain =
                 outcome -> counts.add(Aggregates.countRows(Logic.all(outcome, Logic.not(doubt.get()))));
         Scalar measure = claims.includes(true) && claims.includes(false)
-                ? AddedAggregates.real("least({0}, {1})", certain.apply(passes), certain.apply(Logic.not(passes)))
+                ? Reals.call("least", certain.apply(passes), certain.apply(Logic.not(passes)))
                 : certain.apply(claims.includes(true) ? passes : Logic.not(passes));
-        Scalar areFew = new Scalar.Raw(
-                "{0} * {0} < {1} OR {0} <= {1} * {2}",
-                List.of(counts.add(Aggregates.countRows(doubt.get())), measure, Numbers.real(DOUBTFUL_SHARE)),
-                SqlType.BOOLEAN);
+        Scalar doubtful = counts.add(Aggregates.countRows(doubt.get()));
+        Scalar areFew = Scalars.call(
+                "or",
+                Reals.compare(Reals.squared(doubtful), "<", measure),
+                Reals.compare(doubtful, "<=", Reals.times(measure, Numbers.real(DOUBTFUL_SHARE))));
         Binding verdict =
                 scaling().variables().bind("settled", scaling().provided(areFew, Constant.TRUE, Refusal.AT_EXTREME));
         return new Subquery(

@@ -8,12 +8,12 @@ import io.minitable.sql.function.Monotonicity;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -164,10 +164,8 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
                 .flatMap(condition -> skipped(condition).stream())
                 .toList()) {
             if (support != null && reader.read(test.operand()).meaning().kind() == Kind.RANK) {
-                Scalar isSkipped = new Scalar.Raw(
-                        "CAST({0} <= {1} AS INTEGER)",
-                        List.of(test.operand(), Numbers.real(((Number) test.constant()).doubleValue())),
-                        SqlType.INTEGER);
+                Scalar isSkipped = Numbers.indicator(
+                        Reals.compare(test.operand(), "<=", ((Number) test.constant()).doubleValue()));
                 groups = ThinGroups.filled(Probe.Test.FILLED_IF_TESTED, groups, support, isSkipped);
             }
         }

@@ -3,6 +3,8 @@ package io.minitable.sql.estimate;
 import com.google.common.math.LongMath;
 import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -136,8 +138,7 @@ record CheckLimits(Scaling scaling) {
     /** The groups that are skipped must not be thin, or nobody knows how many the source has before the next. */
     private Relation withFilledPage(Limit limit, Sort sort, Variable support) {
         Binding place = placeIn(sort, scaling.variables());
-        Scalar isSkipped = new Scalar.Raw(
-                "CAST({0} - 1 <= " + limit.offset() + " AS INTEGER)", List.of(place.variable()), SqlType.INTEGER);
+        Scalar isSkipped = Numbers.indicator(Reals.compare(place.variable(), "<=", limit.offset() + 1.0));
         Relation groups =
                 ThinGroups.filled(Probe.Test.FILLED, new Windowing(sort.input(), List.of(place)), support, isSkipped);
         return new Sort(new Project(groups, Binding.passThrough(sort.columns())), sort.keys());

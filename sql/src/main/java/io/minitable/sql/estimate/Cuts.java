@@ -6,6 +6,7 @@ import io.minitable.sql.estimate.ValueKind.Bound;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
@@ -171,9 +172,10 @@ record Cuts(Scaling scaling, Lineage input) {
             return Optional.empty();
         }
         List<Read> sides = call.arguments().stream().map(reader::read).toList();
-        Scalar lead = AddedAggregates.real(
-                "({0} - {1}) / nullif(abs({0}) + abs({1}), 0)",
-                sides.getFirst().scalar(), sides.getLast().scalar());
+        Scalar first = sides.getFirst().scalar();
+        Scalar last = sides.getLast().scalar();
+        Scalar lead =
+                Reals.over(Reals.minus(first, last), Reals.plus(Reals.call("abs", first), Reals.call("abs", last)));
         return Optional.of(new Test(
                         new Read(lead, Meaning.STATISTIC), call.name(), new Read(Numbers.real(0), Meaning.EXACT)))
                 .filter(_ -> !reader.derive(call).uses(kind -> kind instanceof Bound bound && !bound.isQuantile()))
@@ -229,7 +231,7 @@ record Cuts(Scaling scaling, Lineage input) {
             // A count of some of a group's rows can be thin where the group is not.
             Scalar rows = count == null
                     ? support
-                    : real("least({0}, abs(CAST({1} AS DOUBLE) / {2}))", support, total, Numbers.real(oneRow));
+                    : Reals.call("least", support, Reals.call("abs", Reals.over(total, Numbers.real(oneRow))));
             doubted = Variant.unlessThin(doubted, ThinGroups.isThin(rows), outcome(test, Numbers.real(0)));
         }
         return Variant.unlessUnseen(doubted, isZero(total), outcome(test, Numbers.real(oneRow)));
@@ -245,19 +247,14 @@ record Cuts(Scaling scaling, Lineage input) {
         }
         return support == null || !hasGroups() || !Numbers.isNumber(value.type())
                 ? usual
-                : Variant.unlessUnseen(
-                        usual, isZero(value), outcome(test, real("3.0::DOUBLE / nullif({0}, 0)", support)));
+                : Variant.unlessUnseen(usual, isZero(value), outcome(test, Reals.over(Numbers.real(3), support)));
     }
 
     private static Scalar outcome(Test test, Scalar value) {
-        return new Scalar.Raw("{0} " + test.operator + " {1}", List.of(value, test.bar.scalar()), SqlType.BOOLEAN);
+        return Reals.compare(value, test.operator, test.bar.scalar());
     }
 
     static Scalar isZero(Scalar value) {
-        return new Scalar.Raw("coalesce({0}, 0) = 0", List.of(value), SqlType.BOOLEAN);
-    }
-
-    private static Scalar real(String template, Scalar... arguments) {
-        return new Scalar.Raw(template, List.of(arguments), SqlType.DOUBLE);
+        return Reals.compare(Numbers.orZero(Reals.of(value)), "=", 0);
     }
 }

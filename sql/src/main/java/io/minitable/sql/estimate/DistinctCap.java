@@ -1,11 +1,14 @@
 package io.minitable.sql.estimate;
 
 import com.google.common.collect.Sets;
+import io.minitable.sql.compute.FieldBodies;
 import io.minitable.sql.function.Builtins;
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -22,12 +25,15 @@ import io.minitable.sql.tree.Scalar.SubqueryKind;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -47,9 +53,7 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
     Scalar apply(Scalar estimate, Scalar counted) {
         Scalar capped = estimate;
         for (Scalar cap : capsOf(path.inline(counted)).toList()) {
-            capped = new Scalar.Raw(
-                    "list_transform([{0}], lambda n: CASE WHEN n IS NOT NULL THEN least(n, CAST({1} AS BIGINT)) END)[1]",
-                    List.of(capped, cap), estimate.type());
+            capped = FinalFunction.AT_MOST.call(estimate.type(), capped, Numbers.stored(cap, SqlType.BIGINT));
         }
         return capped;
     }
@@ -115,9 +119,9 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
                         variables.bind("any", Aggregates.call("grouping", null, SqlType.INTEGER, group.variable()));
                 groups.add(group);
                 aggregates.add(isAny);
-                conditions.add(new Scalar.Raw(
-                        "({1} IS NULL AND {2} = 1) OR {0} = {1}",
-                        List.of(group.variable(), key.variable(), isAny.variable()), SqlType.BOOLEAN));
+                Scalar isSubtotal = Scalars.call(
+                        "and", Scalars.call("is null", key.variable()), Reals.compare(isAny.variable(), "=", 1));
+                conditions.add(Scalars.call("or", isSubtotal, Scalars.compare("=", group.variable(), key.variable())));
             });
         }
         Binding count = variables.bind(
@@ -145,27 +149,47 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
 
     private Optional<Scalar> inRange(Scalar value) {
         return stepsOf(value)
-                .flatMap(steps -> edge(value, ">")
-                        .flatMap(low -> edge(value, "<")
-                                .map(high -> new Scalar.Raw(
-                                        "TRY_CAST(abs(" + steps + ") + 1 AS BIGINT)",
-                                        List.of(low, high),
-                                        SqlType.BIGINT))));
+                .flatMap(steps ->
+                        edge(value, ">").flatMap(low -> edge(value, "<").map(high -> steps.apply(low, high))))
+                .map(steps -> FinalFunction.STORED_OR_NULL.call(
+                        SqlType.BIGINT, Reals.plus(Reals.call("abs", steps), Reals.ONE)));
     }
 
-    /** A template for the number of steps from one value to another, if there is nothing between the steps. */
-    private static Optional<String> stepsOf(Scalar value) {
+    /** The number of steps from one value to another, if there is nothing between the steps. */
+    private static Optional<BinaryOperator<Scalar>> stepsOf(Scalar value) {
         if (value.type().isInteger()
                 || (value instanceof Call call && call.name().equals("floor"))) {
-            return Optional.of("CAST({1} AS DOUBLE) - CAST({0} AS DOUBLE)");
+            return Optional.of(Reals::minus);
         }
         String unit = value instanceof Call call
                         && call.name().equals("date_trunc")
                         && call.arguments().getFirst() instanceof Constant(String field, var _)
                 ? field
                 : value.type().is(PgType.DATE) ? "day" : "";
-        return Optional.of("date_diff('" + unit + "', CAST({0} AS TIMESTAMP), CAST({1} AS TIMESTAMP))")
-                .filter(_ -> UNITS.contains(unit) && !value.type().is(PgType.INTERVAL));
+        if (!UNITS.contains(unit) || value.type().is(PgType.INTERVAL)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                unit.equals("week")
+                        ? (low, high) -> Reals.call(
+                                "trunc",
+                                Reals.over(Reals.minus(numberOf("day", high), numberOf("day", low)), Numbers.real(7)))
+                        : (low, high) -> Reals.minus(numberOf(unit, high), numberOf(unit, low)));
+    }
+
+    /** Which second, hour, month and so on a time lies in, counted in UTC. */
+    private static Scalar numberOf(String unit, Scalar time) {
+        Function<String, Scalar> field =
+                name -> Scalars.call("extract", Constant.text(name), new Cast(time, SqlType.TIMESTAMP));
+        if (FieldBodies.lengthOf(unit) > 0) {
+            Scalar second = Scalars.call("floor", field.apply("epoch"));
+            return Reals.call("floor", Reals.over(second, Numbers.real(FieldBodies.lengthOf(unit) / 1e6)));
+        }
+        return unit.equals("year")
+                ? field.apply(unit)
+                : Reals.plus(
+                        Reals.times(field.apply("year"), Numbers.real(unit.equals("month") ? 12 : 4)),
+                        field.apply(unit));
     }
 
     /** What the value is at the first or last point that the conditions allow. */
@@ -192,12 +216,14 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
 
     private static Scalar inside(Scalar edge, String operator) {
         SqlType type = edge.type();
-        String step = type.isInteger() || type.is(PgType.DATE)
-                ? "1"
-                : type.is(PgType.TIMESTAMP) || type.is(PgType.TIMESTAMPTZ) ? "INTERVAL 1 MICROSECOND" : null;
+        Scalar step = type.isInteger() || type.is(PgType.DATE)
+                ? Scalars.integer(1)
+                : type.is(PgType.TIMESTAMP) || type.is(PgType.TIMESTAMPTZ)
+                        ? new Constant(new Interval(0, 0, 1), SqlType.INTERVAL)
+                        : null;
         return step == null || operator.endsWith("=")
                 ? edge
-                : new Scalar.Raw("{0} " + (operator.equals(">") ? "+ " : "- ") + step, List.of(edge), type);
+                : Numbers.stored(Scalars.call(operator.equals(">") ? "+" : "-", edge, step), type);
     }
 
     private static boolean isMonotone(Scalar value) {

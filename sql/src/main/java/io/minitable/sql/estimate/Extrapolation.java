@@ -1,6 +1,9 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.CommonUse;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -16,7 +19,6 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
-import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -42,9 +44,9 @@ final class Extrapolation extends Companions {
 
     /** No group has more values than its table. One that was seen to have more proves the survey of that table wrong. */
     static Scalar atMost(Scalar count, Scalar seen, long inTable) {
-        return new Scalar.Raw(
-                "CAST(CASE WHEN {1} <= {2} AND {0} > {2} THEN {2} ELSE {0} END AS BIGINT)",
-                List.of(count, seen, new Constant(inTable, SqlType.BIGINT)), count.type());
+        Scalar most = Numbers.whole(inTable);
+        Scalar isTooMany = Scalars.call("and", Reals.compare(seen, "<=", most), Reals.compare(count, ">", most));
+        return Numbers.stored(Numbers.choice(isTooMany, most, count), count.type());
     }
 
     /**
@@ -52,21 +54,21 @@ final class Extrapolation extends Companions {
      * extrapolated, and only values that are too rare to be sampled are missing.
      */
     static Scalar isBounded(Scalar seen, Scalar seenOnce, Scalar low, Scalar high) {
-        return new Scalar.Raw(
-                "CAST(CASE WHEN {0} >= %d AND {1} > 0 AND {3} / %d > {2} THEN 0 ELSE 1 END AS BIGINT)"
-                        .formatted(ThinGroups.ROWS, WIDEST),
-                List.of(seen, seenOnce, low, high),
-                SqlType.BIGINT);
+        Scalar isTooWide = Scalars.call(
+                "and",
+                Reals.compare(seen, ">=", ThinGroups.ROWS),
+                Reals.compare(seenOnce, ">", 0),
+                Reals.compare(Reals.call("floor", Reals.over(high, Numbers.real(WIDEST))), ">", low));
+        return Numbers.choice(isTooWide, Numbers.whole(0), Numbers.whole(1));
     }
 
     /** The value, which has the query refused unless that count is bounded. */
     static Scalar required(Scalar value, Scalar isBounded) {
-        return unless(isBounded, "error(" + Refusal.TOO_FEW_REPEATS.raised() + ")", value);
+        return unless(isBounded, Refusal.TOO_FEW_REPEATS.raised(value.type()), value);
     }
 
-    private static Scalar unless(Scalar isBounded, String otherwise, Scalar value) {
-        return new Scalar.Raw(
-                "CASE WHEN {1} = 0 THEN " + otherwise + " ELSE {0} END", List.of(value, isBounded), value.type());
+    private static Scalar unless(Scalar isBounded, Scalar otherwise, Scalar value) {
+        return Numbers.choice(Reals.compare(isBounded, "=", 0), otherwise, value);
     }
 
     /** A group's count, whose fate {@link #apply} settles once all its uses are known. */
@@ -170,7 +172,8 @@ final class Extrapolation extends Companions {
             columns.add(
                     widened.companions().isEmpty()
                             ? new Binding(column, column)
-                            : variables.bind(column.name(), unless(widened.least(), "NULL", column)));
+                            : variables.bind(
+                                    column.name(), unless(widened.least(), new Constant(null, column.type()), column)));
         }
         // A projection at the top is changed in place, since it shares its SELECT with the query's order.
         Project top =

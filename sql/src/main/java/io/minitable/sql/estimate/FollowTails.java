@@ -1,8 +1,12 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.FinalFunction;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
@@ -15,6 +19,7 @@ import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
@@ -46,7 +51,8 @@ record FollowTails(Inquiry inquiry, Variables variables) {
     private static final SqlType LIST = SqlType.of(PgType.FLOAT8_ARRAY);
 
     /** The list for a value that the tail's rows cannot evaluate. It opens both sides. */
-    private static final Scalar ANYTHING = new Scalar.Raw("CAST(['inf', '-inf'] AS DOUBLE[])", List.of(), LIST);
+    private static final Scalar ANYTHING =
+            new Constant(List.of(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY), LIST);
 
     /** Rows of a tail, and the variables that may be used over them. */
     private record Followed(Relation relation, Set<Variable> usable) {}
@@ -147,14 +153,14 @@ record FollowTails(Inquiry inquiry, Variables variables) {
 
     /** Whether two keys are of one group. */
     static Scalar same(Scalar one, Scalar other) {
-        return new Scalar.Raw("({0} IS NOT DISTINCT FROM {1})", List.of(one, other), SqlType.BOOLEAN);
+        return FinalFunction.SAME.call(SqlType.BOOLEAN, one, other);
     }
 
     private Binding list(Binding wanted, Scalar value, Variable weight, Set<Variable> usable) {
         Aggregate marker = (Aggregate) wanted.value();
-        Scalar number = new Scalar.Raw("CAST({0} AS DOUBLE)", List.of(value), SqlType.DOUBLE);
+        Scalar number = Numbers.stored(value, SqlType.DOUBLE);
         List<Scalar> filter = new ArrayList<>(usableParts(marker.filter(), usable));
-        filter.add(new Scalar.Raw("isfinite({0} * {1})", List.of(number, weight), SqlType.BOOLEAN));
+        filter.add(PlanFunction.IS_FINITE.call(SqlType.BOOLEAN, Reals.times(number, weight)));
         return new Binding(
                 wanted.variable(),
                 Aggregates.call(

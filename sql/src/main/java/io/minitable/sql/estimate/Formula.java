@@ -1,8 +1,9 @@
 package io.minitable.sql.estimate;
 
-import static java.util.stream.Collectors.joining;
+import static java.util.Objects.requireNonNull;
 
 import io.minitable.engine.Engine;
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.statistics.Amounts;
 import io.minitable.sql.statistics.Bounds;
 import io.minitable.sql.statistics.Counts;
@@ -17,14 +18,13 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.type.SqlType;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The estimators that the gateway's engine calls back for. Each takes the sampled fraction and then its inputs. */
@@ -39,6 +39,7 @@ public enum Formula {
 
     private static final String PREFIX = "minitable_";
     private static final Map<String, ToDoubleFunction<double[]>> BY_NAME = new TreeMap<>();
+    private static final Map<String, Builtin> FUNCTIONS = new HashMap<>();
 
     static {
         for (Formula formula : values()) {
@@ -47,6 +48,7 @@ public enum Formula {
         }
         BY_NAME.put(
                 DISTINCT.nameOf(Side.ESTIMATE), inputs -> frequencies(inputs).estimate(inputs[0]));
+        BY_NAME.forEach((name, formula) -> FUNCTIONS.put(name, functionOf(name, formula)));
     }
 
     private final ToDoubleFunction<double[]> low;
@@ -68,30 +70,36 @@ public enum Formula {
         BY_NAME.forEach(engine::defineFunction);
     }
 
-    /** The function that templates call by this name. */
-    public static Optional<ToDoubleFunction<double[]>> named(String name) {
-        return Optional.ofNullable(BY_NAME.get(name));
+    /** Whether the expression is a call of a formula. */
+    static boolean is(Scalar scalar) {
+        return scalar instanceof Call call && FUNCTIONS.containsKey(call.name());
     }
 
     /** Whether the expression itself is one that only a gateway can compute: a formula, or a fact about the answer. */
     public static boolean needsGateway(Scalar scalar) {
-        return (scalar instanceof Scalar.Raw raw && raw.template().contains(PREFIX))
-                || (scalar instanceof Call call && call.name().startsWith(PREFIX));
+        return scalar instanceof Call call && call.name().startsWith(PREFIX);
     }
 
     /** Whether it estimates a distinct count. Its arguments are the fraction and then the components of {@link Frequencies}. */
     public static boolean isDistinctEstimate(Scalar scalar) {
-        return scalar instanceof Scalar.Raw raw && raw.template().startsWith(DISTINCT.nameOf(Side.ESTIMATE) + "(");
+        return scalar instanceof Call call && call.name().equals(DISTINCT.nameOf(Side.ESTIMATE));
     }
 
     /** A {@code double precision}, which is NULL for an open side. */
     Scalar call(Side side, Scalar fraction, List<Scalar> inputs) {
         List<Scalar> arguments =
                 Stream.concat(Stream.of(fraction), inputs.stream()).toList();
-        String holes = IntStream.range(0, arguments.size())
-                .mapToObj(i -> "CAST({" + i + "} AS DOUBLE)")
-                .collect(joining(", "));
-        return new Scalar.Raw(nameOf(side) + "(" + holes + ")", arguments, SqlType.DOUBLE);
+        return new Call(requireNonNull(FUNCTIONS.get(nameOf(side))), arguments, SqlType.DOUBLE);
+    }
+
+    private static Builtin functionOf(String name, ToDoubleFunction<double[]> formula) {
+        return Builtin.ofFinalStep(
+                name, true, call -> name + "(CAST(" + call.join(" AS DOUBLE), CAST(") + " AS DOUBLE))", _ -> row -> {
+                    double[] inputs = new double[row.count()];
+                    Arrays.setAll(inputs, row::real);
+                    double result = formula.applyAsDouble(inputs);
+                    return Double.isFinite(result) ? result : null;
+                });
     }
 
     private String nameOf(Side side) {

@@ -3,10 +3,12 @@ package io.minitable.sql.estimate;
 import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
@@ -127,7 +129,7 @@ record GroupAggregates(ScalarReader reader) {
             if (Numbers.isNumber(column.type()) || column.type().equals(SqlType.BOOLEAN)) {
                 (adds ? totals : statistics).add(column);
             } else if (column.type().is(PgType.INTERVAL)) {
-                statistics.add(new Scalar.Raw("epoch({0})", List.of(column), SqlType.DOUBLE));
+                statistics.add(Reals.of(Scalars.call("extract", Constant.text("epoch"), column)));
             }
         });
         return totals.isEmpty() && statistics.isEmpty()

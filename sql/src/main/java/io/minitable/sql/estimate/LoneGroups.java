@@ -2,12 +2,15 @@ package io.minitable.sql.estimate;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.Collection;
 import java.util.List;
@@ -133,8 +136,12 @@ public record LoneGroups(double groups, double once, double twice, double thrice
         if (groups instanceof Sort sort) {
             return new Sort(tested(sort.input(), keys, level), sort.keys());
         }
-        List<Scalar> counts = Stream.of("true", "{0} = 1", "{0} = 2", "{0} = 3")
-                .<Scalar>map(test -> new Scalar.Raw("CAST(" + test + " AS INTEGER)", List.of(keys), SqlType.INTEGER))
+        List<Scalar> counts = Stream.of(
+                        Constant.TRUE,
+                        Reals.compare(keys, "=", 1),
+                        Reals.compare(keys, "=", 2),
+                        Reals.compare(keys, "=", 3))
+                .map(Numbers::indicator)
                 .toList();
         return Probe.of(Probe.Test.SEVERAL_KEYS, groups, level, counts, List.of())
                 .attached();
@@ -163,8 +170,6 @@ public record LoneGroups(double groups, double once, double twice, double thrice
 
     /** The rows of a group, but 1 if they are all copies of one key, as the least and the greatest of their keys' hashes show. */
     static Scalar keysAmong(Scalar rows, Scalar least, Scalar greatest) {
-        return new Scalar.Raw(
-                "CASE WHEN {1} = {2} THEN CAST(1 AS BIGINT) ELSE {0} END",
-                List.of(rows, least, greatest), SqlType.BIGINT);
+        return Numbers.choice(Scalars.call("=", least, greatest), Numbers.whole(1), rows);
     }
 }

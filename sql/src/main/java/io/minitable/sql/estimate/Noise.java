@@ -7,6 +7,7 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -158,12 +159,10 @@ final class Noise {
                                 && Trees.variables(other).contains(second);
                 Optional<Scalar> both = areTogether ? ofAggregates(first, second) : Optional.empty();
                 if (both.isPresent()) {
-                    sum = AddedAggregates.real(
-                            "{0} + coalesce({1} * {2} * {3}, 0)",
-                            sum,
+                    Scalar slopes = Reals.times(
                             slope(one, first, requireNonNull(variances.get(first))),
-                            slope(other, second, requireNonNull(variances.get(second))),
-                            both.get());
+                            slope(other, second, requireNonNull(variances.get(second))));
+                    sum = Reals.plus(sum, Numbers.orZero(Reals.times(slopes, both.get())));
                 }
             }
         }
@@ -188,10 +187,10 @@ final class Noise {
 
     private static Scalar slope(Scalar figure, Variable aggregate, Scalar variance) {
         Scalar moved = Numbers.stored(
-                AddedAggregates.real("{0} + sqrt(greatest({1}, 0))", aggregate, variance), aggregate.type());
-        return AddedAggregates.real(
-                "({0} - {1}) / nullif({2} - {3}, 0)",
-                Trees.substitute(figure, Map.of(aggregate, moved)), figure, moved, aggregate);
+                Reals.plus(aggregate, Reals.call("sqrt", Reals.call("greatest", variance, Reals.ZERO))),
+                aggregate.type());
+        return Reals.over(
+                Reals.minus(Trees.substitute(figure, Map.of(aggregate, moved)), figure), Reals.minus(moved, aggregate));
     }
 
     /** The covariance of two aggregates of one aggregation, if it is known. */
@@ -214,7 +213,7 @@ final class Noise {
         Optional<Scalar> products = first.equals(second)
                 ? Optional.of(squares(one, sums))
                 : AddedAggregates.products(new Term.Fold(one, sums), new Term.Fold(other, sums));
-        return products.map(sum -> AddedAggregates.real("{0} * (1 - {1})", sum, scaling.fraction()));
+        return products.map(sum -> Reals.times(sum, Reals.minus(Reals.ONE, scaling.fraction())));
     }
 
     private static Scalar squares(Aggregate aggregate, AddedAggregates sums) {
@@ -224,22 +223,23 @@ final class Noise {
         Scalar value = aggregate.arguments().getFirst();
         Scalar square = PlanFunction.POWER.call(SqlType.DOUBLE, Numbers.asDouble(value), Numbers.real(2));
         Scalar squares = sums.add(Aggregates.call("sum", aggregate.filter(), SqlType.DOUBLE, square));
-        return aggregate.name().equals("sum")
-                ? squares
-                : AddedAggregates.real(
-                        "({0} / nullif({1}, 0) - {2} * {2}) / nullif({1}, 0)",
-                        squares,
-                        sums.add(Aggregates.call("count", aggregate.filter(), SqlType.BIGINT, value)),
-                        sums.add(aggregate));
+        if (aggregate.name().equals("sum")) {
+            return squares;
+        }
+        Scalar count = sums.add(Aggregates.call("count", aggregate.filter(), SqlType.BIGINT, value));
+        return Reals.over(Reals.minus(Reals.over(squares, count), Reals.squared(sums.add(aggregate))), count);
     }
 
     /** Each side of its interval that is not open lies two standard errors away. */
     private Scalar ofPercentile(Aggregate percentile, AddedAggregates sums) {
-        return AddedAggregates.real(
-                "pow(coalesce(({2} - {1}) / 4, ({0} - {1}) / 2, ({2} - {0}) / 2), 2)",
-                sums.add(percentile),
-                sums.add(SampleAggregates.quantileBound(percentile.withSide(Side.LOW), scaling.fraction())),
-                sums.add(SampleAggregates.quantileBound(percentile.withSide(Side.HIGH), scaling.fraction())));
+        Scalar value = sums.add(percentile);
+        Scalar low = sums.add(SampleAggregates.quantileBound(percentile.withSide(Side.LOW), scaling.fraction()));
+        Scalar high = sums.add(SampleAggregates.quantileBound(percentile.withSide(Side.HIGH), scaling.fraction()));
+        return Reals.squared(Reals.call(
+                "coalesce",
+                Reals.over(Reals.minus(high, low), Numbers.real(4)),
+                Reals.over(Reals.minus(value, low), Numbers.real(2)),
+                Reals.over(Reals.minus(high, value), Numbers.real(2))));
     }
 
     /** Groups share no rows, so their covariances add up. */

@@ -14,6 +14,7 @@ import io.minitable.sql.estimate.ValueKind.Measure;
 import io.minitable.sql.estimate.ValueKind.Standing;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -110,9 +111,13 @@ record OneMoreRow(Derivation comparison) {
         Scalar least = Numbers.real(
                 kind.measure().isCount() ? 1 : Numbers.isExact(type) ? Math.pow(10, -type.scale()) : LAST_DIGITS);
         Scalar share = Numbers.real(kind.measure() == Measure.DISTINCT_VALUES ? EXTRAPOLATION : LAST_DIGITS);
-        Stream<Scalar> turned = Stream.of("{0} + %s", isNeverNegative(kind) ? "greatest(0, {0} - %s)" : "{0} - %s")
-                .map(moved -> AddedAggregates.real(
-                        moved.formatted("greatest({1}, abs({0}) * {2})"), Numbers.asDouble(value), least, share))
+        Scalar real = Numbers.asDouble(value);
+        Scalar step = Reals.call("greatest", least, Reals.times(Reals.call("abs", real), share));
+        Stream<Scalar> turned = Stream.of(
+                        Reals.plus(real, step),
+                        isNeverNegative(kind)
+                                ? Reals.call("greatest", Reals.ZERO, Reals.minus(real, step))
+                                : Reals.minus(real, step))
                 .map(moved -> test("<>", with(estimate, moved), holds(comparison.formula())));
         return any(
                 kind.measure().isCount() ? Logic.FALSE : isMissing,

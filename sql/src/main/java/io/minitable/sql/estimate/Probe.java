@@ -2,6 +2,8 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
@@ -305,6 +307,6 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
     }
 
     private static Scalar fold(String function, Scalar value) {
-        return new Scalar.Raw(function + "(CAST({0} AS DOUBLE))", List.of(value), SqlType.DOUBLE);
+        return Aggregates.call(function, null, SqlType.DOUBLE, Reals.of(value));
     }
 }

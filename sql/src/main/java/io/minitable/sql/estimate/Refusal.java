@@ -2,8 +2,13 @@ package io.minitable.sql.estimate;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.engine.Sql;
+import io.minitable.sql.function.Builtin;
+import io.minitable.sql.function.Template;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.type.SqlType;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The reasons for which a query is {@link Unsettled}: a sample would answer it with a misleading number. */
@@ -82,6 +87,12 @@ public enum Refusal {
     /** The engine can raise only a SQLSTATE and a text. So each reason has a code of its own there, which no client sees. */
     private static final String ENGINE_CODES = "0AU";
 
+    /** The name of any other function that refuses starts with this one's. */
+    private static final Builtin RAISE = Builtin.ofFinalStep(
+            "refuse query", true, call -> valueOf(call.text(0)).raisedInSql(), _ -> row -> {
+                throw valueOf(row.text(0)).error();
+            });
+
     private final String message;
     private final String advice;
 
@@ -95,14 +106,18 @@ public enum Refusal {
         return new SqlState("%s%02d".formatted(ENGINE_CODES, ordinal()));
     }
 
-    /** The refusal as an argument for the engine's {@code error()}. */
-    String raised() {
-        return Sql.text(inEngine().code() + ": " + name());
+    /** An expression of any type that refuses the query when it is computed. */
+    Scalar raised(SqlType type) {
+        return new Call(RAISE, List.of(Constant.text(name())), type);
+    }
+
+    String raisedInSql() {
+        return Template.error(inEngine().code(), name());
     }
 
     /** Whether the expression itself may raise a refusal when it is computed. */
     public static boolean mayBeRaisedBy(Scalar expression) {
-        return expression instanceof Scalar.Raw raw && raw.template().contains("'" + ENGINE_CODES);
+        return expression instanceof Call call && call.name().startsWith(RAISE.name());
     }
 
     /** The engine's failure, or the {@link Unsettled} outcome that it stands for. */

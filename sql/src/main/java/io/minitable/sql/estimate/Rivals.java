@@ -6,11 +6,11 @@ import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.function.Monotonicity;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -33,12 +33,12 @@ record Rivals(Lineage input, Scaling scaling) {
 
     /** The groups, with a test for an aggregate of those that a bar picks: that they do not crowd within their noise of it. */
     Relation testedAtBar(Relation groups, Read size, Scalar bar) {
-        return probed(groups, size, AddedAggregates.real("{0} - {1}", size.scalar(), bar), false, List.of());
+        return probed(groups, size, Reals.minus(size.scalar(), bar), false, List.of());
     }
 
     /** The groups, with a test for a listing of those whose average, difference or the like passes a bar: that most would pass without their noise. */
     Relation testedPassing(Relation groups, Read size, Scalar bar, boolean isFloor, List<Scalar> given) {
-        Scalar lead = AddedAggregates.real(isFloor ? "{0} - {1}" : "{1} - {0}", size.scalar(), bar);
+        Scalar lead = isFloor ? Reals.minus(size.scalar(), bar) : Reals.minus(bar, size.scalar());
         boolean isSize = size.meaning().kind() == Kind.TOTAL && !new Noise(groups, scaling).isCompound(size.scalar());
         return isSize ? groups : probed(groups, size, Domains.orNull(lead), true, given);
     }
@@ -59,12 +59,10 @@ record Rivals(Lineage input, Scaling scaling) {
         List<Scalar> count = List.of(
                 given.isEmpty()
                         ? Scalars.integer(1)
-                        : new Scalar.Raw(
-                                "CAST(({0}) IS TRUE AS INTEGER)",
-                                List.of(Domains.orNull(Scalars.and(given))), SqlType.INTEGER));
+                        : Numbers.indicator(Scalars.call("is true", Domains.orNull(Scalars.and(given)))));
         // Thin groups are left to the other tests.
-        UnaryOperator<Scalar> unlessThin = variance -> new Scalar.Raw(
-                "CASE WHEN NOT ({0}) THEN {1} END", List.of(ThinGroups.isThin(support), variance), SqlType.DOUBLE);
+        UnaryOperator<Scalar> unlessThin =
+                variance -> Numbers.onlyIf(Scalars.call("not", ThinGroups.isThin(support)), Reals.of(variance));
         var noise = new Noise(groups, scaling);
         Optional<Noise.Measured> bySums = isListed && !noise.isModelled(value) ? noise.of(value) : Optional.empty();
         if (bySums.isPresent()) {
@@ -85,7 +83,7 @@ record Rivals(Lineage input, Scaling scaling) {
             return groups;
         }
         Labelled labelled = Labelled.of(groups, input, scaling);
-        Scalar unsampled = unlessThin.apply(AddedAggregates.real("1 - {0}", scaling.fraction()));
+        Scalar unsampled = unlessThin.apply(Reals.minus(Reals.ONE, scaling.fraction()));
         Test test = isListed ? Test.PASSERS_STAND_OUT_IN_HALVES : Test.STATISTICS_STAND_OUT_IF_TESTED;
         return Carried.dropped(
                 Probe.of(test, labelled.rows(), labelled.labels(), count, List.of(value, unsampled))
@@ -97,9 +95,8 @@ record Rivals(Lineage input, Scaling scaling) {
     private Scalar varianceOf(Read size, Scalar support) {
         Scalar total = size.scalar();
         Meaning.OneRow oneRow = size.meaning().oneRow();
-        Scalar ofRow =
-                oneRow == null ? AddedAggregates.real("{0} / {1}", total, support) : Numbers.real(oneRow.onSample());
-        return AddedAggregates.real("abs({0} * {1}) * (1 - {2})", total, ofRow, scaling.fraction());
+        Scalar ofRow = oneRow == null ? Reals.over(total, support) : Numbers.real(oneRow.onSample());
+        return Reals.times(Reals.call("abs", Reals.times(total, ofRow)), Reals.minus(Reals.ONE, scaling.fraction()));
     }
 
     /** Judges what is asked, given the halves if the noise is to be measured between them. */

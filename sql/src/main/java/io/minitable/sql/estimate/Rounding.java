@@ -2,6 +2,7 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.estimate.ScalarReader.Read;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
@@ -56,9 +57,12 @@ final class Rounding {
 
     /** A group's total, from which a variant that doubts thin groups takes all that rounding may have changed. */
     static Scalar doubted(Scalar total, double loss, Scalar support, Scaling scaling) {
-        Scalar least = AddedAggregates.real(
-                "sign({0}) * greatest(0, abs({0}) - {1} / CASE WHEN {2} = 1 THEN {3} ELSE 1 END)",
-                total, Numbers.real(Math.min(loss, 1e200)), support, scaling.fraction());
+        Scalar lost = Reals.over(
+                Numbers.real(Math.min(loss, 1e200)),
+                Numbers.choice(Reals.compare(support, "=", 1), scaling.fraction(), Reals.ONE));
+        Scalar least = Reals.times(
+                Reals.call("sign", total),
+                Reals.call("greatest", Reals.ZERO, Reals.minus(Reals.call("abs", total), lost)));
         return Variant.unlessThin(total, ThinGroups.isThin(support), Numbers.stored(least, total.type()));
     }
 }

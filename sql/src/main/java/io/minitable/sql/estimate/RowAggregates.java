@@ -6,6 +6,7 @@ import io.minitable.sql.function.Monotonicity;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -18,7 +19,6 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.Coercions;
-import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -181,7 +181,7 @@ final class RowAggregates {
                 || !Thresholds.isIndicator(flag)) {
             return value;
         }
-        Scalar isProved = new Scalar.Raw("{0} = " + provable, List.of(value), SqlType.BOOLEAN);
+        Scalar isProved = Reals.compare(value, "=", provable);
         return scaling.provided(isProved, value, Refusal.NO_WITNESS);
     }
 
@@ -264,7 +264,7 @@ final class RowAggregates {
         Scalar isFirst = firstCopies.computeIfAbsent(sameness, _ -> {
             RepeatedRows.Marked numbered = new RepeatedRows(scaling).numbered(rows, sameness);
             rows = numbered.rows();
-            return new Scalar.Raw("{0} = 1", List.of(numbered.column()), SqlType.BOOLEAN);
+            return Reals.compare(numbered.column(), "=", 1);
         });
         Scalar filter = count.filter() == null ? isFirst : Scalars.and(List.of(count.filter(), isFirst));
         return new Aggregate(count.name(), count.arguments(), true, filter, count.order(), count.side(), count.type());

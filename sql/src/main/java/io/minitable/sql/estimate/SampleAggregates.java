@@ -64,7 +64,7 @@ public final class SampleAggregates {
         }
         if (aggregate.name().equals(QUANTILE_BOUND)) {
             List<Scalar> operands = List.of(aggregate.order().getFirst().value(), filter);
-            Scalar rank = rankOf(aggregate, new Scalar.Raw("count({0}) FILTER (WHERE {1})", operands, SqlType.BIGINT));
+            Scalar rank = rankOf(aggregate, Aggregates.call("count", filter, SqlType.BIGINT, operands.getFirst()));
             return new Scalar.Raw(
                     "list_sort(list({0}) FILTER (WHERE {1}), 'ASC', 'NULLS LAST')[CAST({2} AS BIGINT)]",
                     Trees.append(operands, rank), aggregate.type());

@@ -4,6 +4,7 @@ import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
@@ -49,8 +50,8 @@ record SampledRows(
         double weight = scaling.oneRow().onSample();
         return switch (AggregateKinds.measureOf(aggregate)) {
             case ALL_ROWS, SPREAD -> Constant.TRUE;
-            case SOME_ROWS -> isBelow("({1} - 0.5) * {2}", weight);
-            case DISTINCT_VALUES -> isBelow("{1} * {2}", weight * (1 - OneMoreRow.EXTRAPOLATION));
+            case SOME_ROWS -> isBelow(Reals.minus(count, Numbers.real(0.5)), weight);
+            case DISTINCT_VALUES -> isBelow(count, weight * (1 - OneMoreRow.EXTRAPOLATION));
             case SHARE -> Logic.compare(estimate, "<", 1);
             case SUM, OTHER ->
                 aggregate.arguments().size() > 1 || Scalars.isVolatile(aggregate)
@@ -59,8 +60,8 @@ record SampledRows(
         };
     }
 
-    private Scalar isBelow(String bar, double weight) {
-        return new Scalar.Raw("{0} < " + bar, List.of(estimate, count, Numbers.real(weight)), SqlType.BOOLEAN);
+    private Scalar isBelow(Scalar rows, double weight) {
+        return Reals.compare(estimate, "<", Reals.times(rows, Numbers.real(weight)));
     }
 
     Scalar areFew() {

@@ -57,7 +57,7 @@ record ScalarReader(
                             written instanceof Variable
                                     ? written
                                     : read(written).scalar());
-        } else if (written instanceof Scalar.Raw && Formula.needsGateway(written)) {
+        } else if (Formula.is(written)) {
             // A confidence bound is the analyst's own allowance for the error.
             return Derivation.of(written, ValueKind.EXACT);
         }

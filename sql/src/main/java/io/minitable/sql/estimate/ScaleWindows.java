@@ -4,6 +4,7 @@ import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Frame;
 import io.minitable.sql.tree.Binding;
@@ -151,10 +152,8 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         Binding size = scaling.variables()
                 .bind("support", new Window(Aggregates.countRows(null), window.partition(), List.of(), null));
         List<Scalar> arguments = window.function().arguments();
-        Scalar support = AddedAggregates.real(
-                "{0} * {1} / {2}",
-                size.variable(),
-                Numbers.real(window.partition().isEmpty() ? (double) ThinGroups.ROWS : 1),
+        Scalar support = Reals.over(
+                Reals.times(size.variable(), Numbers.real(window.partition().isEmpty() ? (double) ThinGroups.ROWS : 1)),
                 arguments.isEmpty() ? Numbers.real(DECILES) : arguments.getFirst());
         return ThinGroups.filled(Probe.Test.FILLED, new Windowing(rows, List.of(size)), support, Scalars.integer(1));
     }

@@ -1,6 +1,7 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.core.Rate;
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
@@ -93,27 +94,33 @@ final class Scaling {
             return Variant.weighted(total);
         }
         Scalar product = Numbers.scaled(total, weight);
-        return Variant.weighted(rounds ? Numbers.stored(product, total.type()) : product);
+        boolean keepsFraction = !rounds && Numbers.isExact(total.type()) && !Numbers.isExact(product.type());
+        return Variant.weighted(
+                keepsFraction
+                        ? FinalFunction.UNROUNDED.call(total.type(), product)
+                        : Numbers.stored(product, total.type()));
     }
 
     /** A truth that fails the query when it is computed, unless it is the one that a sampled row can prove. */
     Scalar witnessed(Scalar truth, boolean provable) {
-        Scalar isProved = new Scalar.Raw("{0} IS " + provable, List.of(truth), SqlType.BOOLEAN);
+        Scalar isProved = Scalars.call("is " + provable, truth);
         return rate.isWhole() ? truth : provided(isProved, new Constant(provable, SqlType.BOOLEAN), Refusal.NO_WITNESS);
     }
 
     /** A value that fails the query when it is computed, unless a sampled row has proved it. */
     Scalar provided(Scalar isProved, Scalar value, Refusal otherwise) {
-        String template = "CASE WHEN {0} THEN {1} ELSE error(" + otherwise.raised() + ") END";
+
         return rate.isWhole() || isProved.equals(Constant.TRUE)
                 ? value
-                : new Scalar.Raw(template, List.of(isProved, value), value.type());
+                : Numbers.choice(isProved, value, otherwise.raised(value.type()));
     }
 
     /** The value of a subquery that must have found a sampled row. */
     Scalar found(Scalar value) {
-        String template = "coalesce({0}, error(" + Refusal.NO_WITNESS.raised() + "))";
-        return rate.isWhole() ? value : new Scalar.Raw(template, List.of(value), value.type());
+
+        return rate.isWhole()
+                ? value
+                : FinalFunction.OR_ELSE.call(value.type(), value, Refusal.NO_WITNESS.raised(value.type()));
     }
 
     Lineage remember(Lineage lineage) {

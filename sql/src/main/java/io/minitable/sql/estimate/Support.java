@@ -6,6 +6,7 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -94,7 +95,7 @@ final class Support extends Companions {
             case Variable column -> columns.add(column);
             case Subquery subquery
             when subquery.kind() == SubqueryKind.SCALAR -> ofSubquery(subquery).ifPresent(companions::add);
-            case Scalar.Raw _ when Formula.needsGateway(figure) -> {}
+            case Call _ when Formula.is(figure) -> {}
             case Call bound
             when Variant.isBound(bound) -> read(bound.arguments().getLast(), companions, columns);
             case Call marker
@@ -163,9 +164,9 @@ final class Support extends Companions {
         return Optional.of(
                 beyond.isEmpty()
                         ? rows
-                        : new Scalar.Raw(
-                                "CAST(floor({0} * {1}) AS BIGINT)",
-                                List.of(rows, Numbers.real(beyond.getAsDouble())), SqlType.BIGINT));
+                        : Numbers.stored(
+                                Reals.call("floor", Reals.times(rows, Numbers.real(beyond.getAsDouble()))),
+                                SqlType.BIGINT));
     }
 
     /** The values that it takes from each row. */

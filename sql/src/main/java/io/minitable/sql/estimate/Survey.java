@@ -1,6 +1,7 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -69,7 +70,7 @@ public record Survey(Scan scan, Scalar value, Set<StoredColumn> tails) {
     /** The value and the weight of each row of the tails. Empty if the value is made of cells that they omit. */
     public Optional<Relation> overTails(Findings findings, Variables variables) {
         TailScan rows = TailScan.of(scan, findings.tailsOf(tails), variables);
-        Binding number = variables.bind("value", new Scalar.Raw("CAST({0} AS DOUBLE)", List.of(value), SqlType.DOUBLE));
+        Binding number = variables.bind("value", Numbers.stored(value, SqlType.DOUBLE));
         return Optional.<Relation>of(new Project(rows.scan(), List.of(number, variables.bind("weight", rows.weight()))))
                 .filter(_ -> rows.columns().containsAll(Trees.variables(value)));
     }
@@ -88,6 +89,11 @@ public record Survey(Scan scan, Scalar value, Set<StoredColumn> tails) {
     static boolean isPlain(Scalar scalar) {
         return Trees.size(scalar) <= MAX_EXPRESSION_SIZE
                 && Trees.isMovable(scalar)
-                && !Scalars.contains(scalar, part -> part instanceof Scalar.Raw || Formula.needsGateway(part));
+                && !Scalars.contains(
+                        scalar,
+                        part -> part instanceof Scalar.Raw
+                                || (part instanceof Scalar.Call call
+                                        && call.function().needsGateway())
+                                || Formula.needsGateway(part));
     }
 }

@@ -2,6 +2,7 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
@@ -34,7 +35,7 @@ final class ThinGroups {
     private ThinGroups() {}
 
     static Scalar isThin(Scalar support) {
-        return new Scalar.Raw("{0} < " + ROWS, List.of(support), SqlType.BOOLEAN);
+        return Reals.compare(support, "<", ROWS);
     }
 
     /** The groups, without the thin ones in a variant that doubts them. */
@@ -76,15 +77,15 @@ final class ThinGroups {
         if (rows instanceof Sort sort) {
             return new Sort(filled(test, sort.input(), support, weight), sort.keys());
         }
-        Scalar thin = new Scalar.Raw("CASE WHEN {0} THEN {1} END", List.of(isThin(support), weight), weight.type());
+        Scalar thin = Numbers.onlyIf(isThin(support), weight);
         return Probe.of(test, rows, List.of(), List.of(weight, thin), List.of()).attached();
     }
 
     /** A group with one sampled row may stand for as many groups as a row stands for rows, so there must be very few. */
     static Relation withFewStrays(Relation groups, Scalar support, Scaling scaling) {
-        Scalar weight = new Scalar.Raw(
-                "CASE WHEN {0} = 1 THEN 1 / {1} ELSE 1 END", List.of(support, scaling.fraction()), SqlType.DOUBLE);
-        Scalar strays = new Scalar.Raw("CASE WHEN {0} = 1 THEN {1} END", List.of(support, weight), SqlType.DOUBLE);
+        Scalar isStray = Reals.compare(support, "=", 1);
+        Scalar weight = Numbers.choice(isStray, Reals.over(Reals.ONE, scaling.fraction()), Reals.ONE);
+        Scalar strays = Numbers.onlyIf(isStray, weight);
         return Probe.of(Probe.Test.FILLED_IF_TESTED, groups, List.of(), List.of(weight, strays), List.of())
                 .attached();
     }
@@ -120,9 +121,9 @@ final class ThinGroups {
 
     /** Asks that the groups which pass a condition are not mostly thin ones that pass by chance. */
     static Relation passing(Relation groups, Scalar support, Scalar condition) {
-        List<Scalar> counts = Stream.of("true", "{0}", "{1}", "({0}) AND ({1})")
-                .<Scalar>map(test -> new Scalar.Raw(
-                        "CAST((" + test + ") AS INTEGER)", List.of(isThin(support), condition), SqlType.INTEGER))
+        List<Scalar> counts = Stream.of(
+                        Constant.TRUE, isThin(support), condition, Scalars.call("and", isThin(support), condition))
+                .map(Numbers::indicator)
                 .toList();
         return Probe.of(Probe.Test.PASSING_FILLED, groups, List.of(), counts, List.of())
                 .attached();
@@ -143,8 +144,7 @@ final class ThinGroups {
 
     /** Its summary has the number of groups, of thin ones, and of places. */
     private static Relation inPlaces(Probe.Test test, Relation groups, Scalar support, long places, List<Scalar> keys) {
-        List<Scalar> counts = List.of(
-                Scalars.integer(1), new Scalar.Raw("CAST({0} AS INTEGER)", List.of(isThin(support)), SqlType.INTEGER));
+        List<Scalar> counts = List.of(Scalars.integer(1), Numbers.indicator(isThin(support)));
         return Probe.of(test, groups, keys, counts, List.of(Numbers.real((double) places)))
                 .attached();
     }

@@ -1,5 +1,7 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.compute.LogicBodies;
+import io.minitable.sql.function.Builtin;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
@@ -7,12 +9,13 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.DoubleBinaryOperator;
-import java.util.function.UnaryOperator;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class Thresholds {
     private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
+
+    /** A bar. It refuses the query if one source row and one sampled row, which follow, compare differently with it by the operator. */
+    private static final Builtin CHECKED_BAR = Builtin.ofFinalStep(
+            "refuse query at a low bar",
+            true,
+            call -> call.fill("CASE WHEN ({1} %1$s {0}) <> ({2} %1$s {0}) THEN %2$s ELSE {0} END"
+                    .formatted(call.text(3), Refusal.THRESHOLD.raisedInSql())),
+            _ -> row -> {
+                IntPredicate passes = LogicBodies.test(row.text(3));
+                if (passes.test(ValueOrder.compareReals(row.real(1), row.real(0)))
+                        != passes.test(ValueOrder.compareReals(row.real(2), row.real(0)))) {
+                    throw Refusal.THRESHOLD.error();
+                }
+                return row.value(0);
+            });
 
     private Thresholds() {}
 
@@ -70,16 +88,18 @@ final class Thresholds {
                 || limit.meaning().kind().isEstimate()) {
             return scalar;
         }
-        UnaryOperator<String> passes =
-                value -> countSide == 0 ? value + call.name() + "bar" : "bar" + call.name() + value;
-        String check = "list_transform([{0}], lambda bar: CASE WHEN (%1$s) <> (%2$s) THEN error(%3$s)  ELSE bar END)[1]"
-                .formatted(passes.apply(" {1} "), passes.apply(" {2} "), Refusal.THRESHOLD.raised());
+        String operator =
+                countSide == 0 ? call.name() : Conditions.mirrored(call.name()).orElse(call.name());
         List<Scalar> arguments = new ArrayList<>(call.arguments());
         arguments.set(
                 1 - countSide,
-                new Scalar.Raw(
-                        check,
-                        List.of(limit.scalar(), Numbers.real(count.onSource()), Numbers.real(count.onSample())),
+                new Call(
+                        CHECKED_BAR,
+                        List.of(
+                                limit.scalar(),
+                                Numbers.real(count.onSource()),
+                                Numbers.real(count.onSample()),
+                                Constant.text(operator)),
                         limit.scalar().type()));
         return new Call(call.name(), arguments, call.type());
     }

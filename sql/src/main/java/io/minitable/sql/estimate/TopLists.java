@@ -6,6 +6,7 @@ import io.minitable.sql.estimate.Meaning.Kind;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Filter;
@@ -197,10 +198,8 @@ record TopLists(Lineage groups, Scaling scaling) {
         Labelled labelled = Labelled.of(all, groups, scaling);
         Scalar unlessThin = groups.support() == null
                 ? figure
-                : new Scalar.Raw(
-                        "CASE WHEN NOT ({1}) THEN {0} END",
-                        List.of(figure, ThinGroups.isThin(Variant.weighted(groups.support()))), figure.type());
-        Scalar unsampled = AddedAggregates.real("1 - {0}", scaling.fraction());
+                : Numbers.onlyIf(Scalars.call("not", ThinGroups.isThin(Variant.weighted(groups.support()))), figure);
+        Scalar unsampled = Reals.minus(Reals.ONE, scaling.fraction());
         return Carried.each(labelled.rows(), Trees.variables(figure))
                 .flatMap(rows -> probed(
                         Probe.Test.EARNED_PLACES_IN_HALVES,
@@ -215,7 +214,7 @@ record TopLists(Lineage groups, Scaling scaling) {
 
     private Optional<Relation> probed(
             Probe.Test test, Noise.Measured figure, Ranking ranking, List<? extends Scalar> labels) {
-        Scalar value = AddedAggregates.real(ranking.by.descending() ? "{0}" : "-{0}", figure.value());
+        Scalar value = ranking.by.descending() ? Reals.of(figure.value()) : Reals.call("-", figure.value());
         Scalar partition = Buckets.of(ranking.partition);
         Scalar bucket = Buckets.within(partition, labels, value);
         List<Scalar> columns = List.of(

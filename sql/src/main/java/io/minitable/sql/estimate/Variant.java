@@ -1,7 +1,9 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Filter;
@@ -9,9 +11,12 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -178,17 +183,29 @@ public enum Variant {
         if (call.name().equals(ADMITS)) {
             return isNotIn(arguments.getLast());
         }
-        String replaced = "CASE WHEN {1} THEN {2} ELSE {0} END";
-        String template = switch (call.name()) {
-            case WEIGHTED -> isHalf() ? "{0} * 2" : null;
-            case OF_SUBSET -> isHalf() ? "{" + subsets().indexOf(this) + "}" : null;
-            case SHARE -> isHalf() ? "{0} / 2" : null;
-            case BOUND -> isHalf() ? "({1} + ({0} - {1}) / sqrt(2))" : null;
-            case INCLUDES -> isHalf() ? "((CAST(" + parts + " AS BIGINT) >> {1}) & 1) = 1" : null;
-            case UNLESS_THIN -> this == WITHOUT_THIN_GROUPS || this == SKEPTICAL ? replaced : null;
-            case UNLESS_UNSEEN -> this == SKEPTICAL ? replaced : null;
-            default -> null;
+        Scalar value = arguments.getFirst();
+        if ((call.name().equals(UNLESS_THIN) && this == WITHOUT_THIN_GROUPS)
+                || (isDoubt(call) && !isSuspect(call) && this == SKEPTICAL)) {
+            return FinalFunction.IF.call(call.type(), arguments.get(1), arguments.get(2), value);
+        }
+        return switch (isHalf() ? call.name() : "") {
+            case WEIGHTED -> Numbers.scaled(value, BigDecimal.TWO);
+            case OF_SUBSET -> arguments.get(subsets().indexOf(this));
+            case SHARE -> Reals.times(value, Numbers.real(share()));
+            case BOUND ->
+                Numbers.stored(
+                        Reals.plus(
+                                arguments.getLast(),
+                                Reals.over(Reals.minus(value, arguments.getLast()), Numbers.real(Math.sqrt(2)))),
+                        call.type());
+            case INCLUDES -> {
+                Scalar part = arguments.getLast();
+                Stream<Scalar> kept = IntStream.range(0, PARTS)
+                        .filter(this::includes)
+                        .mapToObj(each -> Scalars.cast(Scalars.integer(each), part.type()));
+                yield new Call("in", Stream.concat(Stream.of(part), kept).toList(), SqlType.BOOLEAN);
+            }
+            default -> value;
         };
-        return template == null ? arguments.getFirst() : new Scalar.Raw(template, arguments, call.type());
     }
 }

@@ -20,7 +20,10 @@ public interface Arguments {
     /** An integer, or a fixed numeric at the scale of its type. */
     BigDecimal decimal(int index);
 
-    /** Any value, in the form that {@link io.minitable.sql.value.PgType} names. A floating numeric is a {@code Double}. */
+    /**
+     * Any value. Every integer is a {@code Long}, a floating numeric a {@code Double}, and either kind of timestamp a {@code
+     * LocalDateTime} in UTC. The other types are as {@link io.minitable.sql.value.PgType} says, but read a text with {@link #text}.
+     */
     Object value(int index);
 
     default @Nullable Object orNull(int index) {
@@ -28,7 +31,7 @@ public interface Arguments {
     }
 
     default String text(int index) {
-        return (String) value(index);
+        return value(index).toString();
     }
 
     default Interval interval(int index) {

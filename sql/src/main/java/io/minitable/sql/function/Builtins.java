@@ -3,6 +3,7 @@ package io.minitable.sql.function;
 import com.google.common.base.Preconditions;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.sql.compute.Bodies;
 import io.minitable.sql.function.Builtin.Emitted;
 import io.minitable.sql.function.Builtin.Folded;
 import io.minitable.sql.syntax.Expression;
@@ -47,6 +48,7 @@ public final class Builtins {
         AggregateFunctions.register(REGISTRY);
         IntervalAggregates.register(REGISTRY);
         PlanFunction.register(REGISTRY);
+        Bodies.register(REGISTRY);
     }
 
     private Builtins() {}
@@ -60,6 +62,11 @@ public final class Builtins {
     /** The function of a bound call. */
     public static Builtin of(Scalar.Call call) {
         return call.function();
+    }
+
+    /** Every overload that a query may call, in the order of their names. */
+    public static List<Builtin> all() {
+        return REGISTRY.all();
     }
 
     static void declare(Builtin function) {
@@ -140,8 +147,13 @@ public final class Builtins {
 
     /** An aggregate or window function, with the SQL that follows its arguments, from the closing parenthesis on. */
     public static String foldedSql(Invocation call, boolean distinct, String clauses) {
-        if (!(resolve(call.name(), call.arguments()).body() instanceof Folded folded)) {
-            throw new IllegalStateException(call.name() + " is not an aggregate");
+        Builtin.Body body = find(call.name(), call.arguments()).body();
+        if (body instanceof Builtin.Marker && call.name().matches("min|max|any_value")) {
+            // A merge of partial results takes these of any type, though users cannot.
+            return call.name() + "(" + call.join(", ") + clauses;
+        }
+        if (!(body instanceof Folded folded)) {
+            throw undefined(call.name(), Typing.kinds(call.arguments()));
         }
         String start = folded.call().apply(call);
         String whole = (distinct ? start.replaceFirst("\\(", "(DISTINCT ") : start) + clauses;

@@ -3,15 +3,16 @@ package io.minitable.sql.function;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.ColumnType;
+import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.function.Regions;
+import io.minitable.sql.compute.BoxedArguments;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.Names;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
@@ -25,10 +26,11 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,8 @@ public final class Folding {
     private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
 
     private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+
+    private static final Set<String> OPERATORS = Set.of("+", "-", "*", "/", "||");
 
     private Folding() {}
 
@@ -89,7 +93,8 @@ public final class Folding {
         return result == null ? Optional.empty() : Optional.of(new Constant(result, type));
     }
 
-    private static String text(Object value, PgType from, PgType to, ZoneId zone) {
+    /** A value as a cast to a kind of string leaves it. */
+    public static String text(Object value, PgType from, PgType to, ZoneId zone) {
         String text = value instanceof String || value instanceof Boolean
                 ? value.toString()
                 : TextValues.format(from, value, zone);
@@ -168,52 +173,38 @@ public final class Folding {
         return SqlState.NUMERIC_OUT_OF_RANGE.error(type + " out of range");
     }
 
+    /** A division by zero is left, since it may lie in a branch that no row takes. */
     static Scalar call(Scalar.Call call) {
-        if (call.arguments().size() != 2
-                || !(call.arguments().getFirst() instanceof Constant(Object left, var _) && left != null)
-                || !(call.arguments().getLast() instanceof Constant(Object right, var _) && right != null)) {
+        List<Scalar> operands = call.arguments();
+        SqlType type = call.type();
+        boolean isMoment = type.is(PgType.TIMESTAMP) || type.is(PgType.DATE);
+        if (operands.size() != 2
+                || !(operands.getFirst() instanceof Constant(Object left, var _) && left != null)
+                || !(operands.getLast() instanceof Constant(Object right, var _) && right != null)
+                || !OPERATORS.contains(call.name())
+                || !(isMoment || type.isInteger() || type.isFixedNumeric() || type.is(PgType.TEXT))
+                || (call.name().equals("/") && ((Number) right).longValue() == 0)) {
             return call;
         }
-        Object result = switch (left) {
-            case String text
-            when call.name().equals("||") && call.type().is(PgType.TEXT) && right instanceof String suffix ->
-                text + suffix;
-            case Number number
-            when call.type().isInteger() || call.type().isFixedNumeric() ->
-                right instanceof Number other ? arithmetic(call, decimal(number), decimal(other)) : null;
-            case LocalDateTime local when right instanceof Interval span -> shift(call.name(), local, span);
-            case Instant instant
-            when right instanceof Interval span ->
-                shift(call.name(), LocalDateTime.ofInstant(instant, ZoneOffset.UTC), span)
-                                instanceof LocalDateTime moved
-                        ? moved.toInstant(ZoneOffset.UTC)
-                        : null;
-            default -> null;
-        };
-        return result == null ? call : narrowest(new Constant(result, call.type()));
-    }
-
-    private static @Nullable Object arithmetic(Scalar.Call call, BigDecimal left, BigDecimal right) {
-        return switch (call.name()) {
-            case "+" -> number(left.add(right), call.type());
-            case "-" -> number(left.subtract(right), call.type());
-            case "*" -> number(left.multiply(right), call.type());
-            case "/" -> right.signum() == 0 ? null : number(left.divideToIntegralValue(right), call.type());
-            default -> null;
-        };
-    }
-
-    private static @Nullable Object shift(String operator, LocalDateTime start, Interval span) {
-        if (!operator.equals("+") && !operator.equals("-")) {
-            return null;
-        }
-        long sign = operator.equals("+") ? 1 : -1;
+        JavaBody body = requireNonNull(call.function().inJava(call));
         try {
-            return ColumnType.TIMESTAMP.coerce(start.plusMonths(sign * span.months())
-                    .plusDays(sign * span.days())
-                    .plus(sign * span.micros(), ChronoUnit.MICROS));
-        } catch (DateTimeException overflow) {
-            throw SqlState.DATETIME_OVERFLOW.error("timestamp out of range");
+            Object result = requireNonNull(
+                    body.apply(new BoxedArguments(Arrays.<@Nullable Object>asList(left, right), operands)));
+            return narrowest(new Constant(result instanceof Number number ? ofNumber(number, type) : result, type));
+        } catch (ArithmeticException | DateTimeException overflow) {
+            throw isMoment
+                    ? SqlState.DATETIME_OVERFLOW.error(type.kind().catalogName() + " out of range")
+                    : outOfRange(type);
         }
+    }
+
+    private static Object ofNumber(Number number, SqlType type) {
+        return switch (type.kind()) {
+            case DATE -> ColumnType.DATE.coerce(LocalDate.ofEpochDay(number.longValue()));
+            case TIMESTAMP ->
+                ColumnType.TIMESTAMP.coerce(
+                        LocalDateTime.ofInstant(Micros.toInstant(number.longValue()), ZoneOffset.UTC));
+            default -> number(number, type);
+        };
     }
 }

@@ -15,11 +15,6 @@ final class NumericFunctions {
     /** A product with a larger scale would leave too few whole digits, so it is computed in doubles. */
     private static final int MAX_PRODUCT_SCALE = 22;
 
-    private static final int MAX_APPROXIMATED_SCALE = 6;
-
-    /** The scale at which a floating numeric is made fixed, for what only decimals do right. */
-    private static final int SETTLED_SCALE = 15;
-
     private NumericFunctions() {}
 
     static void register(Registry registry) {
@@ -36,7 +31,7 @@ final class NumericFunctions {
                 call -> Registry.sameCall(call.as(
                         call.type().isFixedNumeric()
                                 ? call.type()
-                                : SqlType.numeric(SqlType.MAX_DIGITS, SETTLED_SCALE))));
+                                : SqlType.numeric(SqlType.MAX_DIGITS, Quotient.SETTLED_SCALE))));
         registry.define("*(numeric, numeric) numeric", NumericFunctions::productType, NumericFunctions::product);
         registry.define("/(numeric, numeric) numeric", NumericFunctions::quotient);
 
@@ -93,7 +88,7 @@ final class NumericFunctions {
     }
 
     private static String quotient(Invocation call) {
-        return Quotient.of(new Scalar.Call("/", call.arguments(), call.type()), MAX_APPROXIMATED_SCALE)
+        return Quotient.of(new Scalar.Call("/", call.arguments(), call.type()), Quotient.APPROXIMATED_SCALE)
                 .map(exact -> exact.approximate(call.printer()))
                 .orElseGet(() -> FloatArithmetic.sql(call.as(SqlType.DOUBLE)));
     }
@@ -137,7 +132,7 @@ final class NumericFunctions {
         } else if (digits == 0) {
             return toWhole(call);
         }
-        int scale = value.type().isFixedNumeric() ? value.type().scale() : Math.max(digits, SETTLED_SCALE);
+        int scale = value.type().isFixedNumeric() ? value.type().scale() : Math.max(digits, Quotient.SETTLED_SCALE);
         return call.name() + "("
                 + call.printer().apply(new Scalar.Cast(value, SqlType.numeric(SqlType.MAX_DIGITS, scale))) + ", "
                 + digits + ")";

@@ -1,14 +1,17 @@
 package io.minitable.sql.function;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Maps;
 import io.minitable.engine.function.JavaFunction;
 import io.minitable.engine.function.Limbs;
 import io.minitable.engine.function.Recipes;
+import io.minitable.sql.compute.PlanBodies;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +24,13 @@ import org.jspecify.annotations.Nullable;
 public enum PlanFunction {
     /** Of a double. */
     IS_FINITE("isfinite({0})"),
-    /** A double to a constant power. Like the next four, it overflows to infinity without an error. */
+    /** A double to a constant power. Like the next five, it overflows to infinity without an error. */
     POWER("pow({0}, {1})"),
     /** The size of a double to a constant power, which may be 0; and 0 for 0. */
     SIZE_POWER("CASE WHEN {0} = 0 THEN 0 ELSE pow(abs({0}), {1}) END"),
     DISTANCE("abs({0} - {1})"),
     SUM("({0} + {1})"),
+    DIFFERENCE("({0} - {1})"),
     PRODUCT("({0} * {1})"),
     QUOTIENT("\"/\"({0}, {1})"),
     /** The product of two exact numbers, in up to 38 digits. */
@@ -94,6 +98,9 @@ public enum PlanFunction {
     public static final String DOUBLE_CODE = "CASE WHEN isnan({0}) THEN 9221120237041090560 WHEN {0} < 0"
             + " THEN -1 - CAST(CAST(-{0} AS BIT) AS BIGINT) ELSE CAST(CAST(abs({0}) AS BIT) AS BIGINT) END";
 
+    private static final Map<String, PlanFunction> BY_CALL_NAME =
+            Maps.uniqueIndex(List.of(values()), function -> function.callName);
+
     private final String callName = "plan " + name().toLowerCase(Locale.ROOT).replace('_', ' ');
     private final Function<Invocation, String> sql;
     private final @Nullable String template;
@@ -124,6 +131,7 @@ public enum PlanFunction {
     static void register(Registry registry) {
         for (PlanFunction function : values()) {
             registry.define(function.callName + "(any...) $0", function.sql);
+            registry.specialize(function.callName + "(any...)", call -> PlanBodies.of(function, call));
         }
     }
 
@@ -137,6 +145,17 @@ public enum PlanFunction {
 
     /** The call as its template, if it is of a function here. */
     public static Optional<Scalar.Raw> asTemplate(Call call) {
+        if (call.function().needsGateway()) {
+            return Optional.of(new Scalar.Raw(
+                    Builtins.sql(new Invocation(
+                                    call.name(),
+                                    call.arguments(),
+                                    call.type(),
+                                    argument -> "{" + call.arguments().indexOf(argument) + "}"))
+                            .replace("invoke(lambda chosen: chosen, ", "("),
+                    call.arguments(),
+                    call.type()));
+        }
         for (PlanFunction function : values()) {
             if (function.is(call)) {
                 return Optional.of(new Scalar.Raw(function.templateOf(call), call.arguments(), call.type()));
@@ -151,6 +170,11 @@ public enum PlanFunction {
                 ? template
                 : sql.apply(new Invocation(
                         callName, arguments, call.type(), argument -> "{" + arguments.indexOf(argument) + "}"));
+    }
+
+    /** The function that the expression calls, if it is one of these. */
+    public static @Nullable PlanFunction calledBy(Scalar scalar) {
+        return scalar instanceof Call call ? BY_CALL_NAME.get(call.name()) : null;
     }
 
     /** Whether the expression is a call of this function. */

@@ -20,11 +20,19 @@ public record Quotient(Scalar dividend, Scalar divisor) {
 
     private static final int BIGINT_DIGITS = 18;
 
+    /** A quotient that could be cut to this scale in whole numbers is also approximated from them. */
+    static final int APPROXIMATED_SCALE = 6;
+
+    /** The scale at which a floating numeric is made fixed, for what only decimals do right. */
+    public static final int SETTLED_SCALE = 15;
+
     /**
      * PostgreSQL first rounds a quotient to 16 digits or so. That moves it by less than one part in this many, and so cannot carry it across
      * a boundary while the dividend, counted in units of the last place, is smaller.
      */
     public static final long ONCE_ROUNDED = 10_000_000_000_000_000L;
+
+    private static final int ONCE_ROUNDED_DIGITS = 16;
 
     static Optional<Quotient> of(Scalar value) {
         return value instanceof Scalar.Call call
@@ -46,9 +54,17 @@ public record Quotient(Scalar dividend, Scalar divisor) {
         return of(value, scale).isPresent();
     }
 
+    /** Whether the value is a quotient whose double is that of its two operands without their points. */
+    public static boolean isOfWholeNumbers(Scalar value) {
+        return isCutExactly(value, APPROXIMATED_SCALE);
+    }
+
     /** The value of a quotient that is cut straight away. The operands have the scales of their types. */
     public static BigDecimal cut(BigDecimal dividend, BigDecimal divisor, int digits, RoundingMode mode) {
-        return Arithmetic.divide(dividend, divisor).setScale(digits, mode);
+        int unitDigits = dividend.precision() + Math.max(0, divisor.scale() - dividend.scale()) + digits;
+        return unitDigits <= ONCE_ROUNDED_DIGITS && divisor.signum() != 0
+                ? dividend.divide(divisor, digits, mode)
+                : Arithmetic.divide(dividend, divisor).setScale(digits, mode);
     }
 
     private int scale() {
@@ -86,7 +102,7 @@ public record Quotient(Scalar dividend, Scalar divisor) {
     /** Where a huge dividend is next to a whole or a half unit, the quotient is worked out from a recipe. */
     private String unlessRoundedTwice(String function, int digits, String template) {
         int wholeDigits = dividend.type().wholeDigits() + scale() + digits;
-        if (wholeDigits <= Math.log10(ONCE_ROUNDED)) {
+        if (wholeDigits <= ONCE_ROUNDED_DIGITS) {
             return template;
         }
         String past = "(abs({0} % {1}) * 2 % abs({1}))";

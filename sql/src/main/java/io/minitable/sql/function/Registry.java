@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -30,13 +31,17 @@ import org.jspecify.annotations.Nullable;
  *   <li>A name with a space in it is a step of some rewrite, which users cannot call.
  * </ul>
  */
-final class Registry {
+final class Registry implements JavaBody.Registrar {
     private static final Pattern SIGNATURE = Pattern.compile("(.+)\\((.*?)(\\.\\.\\.)?\\) (\\S+)(?: T=(\\S+))?");
 
     private final Map<String, List<Builtin>> byName = new HashMap<>();
 
     List<Builtin> named(String name) {
         return byName.getOrDefault(name, List.of());
+    }
+
+    List<Builtin> all() {
+        return new TreeMap<>(byName).values().stream().flatMap(List::stream).toList();
     }
 
     /** A function that is NULL if an argument is, written as a {@link Template}. */
@@ -71,12 +76,11 @@ final class Registry {
                         + ")";
     }
 
-    /** Gives Java bodies to overloads that are defined already. The signature has no result: {@code +,-(T, T) T=int4|int8}. */
-    void implement(String signature, JavaBody.Factory factory) {
+    @Override
+    public void specialize(String signature, JavaBody.Factory factory) {
         var listed = new Registry();
         listed.add(signature.replace(")", ") $0"), null, new Builtin.Marker());
-        listed.byName.values().stream()
-                .flatMap(List::stream)
+        listed.all()
                 .forEach(wanted -> named(wanted.name()).stream()
                         .filter(function -> function.overload().equals(wanted.overload()))
                         .findFirst()

@@ -52,6 +52,11 @@ public final class Scalars {
         return SESSIONLESS.call(name, arguments);
     }
 
+    /** Gives the operands one type first. */
+    public static Scalar compare(String operator, Scalar one, Scalar other) {
+        return Comparisons.compare(SESSIONLESS, operator, List.of(one, other));
+    }
+
     public static Scalar.Aggregate aggregate(String name, Scalar... arguments) {
         return SESSIONLESS.aggregate(name, List.of(arguments));
     }
@@ -103,6 +108,12 @@ public final class Scalars {
             }
         }
         return false;
+    }
+
+    /** Whether it calls a function that only rewrites use. */
+    public static boolean isOfRewrite(Scalar scalar) {
+        return scalar instanceof Scalar.Call call
+                && (call.function().needsGateway() || PlanFunction.calledBy(call) != null);
     }
 
     public static boolean isVolatile(Scalar scalar) {

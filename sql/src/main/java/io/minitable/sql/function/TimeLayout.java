@@ -1,14 +1,22 @@
 package io.minitable.sql.function;
 
+import com.google.common.base.Strings;
 import io.minitable.core.MinitableException;
 import io.minitable.sql.syntax.Errors;
+import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoField;
+import java.time.temporal.IsoFields;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,29 +29,45 @@ final class TimeLayout {
                     + "|TZH|TZM|TZ|OF|FM|FX|TM|BC|AD|[ABP]\\.[MCD]\\.))(?<ordinal>TH|th)?|.",
             Pattern.DOTALL);
 
-    /** A number, the digits it is padded to, and the code that reads it, if DuckDB has one. */
-    private record Digits(String sql, int width, String code) {}
+    /** A number in SQL and in Java, the digits it is padded to, and the code that reads it, if DuckDB has one. */
+    private record Digits(String sql, ToIntFunction<LocalDateTime> java, int width, String code) {}
 
     private static final Map<String, Digits> NUMBERS = Map.ofEntries(
-            Map.entry("HH24", new Digits("hour({0})", 2, "%H")),
-            Map.entry("HH12", new Digits("(hour({0}) + 11) % 12 + 1", 2, "%I")),
-            Map.entry("HH", new Digits("(hour({0}) + 11) % 12 + 1", 2, "%I")),
-            Map.entry("MI", new Digits("minute({0})", 2, "%M")),
-            Map.entry("SS", new Digits("second({0})", 2, "%S")),
-            Map.entry("MS", new Digits("millisecond({0}) % 1000", 3, "%g")),
-            Map.entry("US", new Digits("microsecond({0}) % 1000000", 6, "%f")),
-            Map.entry("YYYY", new Digits(inEra("year({0})"), 4, "%Y")),
-            Map.entry("YY", new Digits(inEra("year({0})") + " % 100", 2, "")),
-            Map.entry("IYYY", new Digits(inEra("isoyear({0})"), 4, "%G")),
-            Map.entry("MM", new Digits("month({0})", 2, "%m")),
-            Map.entry("DDD", new Digits("dayofyear({0})", 3, "%j")),
-            Map.entry("DD", new Digits("day({0})", 2, "%d")),
-            Map.entry("D", new Digits("dayofweek({0}) + 1", 1, "")),
-            Map.entry("ID", new Digits("isodow({0})", 1, "")),
-            Map.entry("IW", new Digits("week({0})", 2, "%V")),
-            Map.entry("WW", new Digits("(dayofyear({0}) + 6) // 7", 2, "")),
-            Map.entry("W", new Digits("(day({0}) + 6) // 7", 1, "")),
-            Map.entry("Q", new Digits("quarter({0})", 1, "")));
+            Map.entry("HH24", new Digits("hour({0})", LocalDateTime::getHour, 2, "%H")),
+            Map.entry(
+                    "HH12",
+                    new Digits("(hour({0}) + 11) % 12 + 1", time -> time.get(ChronoField.CLOCK_HOUR_OF_AMPM), 2, "%I")),
+            Map.entry(
+                    "HH",
+                    new Digits("(hour({0}) + 11) % 12 + 1", time -> time.get(ChronoField.CLOCK_HOUR_OF_AMPM), 2, "%I")),
+            Map.entry("MI", new Digits("minute({0})", LocalDateTime::getMinute, 2, "%M")),
+            Map.entry("SS", new Digits("second({0})", LocalDateTime::getSecond, 2, "%S")),
+            Map.entry(
+                    "MS",
+                    new Digits("millisecond({0}) % 1000", time -> time.get(ChronoField.MILLI_OF_SECOND), 3, "%g")),
+            Map.entry(
+                    "US",
+                    new Digits("microsecond({0}) % 1000000", time -> time.get(ChronoField.MICRO_OF_SECOND), 6, "%f")),
+            Map.entry("YYYY", new Digits(inEra("year({0})"), time -> inEra(time.getYear()), 4, "%Y")),
+            Map.entry("YY", new Digits(inEra("year({0})") + " % 100", time -> inEra(time.getYear()) % 100, 2, "")),
+            Map.entry(
+                    "IYYY",
+                    new Digits(inEra("isoyear({0})"), time -> inEra(time.get(IsoFields.WEEK_BASED_YEAR)), 4, "%G")),
+            Map.entry("MM", new Digits("month({0})", LocalDateTime::getMonthValue, 2, "%m")),
+            Map.entry("DDD", new Digits("dayofyear({0})", LocalDateTime::getDayOfYear, 3, "%j")),
+            Map.entry("DD", new Digits("day({0})", LocalDateTime::getDayOfMonth, 2, "%d")),
+            Map.entry(
+                    "D",
+                    new Digits("dayofweek({0}) + 1", time -> time.getDayOfWeek().getValue() % 7 + 1, 1, "")),
+            Map.entry(
+                    "ID", new Digits("isodow({0})", time -> time.getDayOfWeek().getValue(), 1, "")),
+            Map.entry("IW", new Digits("week({0})", time -> time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR), 2, "%V")),
+            Map.entry(
+                    "WW",
+                    new Digits("(dayofyear({0}) + 6) // 7", time -> time.get(ChronoField.ALIGNED_WEEK_OF_YEAR), 2, "")),
+            Map.entry(
+                    "W", new Digits("(day({0}) + 6) // 7", time -> time.get(ChronoField.ALIGNED_WEEK_OF_MONTH), 1, "")),
+            Map.entry("Q", new Digits("quarter({0})", time -> time.get(IsoFields.QUARTER_OF_YEAR), 1, "")));
     private static final Map<String, String> WORDS =
             Map.of("MONTH", "%B", "MON", "%b", "DAY", "%A", "DY", "%a", "AM", "%p", "PM", "%p");
 
@@ -62,6 +86,7 @@ final class TimeLayout {
                 (typing, arguments) ->
                         typing.call("zoned to_char", arguments.getFirst(), arguments.getLast(), Constant.text("+00")));
         registry.define("zoned to_char(timestamp, text, text) text", TimeLayout::formatTimestamp);
+        registry.specialize("zoned to_char(timestamp, text, text)", TimeLayout::inJava);
         registry.define(
                 "to_char(T, text) text T=time|interval",
                 call -> format(call, field -> field.matches("HH24|MI|SS|MS|US|DD")));
@@ -96,6 +121,10 @@ final class TimeLayout {
     /** DuckDB's year 0 is 1 BC. */
     private static String inEra(String year) {
         return "greatest(" + year + ", 1 - " + year + ")";
+    }
+
+    private static int inEra(int year) {
+        return Math.max(year, 1 - year);
     }
 
     private static String format(Invocation call, Predicate<String> allowed) {
@@ -151,10 +180,84 @@ final class TimeLayout {
                 .formatted(number);
     }
 
+    private static String suffix(int number) {
+        return number % 100 / 10 == 1 || number % 10 > 3
+                ? "TH"
+                : List.of("TH", "ST", "ND", "RD").get(number % 10);
+    }
+
     private static String cased(String written, String sql) {
         return Character.isLowerCase(written.charAt(0))
                 ? "lower(" + sql + ")"
                 : Character.isLowerCase(written.charAt(1)) ? sql : "upper(" + sql + ")";
+    }
+
+    /** Null for a layout that is refused when it is written as SQL. */
+    private static @Nullable JavaBody inJava(Call call) {
+        if (!(call.arguments().get(1) instanceof Constant(String layout, var _)) || layout.isEmpty()) {
+            return null;
+        }
+        List<JavaBody> pieces = new ArrayList<>();
+        for (Matcher part = PART.matcher(layout); part.find(); ) {
+            String text = plainText(part);
+            JavaBody piece = part.group("field") == null
+                    ? _ -> text
+                    : inJava(part.group("field"), part.group("fill") == null, part.group("ordinal"));
+            if (piece == null) {
+                return null;
+            }
+            pieces.add(piece);
+        }
+        JavaBody body = row -> {
+            var text = new StringBuilder();
+            pieces.forEach(piece -> text.append(piece.apply(row)));
+            return text.toString();
+        };
+        return layout.matches("(?is).*(TZ|OF).*")
+                ? body
+                : new JavaBody.Over(call.arguments().subList(0, 2), body);
+    }
+
+    private static @Nullable JavaBody inJava(String written, boolean padded, @Nullable String ordinal) {
+        String field = written.toUpperCase(Locale.ROOT);
+        Digits digits = NUMBERS.get(field.startsWith("FF") && ordinal == null ? "US" : field);
+        if (digits != null) {
+            int width = padded || field.matches("MS|US|FF.") ? digits.width : 1;
+            return row -> {
+                int number = digits.java.applyAsInt((LocalDateTime) row.value(0));
+                String text = Strings.padStart(Integer.toString(number), width, '0');
+                return field.startsWith("FF")
+                        ? text.substring(0, field.charAt(2) - '0')
+                        : ordinal == null ? text : text + inCaseOf(ordinal, suffix(number));
+            };
+        } else if (WORDS.containsKey(field) && ordinal == null) {
+            int width = padded && field.matches("MONTH|DAY") ? 9 : 0;
+            return row -> Strings.padEnd(inCaseOf(written, word(field, (LocalDateTime) row.value(0))), width, ' ');
+        }
+        return switch (padded ? field : "") {
+            case "TZH" -> row -> row.text(2).substring(0, 3);
+            case "TZM" -> row -> (row.text(2) + ":00").substring(4, 6);
+            case "OF" -> row -> row.text(2).substring(0, Math.min(row.text(2).length(), 6));
+            default -> null;
+        };
+    }
+
+    private static String word(String field, LocalDateTime time) {
+        String name = field.startsWith("M")
+                ? time.getMonth().name()
+                : time.getDayOfWeek().name();
+        return switch (field) {
+            case "AM", "PM" -> time.getHour() < 12 ? "AM" : "PM";
+            case "MON", "DY" -> name.substring(0, 3);
+            default -> name;
+        };
+    }
+
+    private static String inCaseOf(String written, String capitals) {
+        int kept = Character.isLowerCase(written.charAt(0))
+                ? 0
+                : Character.isLowerCase(written.charAt(1)) ? 1 : capitals.length();
+        return capitals.substring(0, kept) + capitals.substring(kept).toLowerCase(Locale.ROOT);
     }
 
     /** PostgreSQL ignores what follows the last field, which is how a date is read from a timestamp's text. */

@@ -4,6 +4,7 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Merge;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
@@ -87,27 +88,29 @@ final class CoMoments {
             case "regr_syy" -> rows.coMoment(y, y);
             case "regr_sxy" -> rows.coMoment(x, y);
             case "var_pop", "covar_pop" -> Numbers.average(rows.coMoment(x, y), count);
-            case "variance", "var_samp", "covar_samp" ->
-                formula("{0} / nullif({1} - 1, 0)", rows.coMoment(x, y), count);
-            case "stddev_pop" -> formula("sqrt({0} / nullif({1}, 0))", rows.coMoment(x, x), count);
-            case "stddev", "stddev_samp" -> formula("sqrt({0} / nullif({1} - 1, 0))", rows.coMoment(x, x), count);
-            case "regr_slope" -> formula("{0} / nullif({1}, 0)", rows.coMoment(x, y), rows.coMoment(x, x));
+            case "variance", "var_samp", "covar_samp" -> Reals.over(rows.coMoment(x, y), Reals.minus(count, Reals.ONE));
+            case "stddev_pop" -> Reals.call("sqrt", Reals.over(rows.coMoment(x, x), count));
+            case "stddev", "stddev_samp" ->
+                Reals.call("sqrt", Reals.over(rows.coMoment(x, x), Reals.minus(count, Reals.ONE)));
+            case "regr_slope" -> Reals.over(rows.coMoment(x, y), rows.coMoment(x, x));
             case "regr_intercept" ->
-                formula(
-                        "({0} - {1} * {2} / nullif({3}, 0)) / nullif({4}, 0)",
-                        rows.total(rows.part("sum", y)),
-                        rows.total(rows.part("sum", x)),
-                        rows.coMoment(x, y),
-                        rows.coMoment(x, x),
+                Reals.over(
+                        Reals.minus(
+                                rows.total(rows.part("sum", y)),
+                                Reals.over(
+                                        Reals.times(rows.total(rows.part("sum", x)), rows.coMoment(x, y)),
+                                        rows.coMoment(x, x))),
                         count);
             case "corr" ->
-                formula(
-                        "{0} / nullif(sqrt({1} * {2}), 0)",
-                        rows.coMoment(x, y), rows.coMoment(x, x), rows.coMoment(y, y));
+                Reals.over(
+                        rows.coMoment(x, y), Reals.call("sqrt", Reals.times(rows.coMoment(x, x), rows.coMoment(y, y))));
             default ->
-                formula(
-                        "CASE WHEN {1} <> 0 AND {2} = 0 THEN 1 ELSE {0} * {0} / nullif({1} * {2}, 0) END",
-                        rows.coMoment(x, y), rows.coMoment(x, x), rows.coMoment(y, y));
+                Numbers.choice(
+                        Scalars.call("and", Reals.compare(rows.coMoment(x, x), "<>", 0), isZero(rows.coMoment(y, y))),
+                        Reals.ONE,
+                        Reals.over(
+                                Reals.squared(rows.coMoment(x, y)),
+                                Reals.times(rows.coMoment(x, x), rows.coMoment(y, y))));
         };
     }
 
@@ -135,19 +138,22 @@ final class CoMoments {
 
         /** The means of a constant differ by their rounding, so it is told by its range. */
         Scalar coMoment(Scalar x, Scalar y) {
-            Scalar moved = formula("{0} + {1} * {2} * {3}", part("co_moment", x, y), count(), offset(x), offset(y));
+            Scalar moved = Reals.plus(part("co_moment", x, y), Reals.times(Reals.times(count(), offset(x)), offset(y)));
             // A range times zero is NaN if a value is not finite, and NULL if there is none.
-            Scalar isOdd = formula("CASE WHEN {0} * 0 + {1} * 0 = 0 THEN 0 ELSE 1 END", range(x), range(y));
+            Scalar isOdd = Numbers.choice(
+                    isZero(Reals.plus(Reals.times(range(x), Reals.ZERO), Reals.times(range(y), Reals.ZERO))),
+                    Reals.ZERO,
+                    Reals.ONE);
             Scalar total = Numbers.finiteUnless(total(terms.add(moved)), isOdd);
-            return formula(
-                    "CASE WHEN {3} = 0 AND ({1} = 0 OR {2} = 0) THEN 0 ELSE {0} END", total, range(x), range(y), isOdd);
+            Scalar isConstant =
+                    Scalars.call("and", isZero(isOdd), Scalars.call("or", isZero(range(x)), isZero(range(y))));
+            return Numbers.choice(isConstant, Reals.ZERO, total);
         }
 
         /** How far a part's mean lies from the group's. */
         private Scalar offset(Scalar value) {
             Variable sum = part("sum", value);
-            return formula(
-                    "{0} - {1}", Numbers.average(sum, count()), Numbers.average(overGroup(sum), overGroup(count())));
+            return Reals.minus(Numbers.average(sum, count()), Numbers.average(overGroup(sum), overGroup(count())));
         }
 
         private Scalar overGroup(Variable part) {
@@ -156,14 +162,13 @@ final class CoMoments {
         }
 
         private Scalar range(Scalar value) {
-            return formula(
-                    "{0} - {1}",
+            return Reals.minus(
                     split.merges().add(Merge.MAX.of(part("max", value))),
                     split.merges().add(Merge.MIN.of(part("min", value))));
         }
     }
 
-    private static Scalar formula(String template, Scalar... arguments) {
-        return new Scalar.Raw(template, List.of(arguments), SqlType.DOUBLE);
+    private static Scalar isZero(Scalar value) {
+        return Reals.compare(value, "=", 0);
     }
 }

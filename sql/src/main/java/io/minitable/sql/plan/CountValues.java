@@ -4,6 +4,7 @@ import io.minitable.sql.estimate.SampleAggregates;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -111,26 +112,32 @@ final class CountValues {
                 Numbers.stored(valueAt(SampleAggregates.rankOf(aggregate, total()), false), aggregate.type());
             case "percentile_disc" ->
                 valueAt(
-                        formula(
-                                "greatest(ceil({0} * {1}), 1)",
-                                aggregate.arguments().getFirst(), total()),
+                        Reals.call(
+                                "greatest",
+                                Reals.call(
+                                        "ceil",
+                                        Reals.times(aggregate.arguments().getFirst(), total())),
+                                Reals.ONE),
                         isDescending(aggregate));
             case "percentile_cont" -> interpolated(aggregate.arguments().getFirst(), isDescending(aggregate));
             case "mode" ->
                 split.merges()
-                        .add(new Scalar.Raw(
-                                "first({0} ORDER BY {1} DESC, {0}" + (isDescending(aggregate) ? " DESC" : "")
-                                        + ") FILTER (WHERE {0} IS NOT NULL)",
-                                List.of(value.variable(), occurrences),
-                                aggregate.type()));
+                        .add(Aggregates.call("any_value", null, aggregate.type(), value.variable())
+                                .orderedBy(List.of(
+                                        new SortKey(occurrences, true, false),
+                                        new SortKey(value.variable(), isDescending(aggregate), false))));
             case String name
             when name.equals("bit_xor") && !aggregate.distinct() ->
-                Numbers.stored(
-                        split.merges()
-                                .add(new Scalar.Raw(
-                                        "bit_xor({0} * CAST({1} % 2 AS SMALLINT))",
-                                        List.of(value.variable(), occurrences), aggregate.type())),
-                        aggregate.type());
+                split.merges()
+                        .add(Aggregates.call(
+                                "bit_xor",
+                                null,
+                                aggregate.type(),
+                                Scalars.call(
+                                        "*",
+                                        value.variable(),
+                                        Scalars.cast(
+                                                Scalars.call("%", occurrences, Numbers.whole(2)), aggregate.type()))));
             default -> overValues(aggregate);
         };
     }
@@ -158,26 +165,24 @@ final class CountValues {
     }
 
     private Scalar interpolated(Scalar fraction, boolean descending) {
-        Scalar position = formula("({0} * ({1} - 1))", fraction, total());
-        Scalar share = split.merges().add(formula("min({0} - floor({0}))", position));
-        return formula(
-                "CASE WHEN {0} = {1} THEN {0} ELSE {0} + {2} * ({1} - {0}) END",
-                valueAt(formula("(floor({0}) + 1)", position), descending),
-                valueAt(formula("(ceil({0}) + 1)", position), descending),
-                share);
+        Scalar position = Reals.times(fraction, Reals.minus(total(), Reals.ONE));
+        Scalar before = Reals.call("floor", position);
+        Scalar share = split.merges().add(Aggregates.call("min", null, SqlType.DOUBLE, Reals.minus(position, before)));
+        Scalar first = valueAt(Reals.plus(before, Reals.ONE), descending);
+        Scalar second = valueAt(Reals.plus(Reals.call("ceil", position), Reals.ONE), descending);
+        return Numbers.choice(
+                Reals.compare(first, "=", second),
+                Reals.of(first),
+                Reals.plus(first, Reals.times(share, Reals.minus(second, first))));
     }
 
     /** The value with this rank in its group, from 1 for the first. */
     private Scalar valueAt(Scalar rank, boolean descending) {
         Scalar upToHere = occurrencesOver(List.of(new SortKey(value.variable(), false, false)));
+        Scalar isReached =
+                Reals.compare(upToHere, ">=", descending ? Reals.minus(Reals.plus(total(), Reals.ONE), rank) : rank);
         return split.merges()
-                .add(new Scalar.Raw(
-                        "min({0}) FILTER (WHERE {1} >= {2})",
-                        List.of(
-                                value.variable(),
-                                upToHere,
-                                descending ? formula("{1} + 1 - {0}", rank, total()) : rank),
-                        value.variable().type()));
+                .add(Aggregates.call("min", isReached, value.variable().type(), value.variable()));
     }
 
     private Scalar total() {
@@ -185,16 +190,11 @@ final class CountValues {
     }
 
     private Scalar occurrencesOver(List<SortKey> order) {
-        Scalar weight =
-                formula("CASE WHEN {0} IS NULL THEN 0 ELSE CAST({1} AS DOUBLE) END", value.variable(), occurrences);
+        Scalar weight = Numbers.choice(Scalars.call("is null", value.variable()), Reals.ZERO, Reals.of(occurrences));
         return windows.add(new Window(
                 Aggregates.call("sum", null, SqlType.DOUBLE, weight),
                 List.copyOf(Binding.variables(split.partialKeys())),
                 order,
                 null));
-    }
-
-    private static Scalar formula(String template, Scalar... arguments) {
-        return new Scalar.Raw(template, List.of(arguments), SqlType.DOUBLE);
     }
 }

@@ -87,7 +87,7 @@ record Pipeline(
     boolean canCompute(Scalar scalar) {
         return !Scalars.contains(scalar, part -> switch (part) {
             case Variable variable -> !definitions.containsKey(variable);
-            case Call call -> Formula.needsGateway(call);
+            case Call call -> call.function().needsGateway() || Formula.needsGateway(call);
             default -> part instanceof Subquery || part instanceof Scalar.Raw;
         });
     }

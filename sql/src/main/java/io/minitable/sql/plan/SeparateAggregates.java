@@ -158,8 +158,7 @@ record SeparateAggregates(Reads reads) {
             if (i < groups.keys().size()) {
                 keys.add(new Binding(result, columns.get(i)));
             } else {
-                aggregates.add(
-                        new Binding(result, new Scalar.Raw("any_value({0})", List.of(columns.get(i)), result.type())));
+                aggregates.add(new Binding(result, Aggregates.call("any_value", null, result.type(), columns.get(i))));
             }
         }
         return new Aggregation(all, keys, List.of(), aggregates);

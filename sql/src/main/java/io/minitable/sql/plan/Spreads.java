@@ -1,12 +1,13 @@
 package io.minitable.sql.plan;
 
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -14,6 +15,8 @@ import java.util.Set;
  * nearly equal numbers, so it is only for integers of up to 32 bits, whose squares add up exactly.
  */
 final class Spreads {
+
+    private static final SqlType WHOLE = SqlType.numeric(SqlType.MAX_DIGITS, 0);
 
     private Spreads() {}
 
@@ -26,18 +29,14 @@ final class Spreads {
 
     /** The squares are first taken about the integer nearest the mean, exactly, which leaves little to cancel. */
     static Scalar of(Aggregate spread, Scalar count, Scalar sum, Scalar squares) {
-        Scalar centre = whole("CAST(round({0}) AS HUGEINT)", Numbers.average(sum, count));
-        Scalar rest = whole("CAST({0} AS HUGEINT) - {1} * {2}", sum, centre, count);
-        Scalar centred = whole("CAST({0} AS HUGEINT) - {1} * (CAST({2} AS HUGEINT) + {3})", squares, centre, sum, rest);
-        String divisor = spread.name().endsWith("_pop") ? "{2}" : "{2} - 1";
-        String variance = "(CAST({0} AS DOUBLE) - pow({1}, 2) / nullif({2}, 0)) / nullif(" + divisor + ", 0)";
-        return new Scalar.Raw(
-                spread.name().startsWith("stddev") ? "sqrt(" + variance + ")" : variance,
-                List.of(centred, rest, count),
-                spread.type());
-    }
-
-    private static Scalar whole(String template, Scalar... arguments) {
-        return new Scalar.Raw(template, List.of(arguments), SqlType.numeric(SqlType.MAX_DIGITS, 0));
+        Scalar centre = Numbers.stored(Numbers.average(sum, count), WHOLE);
+        Scalar total = Numbers.stored(sum, WHOLE);
+        Scalar rest = Scalars.call("-", total, Scalars.call("*", centre, count));
+        Scalar centred = Scalars.call("-", squares, Scalars.call("*", centre, Scalars.call("+", total, rest)));
+        Scalar variance = Reals.over(
+                Reals.minus(centred, Reals.over(Reals.squared(rest), count)),
+                spread.name().endsWith("_pop") ? count : Reals.minus(count, Reals.ONE));
+        return Numbers.stored(
+                spread.name().startsWith("stddev") ? Reals.call("sqrt", variance) : variance, spread.type());
     }
 }

@@ -1,6 +1,7 @@
 package io.minitable.sql.plan;
 
 import io.minitable.sql.digits.Recipe;
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -46,7 +47,7 @@ record Trend(Variable total, @Nullable Variable divisor, double factor, double s
                                                 <= cast.type().scale()
                                 ? trend
                                 : trend.heldAs(cast.type()));
-            case Scalar.Raw raw when Numbers.isAverage(raw) -> quotient(operands.getFirst(), operands.getLast());
+            case Call call when FinalFunction.RATIO.is(call) -> quotient(operands.getFirst(), operands.getLast());
             case Call call when PlanFunction.RECIPE_KEY.is(call) -> ofRecipe(operands.getFirst());
             case Call call when Numbers.isNumber(call.type()) -> ofCall(call, operands);
             default -> Optional.empty();

@@ -109,7 +109,7 @@ public record CheckFloatSums(Variables variables, boolean testsEachRow) {
     }
 
     private static boolean isPower(Scalar term) {
-        return term instanceof Scalar.Raw || PlanFunction.POWER.is(term) || PlanFunction.SIZE_POWER.is(term);
+        return Scalars.isOfRewrite(term);
     }
 
     private static Scalar infinitiesAmong(Scalar fold) {

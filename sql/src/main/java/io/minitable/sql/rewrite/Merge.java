@@ -2,7 +2,7 @@ package io.minitable.sql.rewrite;
 
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +15,16 @@ public enum Merge {
 
     /** The aggregate that merges this column. */
     public Scalar of(Variable part) {
-        return new Scalar.Raw(template(), List.of(part), part.type());
+        return Aggregates.call(name().toLowerCase(Locale.ROOT), null, part.type(), part);
     }
 
     /** The merge that the expression is, if it is one. */
     public static Optional<Merge> in(@Nullable Scalar aggregate) {
         return Stream.of(values())
-                .filter(merge ->
-                        aggregate instanceof Scalar.Raw raw && raw.template().equals(merge.template()))
+                .filter(merge -> aggregate instanceof Scalar.Aggregate call
+                        && call.arguments().size() == 1
+                        && call.arguments().getFirst() instanceof Variable part
+                        && merge.of(part).equals(call))
                 .findFirst();
-    }
-
-    private String template() {
-        return name() + "({0})";
     }
 }

@@ -2,7 +2,7 @@ package io.minitable.sql.rewrite;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
@@ -10,19 +10,10 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.math.BigDecimal;
-import java.util.List;
-import java.util.stream.Stream;
 
 /** The arithmetic that merges and scales partial results. */
 public final class Numbers {
-    private static final String CAST = "CAST({0} AS ";
-    private static final String TIMES = "{0} * +";
-    private static final String OR_ZERO = "coalesce({0}, 0)";
-    private static final String AVERAGE = "CAST({0} AS DOUBLE) / nullif({1}, 0)";
-    private static final String AS_DOUBLE = "::DOUBLE";
     private static final String OVERFLOW = "value out of range: overflow";
-    private static final String FINITE =
-            "CASE WHEN NOT isfinite({0}) THEN error('22003: " + OVERFLOW + "') ELSE {0} END";
 
     private Numbers() {}
 
@@ -44,30 +35,46 @@ public final class Numbers {
 
     /** The value in the engine's form of the type, whatever form the engine has computed it in. */
     public static Scalar stored(Scalar value, SqlType type) {
-        String template = CAST + DuckDbSql.type(type) + ")";
-        return value instanceof Scalar.Raw raw
-                        && raw.template().equals(template)
-                        && raw.type().equals(type)
+        return FinalFunction.STORED.is(value) && value.type().equals(type)
                 ? value
-                : new Scalar.Raw(template, List.of(value), type);
+                : FinalFunction.STORED.call(type, value);
     }
 
     /** The total times a weight of at least 1: exactly if that is whole, and otherwise as a double. */
     public static Scalar scaled(Scalar total, BigDecimal weight) {
-        return new Scalar.Raw(
-                TIMES + weight.toPlainString() + (weight.scale() <= 0 ? "" : AS_DOUBLE), List.of(total), total.type());
+        return weight.scale() <= 0
+                ? FinalFunction.SCALED.call(total.type(), total, new Constant(weight.longValueExact(), SqlType.BIGINT))
+                : FinalFunction.SCALED.call(
+                        isExact(total.type()) || total.type().is(PgType.FLOAT4) ? SqlType.DOUBLE : total.type(),
+                        total,
+                        real(weight.doubleValue()));
+    }
+
+    /** The first value where the condition is true, and elsewhere the second. */
+    public static Scalar choice(Scalar condition, Scalar value, Scalar otherwise) {
+        return FinalFunction.IF.call(value.type(), condition, value, otherwise);
+    }
+
+    /** The value where the condition is true, and elsewhere NULL. */
+    public static Scalar onlyIf(Scalar condition, Scalar value) {
+        return choice(condition, value, new Constant(null, value.type()));
+    }
+
+    /** 1 where the condition is true, and 0 where it is false. */
+    public static Scalar indicator(Scalar condition) {
+        return stored(condition, SqlType.INTEGER);
+    }
+
+    public static Scalar whole(long value) {
+        return new Constant(value, SqlType.BIGINT);
     }
 
     public static Scalar orZero(Scalar count) {
-        return new Scalar.Raw(OR_ZERO, List.of(count), count.type());
+        return FinalFunction.OR_ZERO.call(count.type(), count);
     }
 
     public static Scalar average(Scalar sum, Scalar count) {
-        return new Scalar.Raw(AVERAGE, List.of(sum, count), SqlType.DOUBLE);
-    }
-
-    public static boolean isAverage(Scalar.Raw value) {
-        return value.template().equals(AVERAGE);
+        return Reals.over(sum, count);
     }
 
     /** The exact square of an integer of up to 32 bits, or of a fixed numeric. */
@@ -87,27 +94,27 @@ public final class Numbers {
 
     /** The total, which has overflowed if it is not finite. */
     static Scalar finite(Scalar total) {
-        return new Scalar.Raw(FINITE, List.of(total), total.type());
+        return FinalFunction.FINITE.call(total.type(), total);
     }
 
     /** Whether it may fail in a way that a more careful run mends. */
     static boolean isTestOfTotal(Scalar scalar) {
-        return scalar instanceof Scalar.Raw raw && raw.template().equals(FINITE);
+        return FinalFunction.FINITE.is(scalar);
     }
 
     /** As {@link #finite}, unless there are infinities among the values. */
     public static Scalar finiteUnless(Scalar total, Scalar infinities) {
-        return new Scalar.Raw(
-                "CASE WHEN {1} > 0 THEN {0} ELSE " + FINITE + " END", List.of(total, infinities), total.type());
+        return choice(Reals.compare(infinities, ">", 0), total, finite(total));
     }
 
     /** The total without the wrappers above, none of which changes the order of two totals. */
     public static Scalar unscaled(Scalar total) {
-        return total instanceof Scalar.Raw raw
-                        && (isTestOfTotal(raw)
-                                || (raw.arguments().size() == 1
-                                        && Stream.of(CAST, TIMES, OR_ZERO).anyMatch(raw.template()::startsWith)))
-                ? unscaled(raw.arguments().getFirst())
+        return isTestOfTotal(total)
+                        || FinalFunction.STORED.is(total)
+                        || FinalFunction.SCALED.is(total)
+                        || FinalFunction.UNROUNDED.is(total)
+                        || FinalFunction.OR_ZERO.is(total)
+                ? unscaled(total.children().getFirst())
                 : total;
     }
 
@@ -116,10 +123,10 @@ public final class Numbers {
         if (unscaled(total).equals(total)) {
             return 1;
         }
-        String template = ((Scalar.Raw) total).template();
-        double own = template.startsWith(TIMES)
-                ? Double.parseDouble(template.substring(TIMES.length()).replace(AS_DOUBLE, ""))
-                : 1;
+        double own =
+                FinalFunction.SCALED.is(total) && total.children().getLast() instanceof Constant(Number weight, var _)
+                        ? weight.doubleValue()
+                        : 1;
         return own * weightOf(total.children().getFirst());
     }
 

@@ -1,9 +1,13 @@
 package io.minitable.sql.value;
 
+import io.minitable.core.Cells;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
 
-/** SQL's order of numbers, text, booleans, dates and timestamps, for the code that compares them without an engine. */
+/** SQL's order of values, for the code that compares them without an engine. */
 public final class ValueOrder {
     private ValueOrder() {}
 
@@ -11,13 +15,35 @@ public final class ValueOrder {
     @SuppressWarnings("unchecked") // The values of each other type are of one comparable class.
     public static int compare(Object one, Object other) {
         return switch (one) {
-            // Adding zero turns -0 into 0, which SQL takes as equal.
-            case Double _, Float _ ->
-                Double.compare(((Number) one).doubleValue() + 0.0, ((Number) other).doubleValue() + 0.0);
+            case Double _, Float _ -> compareReals(((Number) one).doubleValue(), ((Number) other).doubleValue());
+            case Number number when other instanceof Double real -> compareReals(number.doubleValue(), real);
+            case Long whole when other instanceof Long otherWhole -> Long.compare(whole, otherWhole);
             case Number number -> exact(number).compareTo(exact((Number) other));
             case String text -> compareCodePoints(text, (String) other);
+            case UUID _, byte[] _ -> Arrays.compareUnsigned(Cells.encode(one), Cells.encode(other));
+            case Interval span -> span.lengthMicros().compareTo(((Interval) other).lengthMicros());
+            case List<?> elements -> compareLists(elements, (List<?>) other);
             default -> ((Comparable<Object>) one).compareTo(other);
         };
+    }
+
+    /** NaN is above all else. Adding zero turns -0 into 0, which SQL takes as equal. */
+    public static int compareReals(double one, double other) {
+        return Double.compare(one + 0.0, other + 0.0);
+    }
+
+    /** A NULL element is above any other. */
+    private static int compareLists(List<?> one, List<?> other) {
+        for (int i = 0; i < Math.min(one.size(), other.size()); i++) {
+            Object first = one.get(i);
+            Object last = other.get(i);
+            int order =
+                    first == null || last == null ? Boolean.compare(first == null, last == null) : compare(first, last);
+            if (order != 0) {
+                return order;
+            }
+        }
+        return Integer.compare(one.size(), other.size());
     }
 
     /** The value of an integer or a fixed-point number, in whichever class it is held. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Converts between Java objects and the numbers and cells of a {@link Column}. It takes the objects of SQL or of DuckDB, and gives
  * those that {@code EngineValues.toSql} takes. As in DuckDB, an infinite date or time is the largest number or its negation.
  */
-final class Boxing {
+public final class Boxing {
     private static final long INFINITE_DAYS = Integer.MAX_VALUE;
     private static final long INFINITE_MICROS = Long.MAX_VALUE;
     private static final int NANOS_IN_A_MICRO = 1_000;
@@ -57,7 +57,7 @@ final class Boxing {
         }
     }
 
-    static Object valueOf(long number, SqlType type) {
+    public static Object valueOf(long number, SqlType type) {
         return switch (type.kind()) {
             case BOOL -> number != 0;
             case FLOAT4 -> (float) Double.longBitsToDouble(number);
@@ -80,7 +80,7 @@ final class Boxing {
     }
 
     /** The cell that a block would store. That of an interval is its months, days and microseconds, big-endian. */
-    static byte[] cellOf(Object value) {
+    public static byte[] cellOf(Object value) {
         return switch (value) {
             case String _, byte[] _, UUID _ -> Cells.encode(value);
             case EngineInterval(int months, int days, long micros) -> cellOf(new Interval(months, days, micros));
@@ -104,7 +104,7 @@ final class Boxing {
         };
     }
 
-    static Object valueOf(byte[] cell, SqlType type) {
+    public static Object valueOf(byte[] cell, SqlType type) {
         return switch (type.kind()) {
             case BYTEA -> cell;
             case UUID -> Cells.decode(ColumnType.UUID, cell, 0, cell.length);

@@ -1,6 +1,11 @@
 package io.minitable.vector.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.Cells;
+import io.minitable.sql.compute.Bodies;
+import io.minitable.sql.function.FinalFunction;
+import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
@@ -10,15 +15,23 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
+import io.minitable.vector.scan.CommonExpressions.Form;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Turns scalars into one thread's expressions. What has no kernel becomes a column that is derived. */
+/**
+ * Turns scalars into one thread's expressions, over the blocks of a shard or the pages of a gateway. Over blocks, what has no kernel
+ * becomes a column that is derived, and so is cached. Over pages it is computed in place by its Java body.
+ */
 final class Compiler {
     /** Bounds the buffers, and the depth of the stack. */
     private static final int MAX_NODES = 2000;
+
+    /** A final step has a formula for each bound and check, and small buffers. */
+    private static final int MAX_NODES_OVER_PAGES = 20_000;
 
     private static final int NODE_BYTES = Selection.BATCH_ROWS * Long.BYTES;
 
@@ -26,8 +39,13 @@ final class Compiler {
     private final ConditionCompiler conditions = new ConditionCompiler(this);
     private final NumberCompiler numbers = new NumberCompiler(this);
     private final TimeCompiler times = new TimeCompiler(this);
+    private final @Nullable PageBatch page;
+    private final @Nullable CommonExpressions common;
     private int nodes;
     private int derived;
+
+    /** How many of the parts compiled so far take a wide numeric for a {@code long}, and have no {@link Speculation} around them. */
+    private int narrowings;
 
     /**
      * Makes a compiler.
@@ -37,6 +55,18 @@ final class Compiler {
      */
     Compiler(boolean mayGiveUp) {
         this.mayGiveUp = mayGiveUp;
+        this.page = null;
+        this.common = null;
+    }
+
+    Compiler(PageBatch page) {
+        this.mayGiveUp = true;
+        this.page = page;
+        this.common = new CommonExpressions(page);
+    }
+
+    boolean isOverPages() {
+        return page != null;
     }
 
     ConditionCompiler conditions() {
@@ -53,7 +83,7 @@ final class Compiler {
     }
 
     void countNode() {
-        if (++nodes > MAX_NODES) {
+        if (++nodes > (page == null ? MAX_NODES : MAX_NODES_OVER_PAGES)) {
             throw new Unsupported("size");
         }
     }
@@ -63,24 +93,108 @@ final class Compiler {
         return Domain.of(scalar).isNumber() && (mayGiveUp || !Limits.isWide(scalar.type()));
     }
 
+    /** A number as one {@code long} for each row. If its type is wide, that may turn out not to do. */
     Expression number(Scalar scalar) {
-        countNode();
         if (!isNumber(scalar)) {
             throw Domain.unsupported();
+        } else if (Limits.isWide(scalar.type())) {
+            noteNarrowing();
         }
-        int before = derived;
+        return once(scalar, Form.NUMBER, this::compileNumber);
+    }
+
+    private Expression once(Scalar written, Form form, Function<Scalar, Expression> compiler) {
+        countNode();
+        Scalar scalar = FinalFunction.expanded(written);
+        return common == null || scalar instanceof Constant || (scalar instanceof Variable && isNumber(scalar))
+                ? compiler.apply(scalar)
+                : common.shared(scalar, form, compiler);
+    }
+
+    private Expression compileNumber(Scalar scalar) {
+        int derivedBefore = derived;
+        int narrowingsBefore = narrowings;
         Expression kernel = switch (scalar) {
             case Constant constant -> constant(constant, constant.type().scale());
             case Cast cast -> isNumber(cast.value()) ? convert(cast.value(), cast.type()) : null;
             case Call call -> call(call);
             default -> null;
         };
-        return kernel == null || isBetterWhole(scalar, before) ? column(scalar) : kernel;
+        boolean isWide = Limits.isWide(scalar.type());
+        boolean narrows = !isWide && takeNarrowings(narrowingsBefore);
+        if (kernel == null || isBetterWhole(scalar, derivedBefore)) {
+            return isWide && page != null ? new Speculation.Narrowed(column(scalar)) : column(scalar);
+        }
+        return narrows ? new Speculation.OfExpression(kernel, later(() -> ofAnyWidth(scalar))) : kernel;
     }
 
-    ColumnValues column(Scalar scalar) {
-        noteColumn(scalar);
-        return new ColumnValues(scalar);
+    /** A number that may have {@linkplain Vector#highs high halves}. Over pages, it may also be a value of any other type. */
+    Expression value(Scalar scalar) {
+        if (!isNumber(scalar)) {
+            return once(scalar, Form.VALUE, this::ofAnyWidth);
+        }
+        return !Limits.isWide(scalar.type())
+                ? number(scalar)
+                : once(scalar, Form.VALUE, wide -> {
+                    int before = narrowings;
+                    Expression narrow = number(wide);
+                    narrowings = before;
+                    return narrow instanceof Expression.Fixed
+                            ? narrow
+                            : new Speculation.OfExpression(narrow, later(() -> ofAnyWidth(wide)));
+                });
+    }
+
+    /** An expression that takes none of its own operands for {@code long}s. */
+    Expression ofAnyWidth(Scalar scalar) {
+        if (scalar instanceof Call call && isChoice(call)) {
+            return requireNonNull(choice(call, result -> value(as(result, call.type()))));
+        }
+        return column(scalar);
+    }
+
+    private static Scalar as(Scalar result, SqlType type) {
+        return result.type().equals(type)
+                ? result
+                : Scalars.isNull(result) ? new Constant(null, type) : new Cast(result, type);
+    }
+
+    void noteNarrowing() {
+        narrowings++;
+    }
+
+    int narrowings() {
+        return narrowings;
+    }
+
+    /** Whether there have been any since, in which case the caller must put a {@link Speculation} around them. */
+    boolean takeNarrowings(int before) {
+        boolean any = narrowings > before && page != null;
+        narrowings = before;
+        return any;
+    }
+
+    /** Compiles something while the rest is running. */
+    <T> Supplier<T> later(Supplier<T> compilation) {
+        return () -> {
+            if (common != null) {
+                common.seal();
+            }
+            return compilation.get();
+        };
+    }
+
+    /** The values of a variable, or of an expression that has no kernel. */
+    Expression column(Scalar scalar) {
+        if (page == null) {
+            noteColumn(scalar);
+            return new ColumnValues(scalar);
+        }
+        PageBatch rows = page;
+        return once(scalar, Form.WITHOUT_KERNEL, _ -> {
+            JavaBody body = Bodies.of(scalar);
+            return body == null ? new PageValues(rows, scalar) : new RowFunction(scalar, body, this, rows::noteObject);
+        });
     }
 
     void noteColumn(Scalar scalar) {
@@ -138,10 +252,19 @@ final class Compiler {
                     List.of(new Expression.Fixed(1L), new Expression.Fixed(0L), new Expression.Fixed(null)));
         }
         if (isChoice(call)) {
-            return choice(call, result -> isNumber(result) ? convert(result, call.type()) : null);
+            return choice(
+                    call,
+                    result -> page != null
+                            ? number(as(result, call.type()))
+                            : isNumber(result) ? convert(result, call.type()) : null);
         }
         Expression time = times.call(call);
         return time != null || !call.arguments().stream().allMatch(this::isNumber) ? time : numbers.call(call);
+    }
+
+    /** Whether it is a choice, or logic. Those have no Java bodies, since they decide which rows their operands see. */
+    static boolean isLazy(Scalar scalar) {
+        return scalar instanceof Call call && (isChoice(call) || ConditionCompiler.isLogic(call));
     }
 
     private static boolean isChoice(Call call) {

@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import io.minitable.core.Cells;
 import io.minitable.sql.function.Comparisons;
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
@@ -32,18 +33,29 @@ final class ConditionCompiler {
         return KEYWORDS.contains(call.name()) || Comparisons.isComparison(call.name());
     }
 
+    static boolean isLogic(Call call) {
+        return KEYWORDS.contains(call.name()) && !call.name().equals("in");
+    }
+
     /** Keeps the rows for which the scalar has this value. */
-    Condition of(Scalar scalar, boolean truth) {
+    Condition of(Scalar written, boolean truth) {
         compiler.countNode();
+        Scalar scalar = FinalFunction.expanded(written);
         if (scalar instanceof Constant constant) {
             return Objects.equals(constant.value(), truth) ? Condition.ALWAYS : Condition.NEVER;
         }
         ValueSet value = ValueSet.comparing("=", truth ? 1 : 0);
         if (scalar instanceof Call call && isCondition(call)) {
             int before = compiler.derived();
+            int narrowingsBefore = compiler.narrowings();
             Condition kernel = call(call, truth);
-            return kernel == null || compiler.isBetterWhole(call, before)
-                    ? new Membership(compiler.column(call), false, value)
+            boolean narrows = !isLogic(call) && compiler.takeNarrowings(narrowingsBefore);
+            if (kernel == null || compiler.isBetterWhole(call, before)) {
+                return new Membership(compiler.column(call), false, value);
+            }
+            return narrows
+                    ? new Speculation.OfCondition(
+                            kernel, compiler.later(() -> new Membership(compiler.ofAnyWidth(call), false, value)))
                     : kernel;
         }
         return new Membership(compiler.number(scalar), false, value);
@@ -84,7 +96,9 @@ final class ConditionCompiler {
     }
 
     private @Nullable Condition nullTest(Scalar operand, boolean isNull) {
-        if (Compiler.unrelabelled(operand) instanceof Call choice
+        if (compiler.isOverPages()) {
+            return new BatchCondition.NullValue(compiler.value(operand), isNull);
+        } else if (Compiler.unrelabelled(operand) instanceof Call choice
                 && choice.name().equals("case")
                 && !compiler.isNumber(choice)) {
             return of(withNullTests(choice), isNull);
@@ -118,7 +132,7 @@ final class ConditionCompiler {
         Map<Scalar, ValueSet> sets = new LinkedHashMap<>();
         List<Scalar> others = new ArrayList<>();
         for (Scalar scalar : scalars) {
-            Restriction restriction = Restriction.of(scalar, truth);
+            Restriction restriction = compiler.isOverPages() ? null : Restriction.of(scalar, truth);
             if (restriction != null && cost(restriction.operand()) == 0 && compiler.isNumber(restriction.operand())) {
                 sets.merge(restriction.operand(), restriction.values(), ValueSet::intersection);
             } else {
@@ -131,11 +145,14 @@ final class ConditionCompiler {
         return conditions;
     }
 
-    /** Those that can fail stay in their order, after those that cannot, since an earlier one may guard a later. */
-    private static List<Scalar> cheapFirst(List<Scalar> scalars) {
-        return scalars.stream()
-                .sorted(Comparator.comparingInt(ConditionCompiler::cost))
-                .toList();
+    /** Those that can fail stay in their order, after those that cannot, since an earlier one may guard a later. A final step's are not moved, as
+     * a check among them must see the rows that later ones drop. */
+    private List<Scalar> cheapFirst(List<Scalar> scalars) {
+        return compiler.isOverPages()
+                ? scalars
+                : scalars.stream()
+                        .sorted(Comparator.comparingInt(ConditionCompiler::cost))
+                        .toList();
     }
 
     /** 0 for a column, 1 for comparisons and logic on columns, and 2 for all that computes and so may fail. */
@@ -160,7 +177,7 @@ final class ConditionCompiler {
     private @Nullable Condition comparison(Call call, boolean truth) {
         List<Scalar> operands = call.arguments();
         if (operands.stream().allMatch(operand -> Domain.of(operand) == Domain.BYTES)) {
-            return strings(call, truth);
+            return compiler.isOverPages() ? null : strings(call, truth);
         }
         Restriction restriction = Restriction.of(call, truth);
         if (restriction != null && compiler.isNumber(restriction.operand())) {

@@ -2,16 +2,13 @@ package io.minitable.vector.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.core.Micros;
+import io.minitable.sql.compute.BoxedArguments;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import java.math.BigDecimal;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
+import java.time.temporal.Temporal;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +26,8 @@ enum Domain {
 
     static Domain of(SqlType type) {
         return switch (type.kind()) {
-            case BOOL, INT2, INT4, INT8, DATE, TIMESTAMP, TIMESTAMPTZ -> INTEGER;
+            case BOOL, INT2, INT4, INT8, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> INTEGER;
+            case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> INTEGER;
             case NUMERIC -> type.isFixedNumeric() ? INTEGER : FLOAT;
             case FLOAT4, FLOAT8 -> FLOAT;
             case TEXT, VARCHAR, NAME, BYTEA, UUID -> BYTES;
@@ -56,10 +54,7 @@ enum Domain {
             case Number number when of(constant) == FLOAT -> Double.doubleToLongBits(number.doubleValue());
             case BigDecimal decimal -> unscaled(decimal, scale);
             case Number number -> unscaled(BigDecimal.valueOf(number.longValue()), scale);
-            case Boolean truth -> truth ? 1L : 0L;
-            case LocalDate date -> date.toEpochDay();
-            case LocalDateTime time -> Micros.of(time.toInstant(ZoneOffset.UTC));
-            case Instant instant -> Micros.of(instant);
+            case Boolean _, Temporal _ -> BoxedArguments.wholeOf(constant.value());
             default -> null;
         };
     }

@@ -4,14 +4,20 @@ import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 
 import com.google.common.math.LongMath;
-import io.minitable.core.SqlState;
+import io.minitable.sql.compute.FloatBodies;
 import java.math.BigDecimal;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * One of the four operators on floats, which fails as PostgreSQL's do. A {@code real} is computed as a double and then
  * rounded, which for these operators is the same as computing it as a {@code real}.
  */
 final class FloatArithmetic implements Expression {
+    /** What stands for a NULL, since no function fails for it. */
+    private static final long HARMLESS = doubleToRawLongBits(1);
+
     private final char operator;
     private final Expression left;
     private final Expression right;
@@ -37,26 +43,14 @@ final class FloatArithmetic implements Expression {
         for (int i = 0; i < out.count; i++) {
             double x = longBitsToDouble(a[i]);
             double y = longBitsToDouble(b[i]);
-            double exact = operator == '/' ? x / y : operator == '*' ? x * y : operator == '+' ? x + y : x - y;
+            double exact = FloatBodies.apply(operator, x, y);
             double result = real ? (float) exact : exact;
             if ((!Double.isFinite(result) || result == 0) && !out.isNull(i)) {
-                check(x, y, result);
+                result = FloatBodies.checked(operator, x, y, result);
             }
             results[i] = doubleToRawLongBits(result);
         }
         return out;
-    }
-
-    private void check(double x, double y, double result) {
-        if (operator == '/' && y == 0 && !Double.isNaN(x)) {
-            throw IntegerArithmetic.divisionByZero();
-        }
-        if (Double.isInfinite(result) && Double.isFinite(x) && Double.isFinite(y)) {
-            throw SqlState.NUMERIC_OUT_OF_RANGE.error("value out of range: overflow");
-        }
-        if (result == 0 && (operator == '*' || operator == '/') && x != 0 && y != 0 && Double.isFinite(y)) {
-            throw SqlState.NUMERIC_OUT_OF_RANGE.error("value out of range: underflow");
-        }
     }
 
     @Override
@@ -67,20 +61,24 @@ final class FloatArithmetic implements Expression {
     /** A whole number, or a fixed numeric of a scale, as the nearest double. */
     record FromInteger(Expression operand, int scale) implements Expression {
         private static final long EXACT = 1L << 53;
+        private static final double[] UNITS = IntStream.rangeClosed(0, Limits.LONG_DIGITS)
+                .mapToDouble(scale -> (double) LongMath.pow(10, scale))
+                .toArray();
+
+        static double nearest(long value, int scale) {
+            return scale == 0
+                    ? (double) value
+                    : -EXACT < value && value < EXACT && scale < UNITS.length
+                            ? value / UNITS[scale]
+                            : BigDecimal.valueOf(value, scale).doubleValue();
+        }
 
         @Override
         public Vector evaluate(Selection batch) {
             Vector vector = operand.evaluate(batch);
             long[] values = vector.values;
-            double unit = (double) LongMath.pow(10, scale);
             for (int i = 0; i < vector.count; i++) {
-                long value = values[i];
-                values[i] = doubleToRawLongBits(
-                        scale == 0
-                                ? (double) value
-                                : -EXACT < value && value < EXACT
-                                        ? value / unit
-                                        : BigDecimal.valueOf(value, scale).doubleValue());
+                values[i] = doubleToRawLongBits(nearest(values[i], scale));
             }
             return vector.unbounded();
         }
@@ -157,32 +155,53 @@ final class FloatArithmetic implements Expression {
         }
     }
 
-    /** A function of one float that never fails. */
-    record Unary(Kind kind, Expression operand) implements Expression {
-        enum Kind {
-            FLOOR,
-            CEIL,
-            ROUND,
-            ABS,
-            NEGATE
-        }
-
+    /** A function of one double. */
+    record Unary(DoubleUnaryOperator function, Expression operand) implements Expression {
         @Override
         public Vector evaluate(Selection batch) {
             Vector vector = operand.evaluate(batch);
+            vector.replaceNulls(HARMLESS);
             long[] values = vector.values;
             for (int i = 0; i < vector.count; i++) {
-                double value = longBitsToDouble(values[i]);
-                values[i] = doubleToRawLongBits(
-                        switch (kind) {
-                            case FLOOR -> Math.floor(value);
-                            case CEIL -> Math.ceil(value);
-                            case ROUND -> Math.rint(value);
-                            case ABS -> Math.abs(value);
-                            case NEGATE -> -value;
-                        });
+                values[i] = doubleToRawLongBits(function.applyAsDouble(longBitsToDouble(values[i])));
             }
             return vector.unbounded();
+        }
+    }
+
+    /** A function of two doubles. */
+    record Binary(DoubleBinaryOperator function, Expression left, Expression right) implements Expression {
+        @Override
+        public Vector evaluate(Selection batch) {
+            Vector result = left.evaluate(batch);
+            Vector other = right.evaluate(batch);
+            other.addNulls(result);
+            other.replaceNulls(HARMLESS);
+            result.addNulls(other);
+            long[] a = result.values;
+            long[] b = other.values;
+            for (int i = 0; i < result.count; i++) {
+                a[i] = doubleToRawLongBits(function.applyAsDouble(longBitsToDouble(a[i]), longBitsToDouble(b[i])));
+            }
+            return result.unbounded();
+        }
+    }
+
+    /** A quotient of doubles that is NULL where the divisor is zero. */
+    record Ratio(Expression left, Expression right) implements Expression {
+        @Override
+        public Vector evaluate(Selection batch) {
+            Vector result = left.evaluate(batch);
+            Vector other = right.evaluate(batch);
+            result.addNulls(other);
+            for (int i = 0; i < result.count; i++) {
+                double divisor = longBitsToDouble(other.values[i]);
+                result.values[i] = doubleToRawLongBits(longBitsToDouble(result.values[i]) / divisor);
+                if (divisor == 0) {
+                    result.setNull(i);
+                }
+            }
+            return result.unbounded();
         }
     }
 }

@@ -1,25 +1,26 @@
 package io.minitable.vector.scan;
 
 import com.google.common.math.LongMath;
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
+import io.minitable.sql.compute.IntegerBodies;
 
 /** An operator on two whole numbers. The bounds of a batch mostly show that no row can overflow, so none is checked. */
 record IntegerArithmetic(Operator operator, Expression left, Expression right, Limits limits) implements Expression {
     enum Operator {
-        ADD,
-        SUBTRACT,
-        MULTIPLY,
-        DIVIDE,
-        REMAINDER,
-        AND,
+        ADD('+'),
+        SUBTRACT('-'),
+        MULTIPLY('*'),
+        DIVIDE('/'),
+        REMAINDER('%'),
+        AND('&'),
         /** This and the next ignore a NULL. */
-        LEAST,
-        GREATEST
-    }
+        LEAST('<'),
+        GREATEST('>');
 
-    static MinitableException divisionByZero() {
-        return new SqlState("22012").error("division by zero");
+        private final char symbol;
+
+        Operator(char symbol) {
+            this.symbol = symbol;
+        }
     }
 
     @Override
@@ -73,26 +74,14 @@ record IntegerArithmetic(Operator operator, Expression left, Expression right, L
     private Vector checked(Vector result, Vector other) {
         try {
             for (int i = 0; i < result.count; i++) {
-                result.values[i] = result.isNull(i) ? 0 : limits.checked(exact(result.values[i], other.values[i]));
+                result.values[i] = result.isNull(i)
+                        ? 0
+                        : limits.checked(IntegerBodies.apply(operator.symbol, result.values[i], other.values[i]));
             }
         } catch (ArithmeticException overflow) {
             throw limits.overflow();
         }
         return result.unbounded();
-    }
-
-    private long exact(long a, long b) {
-        return switch (operator) {
-            case ADD -> Math.addExact(a, b);
-            case SUBTRACT -> Math.subtractExact(a, b);
-            case MULTIPLY -> Math.multiplyExact(a, b);
-            default -> {
-                if (b == 0) {
-                    throw divisionByZero();
-                }
-                yield operator == Operator.DIVIDE ? Math.divideExact(a, b) : a % b;
-            }
-        };
     }
 
     private Vector extreme(Vector result, Vector other) {

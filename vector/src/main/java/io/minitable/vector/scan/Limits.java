@@ -1,18 +1,22 @@
 package io.minitable.vector.scan;
 
 import com.google.common.math.LongMath;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.type.SqlType;
 
 /** The numbers that a type of the {@link Domain#INTEGER} domain can hold. */
 record Limits(SqlType type, long min, long max) {
     static final int LONG_DIGITS = 18;
+    static final String OUTGROWN = "wide numeric";
     static final Limits WIDE = of(SqlType.numeric(SqlType.MAX_DIGITS, 0));
 
     static Limits of(SqlType type) {
         return switch (type.kind()) {
             case INT2 -> new Limits(type, Short.MIN_VALUE, Short.MAX_VALUE);
-            case INT4, DATE -> new Limits(type, Integer.MIN_VALUE, Integer.MAX_VALUE);
+            case INT4 -> new Limits(type, Integer.MIN_VALUE, Integer.MAX_VALUE);
+            // The next days stand for the infinities.
+            case DATE -> new Limits(type, 1 - Integer.MAX_VALUE, Integer.MAX_VALUE - 1);
             default -> {
                 if (!type.isFixedNumeric() || isWide(type)) {
                     yield new Limits(type, Long.MIN_VALUE, Long.MAX_VALUE);
@@ -40,12 +44,16 @@ record Limits(SqlType type, long min, long max) {
         return value;
     }
 
+    /** For a result beyond these limits. A wide type may hold it even so. */
     RuntimeException overflow() {
+        return isWide(type) ? new Unsupported(OUTGROWN) : outOfRange();
+    }
+
+    /** For a result that the type does not hold. */
+    MinitableException outOfRange() {
         return switch (type.kind()) {
-            case NUMERIC ->
-                isWide(type)
-                        ? new Unsupported("wide numeric")
-                        : SqlState.NUMERIC_OUT_OF_RANGE.error("numeric field overflow");
+            case NUMERIC -> SqlState.NUMERIC_OUT_OF_RANGE.error("numeric field overflow");
+            case INTERVAL -> SqlState.DATETIME_OVERFLOW.error("interval out of range");
             case DATE -> SqlState.DATETIME_OVERFLOW.error("date out of range");
             case TIMESTAMP, TIMESTAMPTZ -> SqlState.DATETIME_OVERFLOW.error("timestamp out of range");
             default -> SqlState.NUMERIC_OUT_OF_RANGE.error(type + " out of range");

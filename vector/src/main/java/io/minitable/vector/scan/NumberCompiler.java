@@ -1,6 +1,10 @@
 package io.minitable.vector.scan;
 
 import com.google.common.math.LongMath;
+import io.minitable.sql.compute.FloatBodies;
+import io.minitable.sql.compute.NumericBodies;
+import io.minitable.sql.compute.PlanBodies;
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Quotient;
 import io.minitable.sql.function.Scalars;
@@ -16,6 +20,8 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the kernels for arithmetic and casts on numbers. Each method gives null where there is none. */
@@ -29,20 +35,6 @@ final class NumberCompiler {
             "&", Operator.AND,
             "least", Operator.LEAST,
             "greatest", Operator.GREATEST);
-    private static final Map<String, RoundingMode> ROUNDINGS = Map.of(
-            "floor", RoundingMode.FLOOR,
-            "ceil", RoundingMode.CEILING,
-            "trunc", RoundingMode.DOWN,
-            "round", RoundingMode.HALF_UP);
-    private static final Map<String, FloatArithmetic.Unary.Kind> FLOAT_FUNCTIONS = Map.of(
-            "floor", FloatArithmetic.Unary.Kind.FLOOR,
-            "ceil", FloatArithmetic.Unary.Kind.CEIL,
-            "round", FloatArithmetic.Unary.Kind.ROUND,
-            "abs", FloatArithmetic.Unary.Kind.ABS,
-            "-", FloatArithmetic.Unary.Kind.NEGATE);
-
-    /** Up to this scale, a quotient is that of the two numerics without their points. */
-    private static final int WHOLE_QUOTIENT_SCALE = 6;
 
     private final Compiler compiler;
 
@@ -120,6 +112,7 @@ final class NumberCompiler {
         if (value.type().scale() == scale) {
             return compiler.number(value);
         }
+        compiler.noteNarrowing();
         int digits =
                 value.type().isInteger() ? Limits.LONG_DIGITS + 1 : value.type().wholeDigits();
         return compiler.mayGiveUp() || digits + scale <= Limits.LONG_DIGITS
@@ -133,6 +126,12 @@ final class NumberCompiler {
         if (call.arguments().isEmpty()) {
             return null;
         }
+        if (FinalFunction.STORED.is(call)) {
+            Scalar value = call.arguments().getFirst();
+            return Domain.of(value) == Domain.FLOAT && call.type().isFloatingNumeric()
+                    ? compiler.number(value)
+                    : convert(value, call.type());
+        }
         if (Domain.of(call) == Domain.FLOAT) {
             return floats(call);
         }
@@ -145,7 +144,7 @@ final class NumberCompiler {
         if (call.name().equals("width_bucket")) {
             return widthBucket(call.arguments());
         }
-        RoundingMode rounding = ROUNDINGS.get(call.name());
+        RoundingMode rounding = NumericBodies.roundingOf(call.name());
         if (rounding != null) {
             return rounded(call, rounding);
         }
@@ -163,8 +162,12 @@ final class NumberCompiler {
                 default -> null;
             };
         }
-        Operator operator = OPERATORS.get(call.name());
-        if (operator == null || !call.arguments().stream().allMatch(each -> Domain.of(each) == Domain.INTEGER)) {
+        Operator operator = PlanFunction.EXACT_PRODUCT.is(call) ? Operator.MULTIPLY : OPERATORS.get(call.name());
+        boolean mixesUnits = call.arguments().getLast().type().is(PgType.TIME)
+                && !call.type().is(PgType.TIME);
+        if (operator == null
+                || mixesUnits
+                || !call.arguments().stream().allMatch(each -> Domain.of(each) == Domain.INTEGER)) {
             return null;
         }
         Expression result = null;
@@ -270,19 +273,25 @@ final class NumberCompiler {
         Scalar first = call.arguments().getFirst();
         Scalar last = call.arguments().getLast();
         if (call.arguments().size() == 1) {
-            FloatArithmetic.Unary.Kind kind = FLOAT_FUNCTIONS.get(call.name());
-            return kind == null || call.type().isFloatingNumeric()
+            DoubleUnaryOperator function = FloatBodies.named(call.name());
+            Expression operand = function == null ? null : compiler.convert(first, SqlType.DOUBLE);
+            return function == null || operand == null ? null : new FloatArithmetic.Unary(function, operand);
+        }
+        DoubleBinaryOperator unchecked = PlanBodies.ofDoubles(PlanFunction.calledBy(call));
+        if (unchecked != null || FinalFunction.RATIO.is(call)) {
+            Expression left = compiler.convert(first, SqlType.DOUBLE);
+            Expression right = compiler.convert(last, SqlType.DOUBLE);
+            return left == null || right == null
                     ? null
-                    : new FloatArithmetic.Unary(kind, compiler.number(first));
+                    : unchecked == null
+                            ? new FloatArithmetic.Ratio(left, right)
+                            : new FloatArithmetic.Binary(unchecked, left, right);
         }
         if (!Set.of("+", "-", "*", "/").contains(call.name())) {
             return null;
         }
         int scale = Math.max(first.type().scale(), last.type().scale());
-        boolean whole = call.name().equals("/")
-                && isExact(first.type())
-                && isExact(last.type())
-                && scale <= WHOLE_QUOTIENT_SCALE;
+        boolean whole = Quotient.isOfWholeNumbers(call);
         Expression left = whole ? wholeDouble(first, scale) : compiler.convert(first, SqlType.DOUBLE);
         Expression right = whole ? wholeDouble(last, scale) : compiler.convert(last, SqlType.DOUBLE);
         return left == null || right == null

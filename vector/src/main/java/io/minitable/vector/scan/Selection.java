@@ -117,6 +117,14 @@ final class Selection {
         changed();
     }
 
+    /** Adds the rows of a selection that lines up with this. */
+    void add(Selection other) {
+        for (int i = 0; i < size; i++) {
+            bits[i] |= other.bits[i];
+        }
+        changed();
+    }
+
     /** Keeps the rows of a bitmap, or none. */
     void keepAmong(long @Nullable [] bitmap) {
         for (int i = 0; i < size; i++) {
@@ -150,8 +158,8 @@ final class Selection {
     /** The numbers of a batch's rows, in the first {@link #count} places. */
     int[] rows() {
         if (!listed) {
-            if (rows.length == 0) {
-                rows = new int[BATCH_ROWS + 8];
+            if (rows.length < count() + 8) {
+                rows = new int[roomFor(count()) + 8];
             }
             list(rows);
             listed = true;
@@ -217,6 +225,14 @@ final class Selection {
         }
     }
 
+    /** The mask of the rows that a bitmap has. */
+    void maskOf(long[] bitmap, long[] mask) {
+        Arrays.fill(mask, 0);
+        for (int i = 0, position = 0; i < size; i++) {
+            position = append(mask, position, bitmap[words[i]], bits[i]);
+        }
+    }
+
     private static int append(long[] mask, int position, long marked, long among) {
         long packed = Long.compress(marked, among);
         mask[position >>> 6] |= packed << position;
@@ -236,6 +252,11 @@ final class Selection {
 
     static long bitsAt(long[] mask, int position) {
         return mask[position >>> 6] >>> position | mask[(position >>> 6) + 1] << 1 << ~position;
+    }
+
+    /** The length of a buffer for so many rows of a batch. */
+    static int roomFor(int rowCount) {
+        return rowCount <= Long.SIZE ? Long.SIZE : rowCount <= BATCH_ROWS / 4 ? BATCH_ROWS / 4 : BATCH_ROWS;
     }
 
     /** It has spare words, so that bits can be moved across the last boundary without a test. */

@@ -3,10 +3,27 @@ package io.minitable.vector.scan;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Nulls;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A value of some {@link Domain} for each row of a batch. */
 final class Vector {
-    final long[] values = new long[Selection.BATCH_ROWS];
+    private static final long[] NO_NUMBERS = {};
+    private static final Object[] NO_OBJECTS = {};
+
+    /** It has room for whole words of rows. A final step often has ten rows and hundreds of vectors, so it starts small. */
+    long[] values = NO_NUMBERS;
+
+    /** If {@link #isWide}, a row's number is its signed value plus its high half times 2 to the 64th. */
+    long[] highs = NO_NUMBERS;
+
+    /** If {@link #isBoxed}, these are the values, as {@link io.minitable.sql.function.Arguments#value} gives them. */
+    @Nullable
+    Object[] objects = NO_OBJECTS;
+
+    /** Only an expression from {@link Compiler#value} sets these two. */
+    boolean isWide;
+
+    boolean isBoxed;
 
     /** A mask, with no bit past the last row. A NULL's value means nothing, but lies within the bounds. */
     final long[] nulls = Selection.newMask();
@@ -24,11 +41,69 @@ final class Vector {
     /** Starts anew, with no NULLs and no bounds. */
     Vector reset(int rowCount) {
         count = rowCount;
+        isWide = false;
+        isBoxed = false;
+        if (values.length < rowCount) {
+            values = new long[Selection.roomFor(rowCount)];
+        }
         if (hasNulls) {
             Arrays.fill(nulls, 0);
             hasNulls = false;
         }
         return unbounded();
+    }
+
+    /** Gives it high halves, if it has none. */
+    Vector widen() {
+        if (!isWide) {
+            highs = highs.length < count ? new long[values.length] : highs;
+            Arrays.fill(highs, 0, count, 0);
+            isWide = true;
+        }
+        return unbounded();
+    }
+
+    /** Gives it room for objects. */
+    Vector box() {
+        objects = objects.length < count ? new Object[values.length] : objects;
+        isBoxed = true;
+        return this;
+    }
+
+    /** Becomes a copy of another, or of only the rows of a mask. */
+    Vector copy(Vector other, long[] mask, int rowCount) {
+        reset(rowCount).takeFormOf(other);
+        if (rowCount == other.count && !isWide && !isBoxed) {
+            System.arraycopy(other.values, 0, values, 0, count);
+            addNulls(other);
+        } else {
+            for (int i = 0, next = 0; next < count; i++) {
+                for (long word = mask[i]; word != 0; word &= word - 1) {
+                    set(next++, other, i * Long.SIZE + Long.numberOfTrailingZeros(word));
+                }
+            }
+        }
+        return bounded(other.min, other.max);
+    }
+
+    private void takeFormOf(Vector other) {
+        if (other.isWide) {
+            widen();
+        } else if (other.isBoxed) {
+            box();
+        }
+    }
+
+    /** Gives a row that is not NULL the value of a row of this or of another, whose form this has. */
+    void set(int position, Vector other, int otherPosition) {
+        values[position] = other.values[otherPosition];
+        if (other.isNull(otherPosition)) {
+            setNull(position);
+        } else if (isWide) {
+            highs[position] = other.isWide ? other.highs[otherPosition] : 0;
+        } else if (isBoxed) {
+            objects[position] = other.objects[otherPosition];
+        }
     }
 
     Vector unbounded() {
@@ -100,7 +175,11 @@ final class Vector {
 
     /** Sets the rows of a mask to the values of a vector that has just as many. */
     void scatter(long[] mask, Vector part) {
-        for (int i = 0, next = 0; i < Selection.MASK_WORDS; i++) {
+        if (isWide || part.isWide || part.isBoxed) {
+            scatterEach(mask, part);
+            return;
+        }
+        for (int i = 0, next = 0; next < part.count; i++) {
             nulls[i] = (nulls[i] & ~mask[i])
                     | (part.hasNulls ? Long.expand(Selection.bitsAt(part.nulls, next), mask[i]) : 0);
             hasNulls |= nulls[i] != 0;
@@ -109,6 +188,16 @@ final class Vector {
             }
         }
         bounded(Math.min(min, part.min), Math.max(max, part.max));
+    }
+
+    private void scatterEach(long[] mask, Vector part) {
+        unbounded().takeFormOf(part);
+        for (int i = 0, next = 0; next < part.count; i++) {
+            nulls[i] &= ~mask[i];
+            for (long word = mask[i]; word != 0; word &= word - 1) {
+                set(i * Long.SIZE + Long.numberOfTrailingZeros(word), part, next++);
+            }
+        }
     }
 
     /** Turns the bits of doubles into numbers of the same order. */
