@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class LeadingGroups {
     static final int MAX_LEADERS = 50_000;
 
+    private static final int SHARE_BITS = 4;
+
     private final Fragment fragment;
     private final Rank.Total rank;
     private final Gathering.Leaders wanted;
@@ -114,7 +116,7 @@ final class LeadingGroups {
     /** The groups that have at least half an even share of the bar on some shard. */
     private Optional<Bounds> aboveShare(Bounds leaders) {
         Map<Integer, List<@Nullable Object[]>> sent = leaders.round.rowsByShard();
-        double share = leaders.bar() / (2 * sent.size());
+        double share = Round.coarsened(Math.max(0, leaders.bar()) / (2 * sent.size()), SHARE_BITS);
         boolean isExact = Numbers.isExact(total.type());
         if (rank.merge() != Merge.SUM || share <= (total.type().isInteger() ? 1 : 0) || (isExact && share > 1e15)) {
             return Optional.empty();

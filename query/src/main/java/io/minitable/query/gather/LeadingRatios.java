@@ -22,6 +22,8 @@ import java.util.function.Function;
  * The floor is what keeps out the many tiny groups with extreme quotients.
  */
 record LeadingRatios(Fragment fragment, Rank.Ratio rank, Gathering.Leaders wanted, Function<Fragment, Feed> shards) {
+    private static final int BAR_BITS = 10;
+
     Fragment opening(int leaderCount) {
         Scalar quotient = Scalars.call(
                 "/", column(rank.dividend()), Scalars.call("nullif", column(rank.divisor()), Numbers.real(0)));
@@ -53,8 +55,9 @@ record LeadingRatios(Fragment fragment, Rank.Ratio rank, Gathering.Leaders wante
                                 .filter(group -> group.reaches(wanted.floors()))
                                 .mapToDouble(this::scoreOf)))
                 .filter(Double::isFinite)
-                .flatMap(reached ->
-                        contenders(reached - Math.abs(reached) * Gathering.MARGIN - rank.slack(), shardCount));
+                .flatMap(reached -> contenders(
+                        Round.coarsened(reached - Math.abs(reached) * Gathering.MARGIN - rank.slack(), BAR_BITS),
+                        shardCount));
     }
 
     /** Such a floor is never NULL or NaN, so a group that passes it does reach it. */

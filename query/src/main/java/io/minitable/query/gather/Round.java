@@ -5,6 +5,7 @@ import io.minitable.sql.emit.EngineValues;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragment.Top;
+import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.plan.Gathering;
 import io.minitable.sql.plan.GroupKeys;
@@ -13,8 +14,10 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -129,6 +132,11 @@ final class Round {
         return sorted.length < count ? Double.NEGATIVE_INFINITY : sorted[sorted.length - count];
     }
 
+    /** A threshold rounded down to so many bits, so that it is the same in the next refresh, and shards can test only what has changed. */
+    static double coarsened(double threshold, int bits) {
+        return ValueCounts.doubleOf(ValueCounts.code(threshold) & -(1L << (Double.PRECISION - bits)));
+    }
+
     /** Conditions that the groups of these rows meet, and perhaps some others. */
     static List<Scalar> naming(Fragment fragment, List<@Nullable Object[]> rows) {
         List<Scalar> conditions = new ArrayList<>();
@@ -138,6 +146,8 @@ final class Round {
                     .map(row -> row[Columns.resultPosition(key)])
                     .filter(Objects::nonNull)
                     .distinct()
+                    // In one order, so that shards know the same names when they come again.
+                    .sorted(Comparator.comparingInt(value -> Arrays.deepHashCode(new Object[] {value})))
                     .forEach(value -> values.add(EngineValues.exactConstant(value, key.type())));
             Scalar isNull = Scalars.call("is null", key);
             conditions.add(

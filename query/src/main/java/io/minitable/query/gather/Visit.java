@@ -16,7 +16,7 @@ import io.minitable.rpc.memory.Use;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.plan.Read;
-import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.vector.scan.ShapeCache;
 import io.minitable.vector.scan.Unsupported;
 import io.minitable.vector.standing.MergedGroups;
@@ -42,9 +42,6 @@ final class Visit implements AutoCloseable {
 
     private static final Duration LARGE_BUILD_PATIENCE = Duration.ofSeconds(10);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
-
-    /** An expression's node, in the fragment and in its shape. */
-    private static final int TERM_BYTES = 200;
 
     /** The objects of a column or of a shard's copy of it, without their arrays. */
     private static final int COLUMN_BYTES = 150;
@@ -247,24 +244,16 @@ final class Visit implements AutoCloseable {
         }
     }
 
-    /** A shape holds on to the sides of its joins. */
+    /** A shape holds on to two copies of the fragment, and to the sides of its joins. */
     private long overheadBytes() {
         Fragment fragment = read.fragment();
         int shardCount = result.copy == null ? 0 : result.copy.parts.size();
-        return TERM_BYTES * termsIn(fragment.scalars())
+        return 2 * Trees.heapBytes(fragment.scalars())
                 + (long) COLUMN_BYTES
                         * (shardCount + 2)
                         * (fragment.outputs().size() + fragment.aggregates().size() + 1)
                 + fragment.joins().stream()
                         .mapToLong(join -> join.side().bytes())
                         .sum();
-    }
-
-    private static long termsIn(List<Scalar> scalars) {
-        long count = scalars.size();
-        for (Scalar scalar : scalars) {
-            count += termsIn(scalar.children());
-        }
-        return count;
     }
 }

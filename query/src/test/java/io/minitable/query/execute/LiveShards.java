@@ -56,6 +56,7 @@ final class LiveShards implements Shards, AutoCloseable {
     final AtomicLong rowsSent = new AtomicLong();
     final AtomicLong bytesSent = new AtomicLong();
     final AtomicLong rowsRead = new AtomicLong();
+    final AtomicLong groupsRanked = new AtomicLong();
     final AtomicLong queued = new AtomicLong();
 
     LiveShards(Path folder) {
@@ -103,7 +104,8 @@ final class LiveShards implements Shards, AutoCloseable {
     }
 
     void resetCounts() {
-        Stream.of(scans, requests, rowsSent, bytesSent, rowsRead, queued).forEach(count -> count.set(0));
+        Stream.of(scans, requests, rowsSent, bytesSent, rowsRead, groupsRanked, queued)
+                .forEach(count -> count.set(0));
     }
 
     @Override
@@ -136,6 +138,7 @@ final class LiveShards implements Shards, AutoCloseable {
                 Results results = query.runWithReuse(sent, 0, subscription);
                 scans.addAndGet(results.reused() ? 0 : 1);
                 rowsRead.addAndGet(query.rowsTaken());
+                groupsRanked.addAndGet(query.groupsTaken());
                 return results;
             });
             requests.incrementAndGet();

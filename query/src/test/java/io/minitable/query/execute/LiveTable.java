@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -49,6 +50,7 @@ final class LiveTable {
                     Column.of("wei", ColumnType.numeric(30, 0)),
                     Column.of("ok", ColumnType.BOOLEAN)),
             "id");
+    private static final double PRESENT = 0.8;
     private static final AtomicLong ORIGINS = new AtomicLong();
 
     private final long origin = ORIGINS.incrementAndGet();
@@ -62,12 +64,12 @@ final class LiveTable {
     /** Is added to the numbers of new rows, so that quantiles can be made to move. */
     private int level;
 
-    private record Place(int block, int row) {}
+    private record Place(int block, int row, List<Object> values) {}
 
     LiveTable(int ids, RandomGenerator random) {
         this.ids = ids;
         this.random = random;
-        write(LongStream.range(0, ids));
+        write(LongStream.range(0, ids), PRESENT);
     }
 
     long now() {
@@ -88,12 +90,24 @@ final class LiveTable {
 
     /** Updates, deletes or inserts again about so many rows. */
     void churn(int count) {
-        write(random.longs(count, 0, ids).distinct());
+        write(random.longs(count, 0, ids).distinct(), PRESENT);
     }
 
-    private void write(LongStream changed) {
+    void deleteIf(Predicate<List<Object>> test) {
+        write(
+                places.values().stream()
+                        .map(Place::values)
+                        .filter(test)
+                        .mapToLong(row -> (Long) row.getFirst())
+                        .sorted(),
+                0);
+    }
+
+    /** Deletes some rows, and writes a share of them anew. */
+    private void write(LongStream changed, double share) {
         now++;
         List<StoredRow> rows = new ArrayList<>();
+        Map<Object, List<Object>> byId = new HashMap<>();
         changed.forEach(id -> {
             Place old = places.remove(id);
             if (old != null) {
@@ -102,8 +116,9 @@ final class LiveTable {
                         old.block,
                         new BandBlocks.Entry(entry.block(), entry.visibility().withDeath(old.row, now)));
             }
-            if (random.nextInt(5) > 0) {
+            if (random.nextDouble() < share) {
                 List<Object> row = row(id);
+                byId.put(id, row);
                 rows.add(StoredRow.newBuilder()
                         .setKey(SCHEMA.keyOf(row).toByteString())
                         .setValue(SCHEMA.encode(row))
@@ -115,7 +130,8 @@ final class LiveTable {
             Block block = written.toBlock(Arena.ofAuto());
             var keys = block.values(0);
             IntStream.range(0, block.rowCount())
-                    .forEach(row -> places.put((Long) keys.get(row), new Place(blocks.size(), row)));
+                    .forEach(row ->
+                            places.put((Long) keys.get(row), new Place(blocks.size(), row, byId.get(keys.get(row)))));
             blocks.add(new BandBlocks.Entry(block, Visibility.of(Bitmaps.all(block.rowCount()))));
         });
     }

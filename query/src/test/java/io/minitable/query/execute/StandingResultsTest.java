@@ -9,6 +9,7 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.Subscription;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.gather.Rounds;
 import io.minitable.query.gather.StandingResults;
@@ -16,12 +17,21 @@ import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
 import io.minitable.sql.estimate.Unsettled;
 import io.minitable.sql.estimate.Variant;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.type.SqlType;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -231,6 +241,64 @@ class StandingResultsTest {
             assertThat(shards.bytesSent).hasValueLessThan(wholeBytes / 20);
         }
         gateways.getFirst().check(sql.apply(12));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT host, count(*) FROM clicks GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
+                "SELECT score, sum(bytes) FROM clicks WHERE bytes > 0 GROUP BY 1 ORDER BY max(bytes) DESC, 1 LIMIT 1",
+                "SELECT host, sum(cost) FROM clicks GROUP BY 1 HAVING count(*) > 900",
+                "SELECT ok, at, count(*) FROM clicks GROUP BY 1, 2 ORDER BY 1, 2 LIMIT 2"
+            })
+    void repeatedRoundsLookAtFewGroupsAndStillFindTheLeaders(String sql) {
+        load(80_000, new SplittableRandom(5));
+        var gateway = new Gateway(ROOMY, 100);
+        shards.resetCounts();
+        gateway.check(sql);
+        long firstRanked = shards.groupsRanked.get();
+        assertThat(shards.rowsSent).hasValueLessThan(300);
+        shards.resetCounts();
+        for (int step = 0; step < 4; step++) {
+            churn(20);
+            gateway.check(sql);
+        }
+        assertThat(shards.groupsRanked).hasValueLessThan(firstRanked / 8);
+        // Now the remembered groups lose their rows, and those behind them must come forward.
+        shards.table.deleteIf(row -> row.get(2).toString().length() < 4
+                || (row.get(5) instanceof Integer bytes && bytes > 12_000)
+                || ((Instant) row.get(1)).isBefore(LiveTable.START.plusSeconds(900)));
+        shards.watermark = shards.table.now();
+        gateway.check(sql);
+    }
+
+    @Test
+    void aHundredThousandShapesStayWithinTheSetting() {
+        long setting = 8 << 20;
+        load(40_000, new SplittableRandom(6));
+        var gateway = new Gateway(setting, Rounds.DEFAULT_FEW_ROWS);
+        Read.Partial model = readOf("SELECT kind, count(*), max(host) FROM clicks GROUP BY 1");
+        var whole = new TreeMap<>(
+                Map.of(0, Subscription.newBuilder().setMaxGroups(10).build()));
+        Feed.Chunk answer = shards.ask(model, whole).getFirst().next();
+        // One shard's answer is given to all the shapes, so that only the gateway's memory grows.
+        var canned = new Rounds(0, gateway.rounds.standing(), new RowShards(1, _ -> List.of(Feed.of(answer))));
+        long heapBefore = usedHeap();
+        for (long shape = 0; shape < 100_000; shape++) {
+            Scalar condition = Scalars.call("<>", Columns.HASH, new Scalar.Constant(shape, SqlType.BIGINT));
+            canned.fetch(model.with(model.fragment().withFilter(List.of(condition))), 0)
+                    .close();
+            assertThat(gateway.keptBytes()).isLessThanOrEqualTo((double) setting);
+        }
+        assertThat(usedHeap() - heapBefore).isLessThan(setting);
+        assertThat(gateway.keptBytes()).isGreaterThan(setting / 2.0);
+        canned.fetch(model, 0).close();
+    }
+
+    private static long usedHeap() {
+        MemoryMXBean heap = ManagementFactory.getMemoryMXBean();
+        heap.gc();
+        return heap.getHeapMemoryUsage().getUsed();
     }
 
     @Test

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 
 /** Walks over expressions and relations. Unlike their own {@code map}, these enter subqueries. */
 public final class Trees {
+    private static final int NODE_BYTES = 100;
+
     private Trees() {}
 
     /** Whether the expression may be computed elsewhere, or twice, with the same result. */
@@ -157,5 +159,17 @@ public final class Trees {
 
     public static <T> List<T> append(List<T> list, T last) {
         return Stream.concat(list.stream(), Stream.of(last)).toList();
+    }
+
+    /** About the memory that some expressions take. */
+    public static long heapBytes(List<Scalar> scalars) {
+        long bytes = 0;
+        for (Scalar scalar : scalars) {
+            bytes += NODE_BYTES
+                    + (scalar instanceof Scalar.Constant(String text, var _)
+                            ? text.length()
+                            : heapBytes(scalar.children()));
+        }
+        return bytes;
     }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -32,6 +33,7 @@ final class Groups {
     private final List<Accumulator> accumulators;
     private final BitSet shrunk = new BitSet();
     private final GroupStamps stamps = new GroupStamps();
+    private final Contenders contenders = new Contenders(this);
 
     /** By the position of an aggregate, the groups whose state has to be {@linkplain Mending mended} before it is read. */
     private final Map<Integer, BitSet> doubts = new HashMap<>();
@@ -288,7 +290,7 @@ final class Groups {
 
     /** Without the pools, which it may share. */
     long sizeBytes() {
-        long bytes = table.sizeBytes() + stamps.sizeBytes();
+        long bytes = table.sizeBytes() + stamps.sizeBytes() + contenders.sizeBytes();
         for (Accumulator accumulator : accumulators) {
             bytes += accumulator.sizeBytes();
         }
@@ -301,14 +303,32 @@ final class Groups {
 
     /** The groups as rows, whose variables are the fragment's results. A column that has been made stays as it is. */
     List<Frame> frames(MemoryBudget.Account memory) {
+        return frames(table.size(), place -> place, memory);
+    }
+
+    List<Frame> frames(int[] groups, MemoryBudget.Account memory) {
+        return frames(groups.length, place -> groups[place], memory);
+    }
+
+    private List<Frame> frames(int count, IntUnaryOperator groupAt, MemoryBudget.Account memory) {
         List<Frame> frames = new ArrayList<>();
-        for (int from = 0; from < table.size(); from += Block.MAX_ROWS) {
+        for (int from = 0; from < count; from += Block.MAX_ROWS) {
             int first = from;
-            int[] groups = new int[Math.min(Block.MAX_ROWS, table.size() - from)];
-            Arrays.setAll(groups, i -> first + i);
+            int[] groups = new int[Math.min(Block.MAX_ROWS, count - from)];
+            Arrays.setAll(groups, i -> groupAt.applyAsInt(first + i));
             frames.add(frame(groups, memory));
         }
         return frames;
+    }
+
+    /** The groups that a frame of groups still wants. */
+    static IntStream numbersOf(Frame frame) {
+        int[] groups = ((Listed) frame.source()).groups;
+        return IntStream.of(Bitmaps.rows(frame.detach())).map(row -> groups[row]);
+    }
+
+    Contenders contenders() {
+        return contenders;
     }
 
     /** Likewise for up to a block's worth of groups. It wants those that have rows. */

@@ -74,6 +74,7 @@ public final class ScanExecutor {
         private final MemoryBudget.Account account = memory.new Account();
         private final Scan scan;
         private boolean isScanned;
+        private long groupsTaken;
 
         private Query(ShardView view, Deriver deriver, Requester requester, Runnable checkpoint) {
             this.view = view;
@@ -186,21 +187,33 @@ public final class ScanExecutor {
 
         /** Copies out the groups that pass {@code HAVING} and are among the top. */
         private Results results(Fragment fragment, Groups groups, boolean reused) {
-            var compiler = new Compiler(true);
-            Fragment.Top top = fragment.top();
-            var all = new Listing.Collector();
-            TopRows first = top == null
-                    ? null
-                    : new TopRows(compiler, new TopRows.Shared(top, result -> result), groups.size());
+            var cut = new Contenders.Cut(fragment.having(), fragment.top());
             try {
-                Scan.Worker<Sink> worker =
-                        scan.worker(compiler, fragment.having(), List.of(), first == null ? all : first);
-                groups.frames(account).forEach(worker::run);
-                List<Frame> frames = first == null ? List.copyOf(all.frames) : first.winners();
+                List<Frame> frames = groups.contenders().choose(cut, this::choose, account);
                 return new Results(fragment.results(), scan.write(frames, fragment.results(), false), reused);
             } finally {
                 groups.trim();
             }
+        }
+
+        private List<Frame> choose(Contenders.Cut cut, List<Frame> groups) {
+            var compiler = new Compiler(true);
+            long count = groups.stream()
+                    .mapToLong(frame -> frame.source().rowCount())
+                    .sum();
+            groupsTaken += count;
+            Fragment.Top top = cut.top();
+            var all = new Listing.Collector();
+            TopRows first =
+                    top == null ? null : new TopRows(compiler, new TopRows.Shared(top, result -> result), count);
+            Scan.Worker<Sink> worker = scan.worker(compiler, cut.having(), List.of(), first == null ? all : first);
+            groups.forEach(worker::run);
+            return first == null ? List.copyOf(all.frames) : first.winners();
+        }
+
+        /** The groups that it has tested or ranked. */
+        public long groupsTaken() {
+            return groupsTaken;
         }
 
         private Results list(Fragment whole) {
