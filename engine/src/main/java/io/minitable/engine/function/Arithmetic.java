@@ -1,5 +1,6 @@
 package io.minitable.engine.function;
 
+import com.google.common.math.IntMath;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import java.math.BigDecimal;
@@ -14,6 +15,8 @@ public final class Arithmetic {
     /** PostgreSQL stores a numeric in groups of four digits, counted from the point. */
     private static final int GROUP_DIGITS = 4;
 
+    private static final int GROUP = 10_000;
+
     private Arithmetic() {}
 
     public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
@@ -23,9 +26,35 @@ public final class Arithmetic {
 
     /** It gives the quotient at least 16 significant digits. */
     public static int scaleOfQuotient(BigDecimal dividend, BigDecimal divisor) {
-        int group = group(dividend) - group(divisor) - (leadingGroup(dividend) <= leadingGroup(divisor) ? 1 : 0);
-        int scale = Math.max(SIGNIFICANT_DIGITS - GROUP_DIGITS * group, Math.max(dividend.scale(), divisor.scale()));
-        return Math.min(scale, MAX_SCALE);
+        return scaleOfQuotient(
+                group(dividend) * GROUP + leadingGroup(dividend),
+                group(divisor) * GROUP + leadingGroup(divisor),
+                Math.max(dividend.scale(), divisor.scale()));
+    }
+
+    /** The same for two numerics that are not negative, given without their points. */
+    public static int scaleOfQuotient(long dividend, int dividendScale, long divisor, int divisorScale) {
+        return scaleOfQuotient(
+                size(dividend, dividendScale), size(divisor, divisorScale), Math.max(dividendScale, divisorScale));
+    }
+
+    /** A size is the place of the first group times {@link #GROUP}, plus that group. */
+    private static int scaleOfQuotient(int dividendSize, int divisorSize, int leastScale) {
+        int group = Math.floorDiv(dividendSize - divisorSize - 1, GROUP);
+        return Math.min(Math.max(SIGNIFICANT_DIGITS - GROUP_DIGITS * group, leastScale), MAX_SCALE);
+    }
+
+    private static int size(long units, int scale) {
+        int group = Math.floorDiv(-scale, GROUP_DIGITS);
+        int padding = IntMath.pow(10, Math.floorMod(-scale, GROUP_DIGITS));
+        if (units < GROUP / padding) {
+            return units == 0 ? 0 : group * GROUP + (int) units * padding;
+        }
+        long leading = units / (GROUP / padding);
+        for (group++; leading >= GROUP; group++) {
+            leading /= GROUP;
+        }
+        return group * GROUP + (int) leading;
     }
 
     public static BigDecimal remainder(BigDecimal dividend, BigDecimal divisor) {

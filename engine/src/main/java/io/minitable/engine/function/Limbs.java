@@ -2,6 +2,7 @@ package io.minitable.engine.function;
 
 import io.minitable.core.SqlState;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
@@ -16,28 +17,44 @@ public final class Limbs {
     /** A minus or a zero, and then the digits. */
     public static final int FIELD_LENGTH = DIGITS + 1;
 
+    private static final BigInteger LIMB = BigInteger.TEN.pow(DIGITS);
+
     private Limbs() {}
 
     /** Fields of one length: the value's scale, and then so many limbs before and after the point. */
     public static String cut(BigDecimal value, int whole, int fraction) {
-        int scale = value.scale();
-        String digits = value.unscaledValue().abs().toString();
-        int first = whole * DIGITS - (digits.length() - scale);
-        if (first < 0 || scale > fraction * DIGITS) {
+        long[] fields = new long[1 + whole + fraction];
+        cut(value, fraction, fields);
+        char[] text = new char[fields.length * FIELD_LENGTH];
+        Arrays.fill(text, '0');
+        for (int field = 0; field < fields.length; field++) {
+            text[field * FIELD_LENGTH] = fields[field] < 0 ? '-' : '0';
+            int place = (field + 1) * FIELD_LENGTH;
+            for (long rest = Math.abs(fields[field]); rest > 0; rest /= 10) {
+                text[--place] = (char) ('0' + rest % 10);
+            }
+        }
+        return new String(text);
+    }
+
+    /** Fills an array with the same fields as numbers. */
+    public static void cut(BigDecimal value, int fraction, long[] fields) {
+        Arrays.fill(fields, 0);
+        fields[0] = value.scale();
+        int used = Math.ceilDiv(value.scale(), DIGITS);
+        BigInteger rest =
+                value.setScale(used * DIGITS, RoundingMode.UNNECESSARY).unscaledValue();
+        for (int field = fields.length - 1 - fraction + used;
+                used <= fraction && field > 0 && rest.signum() != 0;
+                field--) {
+            BigInteger[] parts = rest.divideAndRemainder(LIMB);
+            fields[field] = parts[1].longValue();
+            rest = parts[0];
+        }
+        if (used > fraction || rest.signum() != 0) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
                     "an exact sum of numerics with so many digits is not supported: round them, or cast them to float8");
         }
-        char[] fields = new char[(1 + whole + fraction) * FIELD_LENGTH];
-        Arrays.fill(fields, '0');
-        for (int place = FIELD_LENGTH - 1, rest = scale; rest > 0; place--, rest /= 10) {
-            fields[place] = (char) ('0' + rest % 10);
-        }
-        for (int i = 0; i < digits.length(); i++) {
-            int start = (1 + (first + i) / DIGITS) * FIELD_LENGTH;
-            fields[start] = value.signum() < 0 ? '-' : '0';
-            fields[start + 1 + (first + i) % DIGITS] = digits.charAt(i);
-        }
-        return new String(fields);
     }
 
     /** The sum, from the sums of the limbs, of which the last so many follow the point, and the largest scale of its addends. */

@@ -7,6 +7,7 @@ import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.function.BinaryOperator;
 
 /**
@@ -38,7 +39,11 @@ public final class Recipes {
         return recipe instanceof Worked(BigDecimal value) ? value : evaluateAll(recipe);
     }
 
-    /** The value of some recipes and words in a row. */
+    /**
+     * The value of some recipes and words in a row.
+     *
+     * @throws NoSuchElementException if they are only a piece of a recipe, such as the {@code 7;+} that a sum has for each row
+     */
     public static BigDecimal evaluateAll(Object... parts) {
         Recipes machine = new Recipes();
         for (Object part : parts) {
@@ -47,6 +52,9 @@ public final class Recipes {
             } else {
                 machine.run((String) part);
             }
+        }
+        if (machine.stack.size() != 1 || !machine.lists.isEmpty()) {
+            throw new NoSuchElementException("the recipe is not whole");
         }
         return machine.stack.pop();
     }

@@ -23,10 +23,11 @@ class FallbackTest {
 
             check.accept("SELECT upper(language), sum(bytes * 1.5) FROM t WHERE url LIKE '%1%' GROUP BY 1");
             check.accept("SELECT url, 1, -2.50, 0.5::float8, 'new', true, NULL::int, DATE '2026-01-02' FROM t");
+            check.accept("SELECT bytes * interval '1 second', sum(bytes * 900000000000000000.0) FROM t GROUP BY 1");
             assertThat(meters.find("minitable.sample.fallbacks").counters()).isEmpty();
 
-            check.accept("SELECT bytes * interval '1 second', count(*) FROM t GROUP BY 1");
-            check.accept("SELECT sum(bytes * 900000000000000000.0) FROM t");
+            check.accept("SELECT (bytes || ' seconds')::interval, count(*) FROM t GROUP BY 1");
+            check.accept("SELECT bytes * 900000000000000000.0, count(*) FROM t GROUP BY 1");
             for (String reason : List.of("type", "wide numeric")) {
                 assertThat(meters.get("minitable.sample.fallbacks")
                                 .tag("reason", reason)

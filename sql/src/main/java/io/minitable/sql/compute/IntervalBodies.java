@@ -1,7 +1,9 @@
 package io.minitable.sql.compute;
 
 import io.minitable.core.Micros;
+import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.JavaBody;
+import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
 import java.time.LocalDate;
 import java.util.function.DoubleUnaryOperator;
@@ -21,6 +23,15 @@ final class IntervalBodies {
         registrar.implement("*(interval, float8)", row -> scaled(row.interval(0), part -> part * row.real(1)));
         registrar.implement(
                 "/(interval, float8)", row -> scaled(row.interval(0), part -> FloatBodies.divide(part, row.real(1))));
+        registrar.implement("months part(interval)", row -> row.interval(0).months());
+        registrar.implement("days part(interval)", row -> row.interval(0).days());
+        registrar.implement("micros part(interval)", row -> row.interval(0).micros());
+        registrar.specialize(
+                "interval of(int8, int8, numeric)",
+                call -> call.arguments().getLast().type().isFloatingNumeric()
+                        ? null
+                        : row -> new Interval(small(row.real(0)), small(row.real(1)), (Long)
+                                Folding.number(row.decimal(2), SqlType.BIGINT)));
         registrar.implement("justify_hours(interval)", row -> {
             Interval span = row.interval(0);
             return inDays(span.months(), micros(new Interval(0, span.days(), span.micros())));

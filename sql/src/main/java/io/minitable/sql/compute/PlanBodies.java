@@ -14,15 +14,13 @@ import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
-import io.minitable.sql.value.ValueOrder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.NoSuchElementException;
 import java.util.function.DoubleBinaryOperator;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The bodies of the {@link PlanFunction}s. Java works a recipe out where it is put together, and so never writes or reads its text. */
@@ -40,11 +38,7 @@ public final class PlanBodies {
                 yield row -> operator.applyAsDouble(row.real(0), row.real(1));
             }
             case EXACT_PRODUCT -> row -> row.decimal(0).multiply(row.decimal(1));
-            case COMPARE_DOUBLES -> {
-                IntPredicate holds = LogicBodies.test(
-                        String.valueOf(((Constant) call.arguments().getLast()).value()));
-                yield row -> holds.test(ValueOrder.compareReals(row.real(0), row.real(1)));
-            }
+
             case FAILURE ->
                 row -> {
                     throw new SqlState(row.text(0).substring(0, 5))
@@ -133,13 +127,13 @@ public final class PlanBodies {
         return Recipes.evaluate(row.value(index));
     }
 
-    /** A recipe that fails stays a text, so that it fails only if its value is wanted. */
+    /** A recipe that fails stays a text, so that it fails only if its value is wanted. So does a piece of one. */
     private static Object sequence(Arguments row) {
         Object[] parts = new Object[row.count()];
         Arrays.setAll(parts, row::value);
         try {
             return new Recipes.Worked(Recipes.evaluateAll(parts));
-        } catch (MinitableException failure) {
+        } catch (MinitableException | NoSuchElementException failure) {
             return Joiner.on(Recipes.SEPARATOR).join(parts);
         }
     }

@@ -46,6 +46,19 @@ public final class Recipe {
                                 .allMatch(part -> operandOf(part).isPresent()));
     }
 
+    /** The dividend and the divisor of a recipe that only divides two exact numbers, and none for any other. */
+    public static List<Scalar> quotientOf(Scalar recipe) {
+        List<Scalar> parts = partsOf(recipe);
+        List<Scalar> operands = parts.stream()
+                .flatMap(part -> part instanceof Constant(String folded, var _)
+                                && folded.matches("-?[0-9]{1,18}(\\.[0-9]{1,18})?")
+                        ? Stream.of(Scalars.constant(new BigDecimal(folded), SqlType.FLOATING_NUMERIC))
+                        : operandOf(part).stream())
+                .filter(operand -> Numbers.isExact(operand.type()))
+                .toList();
+        return parts.size() == 3 && parts.getLast().equals(word("/")) && operands.size() == 2 ? operands : List.of();
+    }
+
     /** The number, if the recipe was made {@link #of} one. */
     static Optional<Scalar> operandOf(Scalar recipe) {
         return PlanFunction.RECIPE_OF.is(recipe) ? Optional.of(recipe.children().getFirst()) : Optional.empty();

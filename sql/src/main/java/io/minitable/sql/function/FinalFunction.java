@@ -78,8 +78,15 @@ public enum FinalFunction {
         return scalar instanceof Call call && call.function().equals(function);
     }
 
-    /** The expression in terms of ordinary functions, if it is a call of one of these that has no body for that reason. */
+    /** The expression in terms of ordinary functions, if it calls a function of rewrites that has no body for that reason. */
     public static Scalar expanded(Scalar scalar) {
+        if (PlanFunction.COMPARE_DOUBLES.is(scalar)
+                && scalar.children().getLast() instanceof Constant(String operator, var _)) {
+            return new Call(
+                    operator,
+                    scalar.children().stream().limit(2).map(Numbers::asDouble).toList(),
+                    scalar.type());
+        }
         FinalFunction called =
                 scalar instanceof Call call && call.function().needsGateway() ? BY_FUNCTION.get(call.function()) : null;
         if (called == null) {

@@ -12,7 +12,6 @@ import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
 import io.minitable.vector.scan.Unsupported;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -79,17 +78,12 @@ public final class Boxing {
         };
     }
 
-    /** The cell that a block would store. That of an interval is its months, days and microseconds, big-endian. */
+    /** The cell that a block would store. For an interval, see {@link IntervalCells}. */
     public static byte[] cellOf(Object value) {
         return switch (value) {
             case String _, byte[] _, UUID _ -> Cells.encode(value);
             case EngineInterval(int months, int days, long micros) -> cellOf(new Interval(months, days, micros));
-            case Interval(int months, int days, long micros) ->
-                ByteBuffer.allocate(2 * Long.BYTES)
-                        .putInt(months)
-                        .putInt(days)
-                        .putLong(micros)
-                        .array();
+            case Interval span -> IntervalCells.of(span);
             case List<?> elements ->
                 Cells.encode(elements.stream().map(Boxing::storable).toList());
             default -> throw new Unsupported("type");
@@ -108,10 +102,7 @@ public final class Boxing {
         return switch (type.kind()) {
             case BYTEA -> cell;
             case UUID -> Cells.decode(ColumnType.UUID, cell, 0, cell.length);
-            case INTERVAL -> {
-                ByteBuffer parts = ByteBuffer.wrap(cell);
-                yield new EngineInterval(parts.getInt(), parts.getInt(), parts.getLong());
-            }
+            case INTERVAL -> IntervalCells.read(cell);
             case PgType kind
             when kind.isArray() ->
                 Json.parseStrings(new String(cell, UTF_8)).stream()

@@ -99,9 +99,7 @@ public record Column(
     }
 
     private BigInteger wide(int row) {
-        return BigInteger.valueOf(requireNonNull(highs)[row])
-                .shiftLeft(Long.SIZE)
-                .add(BigInteger.valueOf(values[row]));
+        return Halves.joined(values[row], requireNonNull(highs)[row]);
     }
 
     /** The values of the first {@code count} of some rows, in that order. A negative row gives NULL. */

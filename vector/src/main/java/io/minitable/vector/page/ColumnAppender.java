@@ -86,7 +86,7 @@ public final class ColumnAppender {
         addNumber(low);
         if (unscaled.bitLength() >= Long.SIZE) {
             highs = highs == null ? new long[values.length] : highs;
-            highs[rowCount - 1] = unscaled.shiftRight(Long.SIZE).longValue() + (low < 0 ? 1 : 0);
+            highs[rowCount - 1] = Halves.highOf(unscaled);
         }
     }
 

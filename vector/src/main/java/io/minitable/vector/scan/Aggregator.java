@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.vector.block.Bitmaps;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ final class Aggregator implements Sink {
 
     private record Lane(Condition filter, Counts rows, List<Input> inputs) {}
 
-    private record Input(List<Expression> arguments, Counts nulls, List<Accumulator> states) {}
+    private record Input(List<Expression> arguments, boolean isInHalves, Counts nulls, List<Accumulator> states) {}
 
     /** The layout is that of the groups, or one with other parameters. */
     Aggregator(Compiler compiler, Groups groups, GroupLayout layout, long expectedRows) {
@@ -40,16 +41,20 @@ final class Aggregator implements Sink {
     private static Input compile(Compiler compiler, Groups groups, GroupLayout.Input input) {
         Scalar first = input.arguments().getFirst();
         List<Expression> arguments = input.isInHalves()
-                ? List.of(new WideHalf(first, false), new WideHalf(first, true))
+                ? List.of(
+                        input.states().containsKey(PartialAggregate.Function.VALUE_COUNTS)
+                                ? compiler.number(first)
+                                : compiler.value(first))
                 : input.arguments().stream()
                         .map(argument -> input.pool() != GroupLayout.NONE
                                 ? compiler.key(argument, groups.pool(input.pool()))
-                                : Domain.of(argument) == Domain.BYTES
+                                : Domain.hasOrderedCells(argument.type())
                                         ? new Strings(Compiler.unrelabelled(argument))
                                         : compiler.number(argument))
                         .toList();
         return new Input(
                 arguments,
+                input.isInHalves(),
                 groups.counts(input.nulls()),
                 input.states().values().stream().map(groups::state).toList());
     }
@@ -111,8 +116,10 @@ final class Aggregator implements Sink {
                     input.arguments.size() == 1 ? x : input.arguments.getLast().evaluate(rows);
             x.addNulls(y);
             Updates counted = x.hasNulls ? withoutNulls(input, updates, x, y) : updates;
-            var arguments =
-                    new Accumulator.Arguments(x.values, y.values, first instanceof Strings strings ? strings : null);
+            var arguments = new Accumulator.Arguments(
+                    x.values,
+                    !input.isInHalves ? y.values : x.isWide ? x.highs : Vector.ZEROS,
+                    first instanceof Strings strings ? strings : null);
             for (Accumulator state : input.states) {
                 if (removing) {
                     state.remove(counted, arguments);
@@ -132,6 +139,9 @@ final class Aggregator implements Sink {
         Bitmaps.keepBetween(mask, 0, x.count);
         present.select(updates, mask, x.count - nullCount);
         pack(x.values);
+        if (x.isWide) {
+            pack(x.highs);
+        }
         if (y != x) {
             pack(y.values);
         }

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Cells;
 import io.minitable.sql.compute.Bodies;
+import io.minitable.sql.compute.LogicBodies;
+import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.JavaBody;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
@@ -17,14 +20,16 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import io.minitable.vector.scan.CommonExpressions.Form;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns scalars into one thread's expressions, over the blocks of a shard or the pages of a gateway. Over blocks, what has no kernel
- * becomes a column that is derived, and so is cached. Over pages it is computed in place by its Java body.
+ * Turns scalars into one thread's expressions, over the blocks of a shard or the pages of a gateway. What has no kernel is computed by
+ * its Java body. Over blocks, unless it is {@linkplain #isLocal local}, it becomes a column that is derived instead.
  */
 final class Compiler {
     /** Bounds the buffers, and the depth of the stack. */
@@ -35,32 +40,26 @@ final class Compiler {
 
     private static final int NODE_BYTES = Selection.BATCH_ROWS * Long.BYTES;
 
-    private final boolean mayGiveUp;
     private final ConditionCompiler conditions = new ConditionCompiler(this);
     private final NumberCompiler numbers = new NumberCompiler(this);
     private final TimeCompiler times = new TimeCompiler(this);
     private final @Nullable PageBatch page;
     private final @Nullable CommonExpressions common;
+    private final Map<Scalar, LimbFields> limbs = new HashMap<>();
     private int nodes;
     private int derived;
 
     /** How many of the parts compiled so far take a wide numeric for a {@code long}, and have no {@link Speculation} around them. */
     private int narrowings;
 
-    /**
-     * Makes a compiler.
-     *
-     * @param mayGiveUp whether an expression may throw {@link Unsupported} as it runs, for a numeric that outgrows a {@code
-     *     long}. If not, whatever could do so is derived
-     */
-    Compiler(boolean mayGiveUp) {
-        this.mayGiveUp = mayGiveUp;
+    /** Over blocks. */
+    Compiler() {
         this.page = null;
         this.common = null;
     }
 
     Compiler(PageBatch page) {
-        this.mayGiveUp = true;
+
         this.page = page;
         this.common = new CommonExpressions(page);
     }
@@ -69,12 +68,12 @@ final class Compiler {
         return page != null;
     }
 
-    ConditionCompiler conditions() {
-        return conditions;
+    TimeCompiler times() {
+        return times;
     }
 
-    boolean mayGiveUp() {
-        return mayGiveUp;
+    ConditionCompiler conditions() {
+        return conditions;
     }
 
     /** About the memory of its expressions' buffers. */
@@ -90,7 +89,7 @@ final class Compiler {
 
     /** Whether its values can be a vector. */
     boolean isNumber(Scalar scalar) {
-        return Domain.of(scalar).isNumber() && (mayGiveUp || !Limits.isWide(scalar.type()));
+        return Domain.of(scalar).isNumber();
     }
 
     /** A number as one {@code long} for each row. If its type is wide, that may turn out not to do. */
@@ -123,12 +122,17 @@ final class Compiler {
         boolean isWide = Limits.isWide(scalar.type());
         boolean narrows = !isWide && takeNarrowings(narrowingsBefore);
         if (kernel == null || isBetterWhole(scalar, derivedBefore)) {
-            return isWide && page != null ? new Speculation.Narrowed(column(scalar)) : column(scalar);
+            if (page == null && (kernel != null || !hasLocalBody(scalar))) {
+                return derivedColumn(scalar);
+            }
+            return isWide ? new Speculation.Narrowed(withoutKernel(scalar)) : withoutKernel(scalar);
         }
-        return narrows ? new Speculation.OfExpression(kernel, later(() -> ofAnyWidth(scalar))) : kernel;
+        return narrows
+                ? new Speculation.OfExpression(Limits.OUTGROWN, kernel, later(() -> ofAnyWidth(scalar)))
+                : kernel;
     }
 
-    /** A number that may have {@linkplain Vector#highs high halves}. Over pages, it may also be a value of any other type. */
+    /** A number that may have {@linkplain Vector#highs high halves}. It may also be an interval or a recipe, or over pages a value of any type. */
     Expression value(Scalar scalar) {
         if (!isNumber(scalar)) {
             return once(scalar, Form.VALUE, this::ofAnyWidth);
@@ -141,7 +145,7 @@ final class Compiler {
                     narrowings = before;
                     return narrow instanceof Expression.Fixed
                             ? narrow
-                            : new Speculation.OfExpression(narrow, later(() -> ofAnyWidth(wide)));
+                            : new Speculation.OfExpression(Limits.OUTGROWN, narrow, later(() -> ofAnyWidth(wide)));
                 });
     }
 
@@ -150,7 +154,16 @@ final class Compiler {
         if (scalar instanceof Call call && isChoice(call)) {
             return requireNonNull(choice(call, result -> value(as(result, call.type()))));
         }
-        return column(scalar);
+        List<Scalar> operands = scalar.children();
+        if (scalar instanceof Call call
+                && Comparisons.isComparison(call.name())
+                && Limits.isWide(operands.getFirst().type())
+                && operands.getFirst().type().equals(operands.getLast().type())) {
+            return new WideArithmetic.Comparison(
+                    LogicBodies.test(call.name()), value(operands.getFirst()), value(operands.getLast()));
+        }
+        Expression kernel = Limits.isWide(scalar.type()) ? WideArithmetic.of(scalar, this) : null;
+        return kernel == null ? withoutKernel(scalar) : kernel;
     }
 
     private static Scalar as(Scalar result, SqlType type) {
@@ -169,7 +182,7 @@ final class Compiler {
 
     /** Whether there have been any since, in which case the caller must put a {@link Speculation} around them. */
     boolean takeNarrowings(int before) {
-        boolean any = narrowings > before && page != null;
+        boolean any = narrowings > before;
         narrowings = before;
         return any;
     }
@@ -185,16 +198,53 @@ final class Compiler {
     }
 
     /** The values of a variable, or of an expression that has no kernel. */
-    Expression column(Scalar scalar) {
+    Expression withoutKernel(Scalar scalar) {
         if (page == null) {
-            noteColumn(scalar);
-            return new ColumnValues(scalar);
+            Supplier<Expression> read = () -> {
+                Expression numbers = derivedColumn(scalar);
+                return Limits.isWide(scalar.type()) ? new WideValues(scalar) : numbers;
+            };
+            return hasLocalBody(scalar)
+                    ? new Speculation.OfExpression(
+                            RowFunction.DECLINED,
+                            new RowFunction(scalar, requireNonNull(Bodies.of(scalar)), this, _ -> {}),
+                            read)
+                    : read.get();
         }
         PageBatch rows = page;
         return once(scalar, Form.WITHOUT_KERNEL, _ -> {
             JavaBody body = Bodies.of(scalar);
             return body == null ? new PageValues(rows, scalar) : new RowFunction(scalar, body, this, rows::noteObject);
         });
+    }
+
+    /** The numbers of a column that the source has, or derives. */
+    Expression derivedColumn(Scalar scalar) {
+        if (!isNumber(scalar)) {
+            throw hasLocalBody(scalar) ? new Unsupported(RowFunction.DECLINED) : Domain.unsupported();
+        }
+        noteColumn(scalar);
+        return new ColumnValues(scalar);
+    }
+
+    /**
+     * Whether it is computed in place over blocks too. That goes for numbers, times, intervals and recipes. A function of text is derived,
+     * since it is then computed once for each entry of a dictionary, and kept.
+     */
+    static boolean isLocal(Scalar scalar) {
+        return isLazy(scalar) ? areLocal(scalar.children()) : hasLocalBody(scalar);
+    }
+
+    private static boolean hasLocalBody(Scalar scalar) {
+        JavaBody body = Bodies.of(scalar);
+        boolean isText = !Domain.of(scalar).isNumber() && !scalar.type().is(PgType.INTERVAL);
+        return body != null
+                && (!isText || scalar instanceof Constant || Scalars.contains(scalar, Scalars::isOfRewrite))
+                && areLocal(body.operandsOf(scalar));
+    }
+
+    private static boolean areLocal(List<Scalar> operands) {
+        return operands.stream().allMatch(operand -> Domain.of(operand).isNumber() || isLocal(operand));
     }
 
     void noteColumn(Scalar scalar) {
@@ -251,12 +301,16 @@ final class Compiler {
                     List.of(conditions.of(call, true), conditions.of(call, false)),
                     List.of(new Expression.Fixed(1L), new Expression.Fixed(0L), new Expression.Fixed(null)));
         }
+        if (PlanFunction.LIMB_FIELD.is(call)
+                && page == null
+                && PlanFunction.RECIPE_LIMBS.is(call.arguments().getFirst())
+                && isLocal(call)
+                && call.arguments().getLast() instanceof Constant(Integer position, var _)) {
+            return limbs.computeIfAbsent(call.arguments().getFirst(), cut -> new LimbFields(cut, this))
+                    .at(position);
+        }
         if (isChoice(call)) {
-            return choice(
-                    call,
-                    result -> page != null
-                            ? number(as(result, call.type()))
-                            : isNumber(result) ? convert(result, call.type()) : null);
+            return choice(call, result -> number(as(result, call.type())));
         }
         Expression time = times.call(call);
         return time != null || !call.arguments().stream().allMatch(this::isNumber) ? time : numbers.call(call);

@@ -9,6 +9,7 @@ import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -51,7 +52,8 @@ final class ConditionCompiler {
             Condition kernel = call(call, truth);
             boolean narrows = !isLogic(call) && compiler.takeNarrowings(narrowingsBefore);
             if (kernel == null || compiler.isBetterWhole(call, before)) {
-                return new Membership(compiler.column(call), false, value);
+                return new Membership(
+                        kernel == null ? compiler.ofAnyWidth(call) : compiler.derivedColumn(call), false, value);
             }
             return narrows
                     ? new Speculation.OfCondition(
@@ -96,7 +98,20 @@ final class ConditionCompiler {
     }
 
     private @Nullable Condition nullTest(Scalar operand, boolean isNull) {
-        if (compiler.isOverPages()) {
+        if (TimeCompiler.isElapsed(operand)) {
+            return of(
+                    new Call(
+                            "or",
+                            operand.children().stream()
+                                    .map(ConditionCompiler::isNull)
+                                    .toList(),
+                            SqlType.BOOLEAN),
+                    isNull);
+        }
+        boolean isNoLong = compiler.isNumber(operand)
+                ? Limits.isWide(operand.type()) && !(operand instanceof Variable)
+                : Compiler.isLocal(operand);
+        if (compiler.isOverPages() || isNoLong) {
             return new BatchCondition.NullValue(compiler.value(operand), isNull);
         } else if (Compiler.unrelabelled(operand) instanceof Call choice
                 && choice.name().equals("case")
@@ -177,7 +192,12 @@ final class ConditionCompiler {
     private @Nullable Condition comparison(Call call, boolean truth) {
         List<Scalar> operands = call.arguments();
         if (operands.stream().allMatch(operand -> Domain.of(operand) == Domain.BYTES)) {
-            return compiler.isOverPages() ? null : strings(call, truth);
+            return (compiler.isOverPages() || Compiler.isLocal(call)) ? null : strings(call, truth);
+        }
+        if (operands.getFirst().type().is(PgType.INTERVAL)) {
+            return call.name().equals("in")
+                    ? null
+                    : compiler.times().comparison(truth ? call.name() : Comparisons.opposite(call.name()), operands);
         }
         Restriction restriction = Restriction.of(call, truth);
         if (restriction != null && compiler.isNumber(restriction.operand())) {

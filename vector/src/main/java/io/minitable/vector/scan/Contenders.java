@@ -135,7 +135,7 @@ final class Contenders {
         if (top.order().isEmpty()) {
             return 0;
         }
-        var ranking = new Ranking(new Compiler(true), top.order());
+        var ranking = new Ranking(new Compiler(), top.order());
         var rows = new Selection();
         var batch = new Selection();
         long worst = Long.MIN_VALUE;

@@ -7,6 +7,7 @@ import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.math.BigDecimal;
 import java.time.temporal.Temporal;
 import java.util.UUID;
@@ -31,13 +32,18 @@ enum Domain {
             case NUMERIC -> type.isFixedNumeric() ? INTEGER : FLOAT;
             case FLOAT4, FLOAT8 -> FLOAT;
             case TEXT, VARCHAR, NAME, BYTEA, UUID -> BYTES;
-            case JSON, JSONB, BPCHAR -> OPAQUE;
+            case JSON, JSONB, BPCHAR, INTERVAL -> OPAQUE;
             default -> UNSUPPORTED;
         };
     }
 
     static Domain of(Scalar scalar) {
         return of(scalar.type());
+    }
+
+    /** Whether the values are strings of bytes, of which a greater value has the greater. */
+    static boolean hasOrderedCells(SqlType type) {
+        return of(type) == BYTES || type.is(PgType.INTERVAL);
     }
 
     boolean isNumber() {

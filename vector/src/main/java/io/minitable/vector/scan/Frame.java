@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;
@@ -94,9 +95,21 @@ final class Frame {
     }
 
     Computed column(Scalar scalar) {
-        return block != null && isStored(scalar)
-                ? Computed.of(stored(block, (Variable) scalar))
+        if (block != null && isStored(scalar)) {
+            return Computed.of(stored(block, (Variable) scalar));
+        }
+        return scalar.type().is(PgType.INTERVAL) && !(scalar instanceof Variable)
+                ? inPlace(scalar)
                 : columns.computeIfAbsent(scalar, _ -> counted(source.column(scalar, wanted())));
+    }
+
+    private Computed inPlace(Scalar scalar) {
+        Computed column = columns.get(scalar);
+        if (column == null) {
+            column = counted(ComputedInPlace.of(scalar, this, wanted()));
+            columns.put(scalar, column);
+        }
+        return column;
     }
 
     private Computed counted(Computed column) {
@@ -126,7 +139,7 @@ final class Frame {
 
     /** The column, after a check that it fails for none of these rows. */
     BlockColumn column(Scalar scalar, int... rows) {
-        Computed computed = column(scalar);
+        Computed computed = Domain.of(scalar).isNumber() && Compiler.isLocal(scalar) ? inPlace(scalar) : column(scalar);
         Computed.Failures failures = computed.failures();
         for (int i = 0; failures != null && i < rows.length; i++) {
             if (Bitmaps.get(failures.rows(), rows[i])) {

@@ -58,9 +58,9 @@ final class GroupLayout {
      * @param states that of {@code COUNT} counts the zeros
      */
     record Input(List<Scalar> arguments, int pool, int nulls, Map<PartialAggregate.Function, Integer> states) {
-        /** Whether it is a column of numerics that may be too wide for a {@code long}. */
+        /** Whether it is of numerics that may be too wide for a {@code long}. */
         boolean isInHalves() {
-            return arguments.getFirst() instanceof Variable column && Limits.isWide(column.type());
+            return Limits.isWide(arguments.getFirst().type());
         }
     }
 
@@ -97,7 +97,7 @@ final class GroupLayout {
                 || !Domain.of(argument).isNumber()) {
             return aggregate;
         }
-        var compiler = new Compiler(true);
+        var compiler = new Compiler();
         Expression _ = compiler.number(argument);
         return compiler.derived() > 0
                 ? aggregate
@@ -122,24 +122,8 @@ final class GroupLayout {
         }
         long[] present = Bitmaps.all(held.rowCount());
         held.nulls().removeFrom(present);
-        var rows = new Selection();
-        rows.load(new Frame(Source.of(held.rowCount(), _ -> held), null, present), present);
-        Expression function = new Compiler(true).number(wanted.arguments().getFirst());
-        long[] values = new long[held.rowCount()];
-        var batch = new Selection();
-        for (int from = 0; from < rows.size; from += batch.size) {
-            batch.copy(rows, from, rows.batchEnd(from));
-            Vector some = function.evaluate(batch);
-            for (int i = 0; i < some.count; i++) {
-                values[batch.rows()[i]] = some.values[i];
-            }
-        }
-        int[] all = IntStream.range(0, values.length).toArray();
-        long[] nulls =
-                IntStream.range(0, present.length).mapToLong(held.nulls()::word).toArray();
-        return Domain.of(wanted.type()) == Domain.FLOAT
-                ? ResultColumns.floats(all, nulls, row -> values[row])
-                : ResultColumns.integers(all, nulls, row -> values[row]);
+        return new Frame(Source.of(held.rowCount(), _ -> held), null, present)
+                .column(wanted.arguments().getFirst(), Bitmaps.rows(present));
     }
 
     Fragment fragment() {
@@ -248,7 +232,7 @@ final class GroupLayout {
                     case COUNT -> new Counts.OfZeros(floats);
                     case SUM -> floats ? new FloatSums() : new IntegerSums(input.isInHalves());
                     case MIN, MAX ->
-                        domain == Domain.BYTES
+                        Domain.hasOrderedCells(type)
                                 ? new StringExtremes(least)
                                 : input.isInHalves() ? new WideExtremes(least) : new Extremes(least, floats);
                     case CO_MOMENT -> new CoMoments();

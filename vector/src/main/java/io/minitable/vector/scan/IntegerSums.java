@@ -1,6 +1,7 @@
 package io.minitable.vector.scan;
 
 import com.google.common.math.LongMath;
+import io.minitable.sql.function.Arguments;
 import io.minitable.vector.block.BlockColumn;
 import java.util.Arrays;
 
@@ -36,8 +37,9 @@ final class IntegerSums implements Accumulator {
         addHighHalves(rows, arguments.y(), 1);
     }
 
+    @SuppressWarnings("ReferenceEquality") // It skips the one array that stands for no high halves.
     private void addHighHalves(Updates rows, long[] highs, long sign) {
-        for (int i = 0; inHalves && i < rows.count(); i++) {
+        for (int i = 0; inHalves && highs != Vector.ZEROS && i < rows.count(); i++) {
             if (highs[i] != 0) {
                 carry(rows.groups()[i], sign * highs[i]);
             }

@@ -78,7 +78,7 @@ final class KeptGroups extends Kept<Groups> {
     }
 
     private static Scan.Worker<Aggregator> worker(Scan scan, Groups groups, GroupLayout layout, long expectedRows) {
-        var compiler = new Compiler(true);
+        var compiler = new Compiler();
         Scan.Worker<Aggregator> worker = scan.worker(
                 compiler,
                 layout.fragment().filter(),

@@ -41,7 +41,7 @@ final class Listing extends AbstractIterator<Frame> {
         this.rowsLeft = maxRows;
         this.only = new Condition.All(List.of(Window.of(fragment.filter()).condition(), only));
         this.slices = slices.iterator();
-        this.worker = scan.worker(new Compiler(false), fragment.filter(), fragment.steps(), found);
+        this.worker = scan.worker(new Compiler(), fragment.filter(), fragment.steps(), found);
     }
 
     @Override

@@ -113,11 +113,7 @@ final class NumberCompiler {
             return compiler.number(value);
         }
         compiler.noteNarrowing();
-        int digits =
-                value.type().isInteger() ? Limits.LONG_DIGITS + 1 : value.type().wholeDigits();
-        return compiler.mayGiveUp() || digits + scale <= Limits.LONG_DIGITS
-                ? rescaled(value, scale, RoundingMode.UNNECESSARY, Limits.WIDE)
-                : null;
+        return rescaled(value, scale, RoundingMode.UNNECESSARY, Limits.WIDE);
     }
 
     /** A call whose arguments are all numbers. */

@@ -15,6 +15,7 @@ import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.FloatColumn;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.page.Boxing;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
@@ -79,6 +80,9 @@ final class Pieces extends AbstractIterator<RowBatch> {
             case IntegerColumn flags when type.is(PgType.BOOL) -> page.add(index, flags.get(row) != 0);
             case IntegerColumn units
             when type.isFixedNumeric() -> page.add(index, BigDecimal.valueOf(units.get(row), type.scale()));
+            case IntegerColumn times
+            when type.is(PgType.TIME) ->
+                page.add(index, Boxing.valueOf(times.get(row), type).toString());
             case IntegerColumn numbers -> page.addLong(index, numbers.get(row));
             case FloatColumn reals when type.is(PgType.FLOAT4) -> page.add(index, (float) reals.get(row));
             case FloatColumn doubles -> page.add(index, doubles.get(row));
@@ -88,6 +92,8 @@ final class Pieces extends AbstractIterator<RowBatch> {
                 cell.seek(row);
                 if (type.is(PgType.UUID)) {
                     page.add(index, Cells.decode(ColumnType.UUID, cell.bytes(), cell.offset(), cell.length()));
+                } else if (type.is(PgType.INTERVAL)) {
+                    page.add(index, Boxing.valueOf(Strings.copy(cell), type).toString());
                 } else if (type.isFixedNumeric()) {
                     page.add(
                             index,

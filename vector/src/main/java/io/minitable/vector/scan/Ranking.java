@@ -5,8 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.SortKey;
+import io.minitable.sql.value.PgType;
+import io.minitable.vector.page.Halves;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,9 @@ final class Ranking implements Comparator<Ranking.Row> {
         /** The strings that have been read, by key. */
         private Map<Integer, byte[]> strings = Map.of();
 
+        /** By key, the numbers that lie beyond a {@code long}. */
+        private Map<Integer, BigInteger> beyond = Map.of();
+
         private Row(Frame frame, int row, long[] ranks, long nulls) {
             this.frame = frame;
             this.row = row;
@@ -54,11 +61,14 @@ final class Ranking implements Comparator<Ranking.Row> {
         this.vectors = new Vector[keys.size()];
         for (int key = 0; key < keys.size(); key++) {
             Scalar value = Compiler.unrelabelled(keys.get(key).value());
-            if (Domain.of(value) == Domain.BYTES) {
+            if (value.type().is(PgType.INTERVAL) && key + 1 < keys.size() && !TimeCompiler.isElapsed(value)) {
+                // A day and 24 hours must tie, so that the next key decides.
+                throw Domain.unsupported();
+            } else if (Domain.hasOrderedCells(value.type())) {
                 strings[key] = new Strings(value);
                 numbers[key] = key == 0 ? new Strings.Prefixes(new Strings(value)) : null;
             } else {
-                numbers[key] = compiler.number(value);
+                numbers[key] = Limits.isWide(value.type()) ? compiler.value(value) : compiler.number(value);
             }
         }
     }
@@ -73,6 +83,8 @@ final class Ranking implements Comparator<Ranking.Row> {
         Vector vector = number.evaluate(batch);
         if (Domain.of(order.value()) == Domain.FLOAT) {
             vector.toOrder();
+        } else if (vector.isWide) {
+            saturate(vector);
         }
         long[] values = vector.values;
         for (int i = 0, count = order.descending() ? vector.count : 0; i < count; i++) {
@@ -80,6 +92,17 @@ final class Ranking implements Comparator<Ranking.Row> {
         }
         vector.replaceNulls(order.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE);
         return vector;
+    }
+
+    /** A number beyond a {@code long} takes the rank of the nearest one, and is kept whole among the objects. */
+    private static void saturate(Vector vector) {
+        vector.box();
+        for (int i = 0; i < vector.count; i++) {
+            if (vector.highs[i] != 0) {
+                vector.objects[i] = Halves.joined(vector.values[i], vector.highs[i]);
+                vector.values[i] = vector.highs[i] > 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
+            }
+        }
     }
 
     /** Computes the keys of a batch, for {@link #row}. */
@@ -108,7 +131,17 @@ final class Ranking implements Comparator<Ranking.Row> {
                 nulls |= (vectors[key].isNull(position) ? 1L : 0L) << key;
             }
         }
-        return new Row(batch.frame(), batch.rows()[position], ranks, nulls);
+        var row = new Row(batch.frame(), batch.rows()[position], ranks, nulls);
+        for (int key = 0; key < ranks.length; key++) {
+            if (numbers[key] != null
+                    && vectors[key].isWide
+                    && vectors[key].highs[position] != 0
+                    && !vectors[key].isNull(position)) {
+                row.beyond = new HashMap<>(row.beyond);
+                row.beyond.put(key, (BigInteger) requireNonNull(vectors[key].objects[position]));
+            }
+        }
+        return row;
     }
 
     @Override
@@ -124,6 +157,12 @@ final class Ranking implements Comparator<Ranking.Row> {
                         : Arrays.compareUnsigned(first, second) * (keys.get(key).descending() ? -1 : 1);
             } else if (order == 0) {
                 order = compareNulls(key, (one.nulls >>> key & 1) != 0, (other.nulls >>> key & 1) != 0);
+            }
+            if (order == 0 && one.beyond.size() + other.beyond.size() > 0) {
+                order = one.beyond
+                        .getOrDefault(key, BigInteger.ZERO)
+                        .compareTo(other.beyond.getOrDefault(key, BigInteger.ZERO));
+                order = keys.get(key).descending() ? -order : order;
             }
             if (order != 0) {
                 return order;

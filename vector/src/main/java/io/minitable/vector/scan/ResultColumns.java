@@ -6,6 +6,7 @@ import io.minitable.vector.block.ByteValues;
 import io.minitable.vector.block.FloatColumn;
 import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.page.Halves;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
@@ -21,7 +22,7 @@ final class ResultColumns {
         return IntegerColumn.of(numbers, nulls, groups.length);
     }
 
-    /** Of numbers in {@linkplain WideHalf halves}. */
+    /** Of numbers in {@linkplain Halves halves}. */
     static BlockColumn wideIntegers(int[] groups, long[] nulls, long[] lows, long[] highs) {
         long any = 0;
         for (int i = 0; i < groups.length; i++) {
@@ -29,7 +30,10 @@ final class ResultColumns {
         }
         return any == 0
                 ? integers(groups, nulls, group -> lows[group])
-                : strings(groups, nulls, group -> WideHalf.cell(lows[group], highs[group]));
+                : strings(
+                        groups,
+                        nulls,
+                        group -> Halves.joined(lows[group], highs[group]).toByteArray());
     }
 
     static FloatColumn floats(int[] groups, long[] nulls, IntToLongFunction bits) {

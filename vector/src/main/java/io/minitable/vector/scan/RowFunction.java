@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a function's {@link JavaBody} to one row after another. It is how anything without a kernel is computed in place. */
 final class RowFunction implements Expression, Arguments {
+    static final String DECLINED = "a rare value";
+
     private static final int OBJECT_BYTES = 32;
 
     /** From so many rows on, it looks for an earlier row with the same argument. */
@@ -109,7 +111,7 @@ final class RowFunction implements Expression, Arguments {
         } catch (ArithmeticException | DateTimeException overflow) {
             throw limits.outOfRange();
         } catch (JavaBody.Declined _) {
-            throw new Unsupported("a rare value");
+            throw new Unsupported(DECLINED);
         }
         return out;
     }
@@ -188,25 +190,19 @@ final class RowFunction implements Expression, Arguments {
         return vector(index).values[position & positionMasks[index]];
     }
 
-    private long high(int index) {
-        return vector(index).isWide ? vector(index).highs[position & positionMasks[index]] : 0;
-    }
-
     @Override
     public double real(int index) {
         if (domains[index] == Domain.FLOAT) {
             return Double.longBitsToDouble(whole(index));
         }
-        return high(index) == 0
+        return vector(index).high(position & positionMasks[index]) == 0
                 ? FloatArithmetic.FromInteger.nearest(whole(index), types[index].scale())
                 : decimal(index).doubleValue();
     }
 
     @Override
     public BigDecimal decimal(int index) {
-        return high(index) == 0
-                ? BigDecimal.valueOf(whole(index), types[index].scale())
-                : new BigDecimal(Halves.joined(whole(index), high(index)), types[index].scale());
+        return vector(index).decimal(position & positionMasks[index], types[index].scale());
     }
 
     @Override

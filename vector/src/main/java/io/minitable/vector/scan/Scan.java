@@ -187,9 +187,8 @@ final class Scan {
     /** A condition that {@linkplain Condition#mayKeep tells} the blocks whose bounds rule out a fragment's filter. */
     static Condition bounds(Fragment fragment) {
         Window window = Window.of(fragment.filter());
-        return new Condition.All(
-                Trees.append(new Compiler(true).conditions().all(window.rest(), true), window.condition())
-                        .reversed());
+        return new Condition.All(Trees.append(new Compiler().conditions().all(window.rest(), true), window.condition())
+                .reversed());
     }
 
     static long maxRows(List<Slice> slices) {
@@ -246,7 +245,7 @@ final class Scan {
         Variable time = window.column();
         boolean indexed = time != null && indexes.pay(units, time, window.times());
         Supplier<Worker<S>> workers = () -> {
-            var compiler = new Compiler(true);
+            var compiler = new Compiler();
             Worker<S> worker = worker(compiler, window.rest(), fragment.steps(), sinks.make(compiler, rows));
             worker.window = indexed ? indexes.condition(requireNonNull(time), 0, window.times()) : window.condition();
             return worker;

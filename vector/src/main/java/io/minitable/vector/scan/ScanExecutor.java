@@ -197,7 +197,7 @@ public final class ScanExecutor {
         }
 
         private List<Frame> choose(Contenders.Cut cut, List<Frame> groups) {
-            var compiler = new Compiler(true);
+            var compiler = new Compiler();
             long count = groups.stream()
                     .mapToLong(frame -> frame.source().rowCount())
                     .sum();

@@ -99,6 +99,13 @@ final class Selection {
         return from;
     }
 
+    /** Whether it has the very rows of another. */
+    boolean isSameAs(Selection other) {
+        return frame == other.frame
+                && Arrays.equals(words, 0, size, other.words, 0, other.size)
+                && Arrays.equals(bits, 0, size, other.bits, 0, size);
+    }
+
     void changed() {
         count = -1;
         listed = false;

@@ -6,22 +6,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Most types of numerics have more than 18 digits, and few values do. So what involves such a type runs on {@code long}s until a
- * value outgrows one, and from that batch on in a form that takes any.
+ * value outgrows one, and from that batch on in a form that takes any. Likewise a Java body gives way to a derived column once it declines a value.
  *
  * @param <T> an expression or a condition
  */
 abstract class Speculation<T> {
+    private final String reason;
     T current;
     private @Nullable Supplier<T> general;
 
-    private Speculation(T narrow, Supplier<T> general) {
+    private Speculation(String reason, T narrow, Supplier<T> general) {
+        this.reason = reason;
         this.current = narrow;
         this.general = general;
     }
 
     /** Changes to the general form, if that mends the failure. */
     T generalize(Unsupported failure) {
-        if (general == null || !failure.reason().equals(Limits.OUTGROWN)) {
+        if (general == null || !failure.reason().equals(reason)) {
             throw failure;
         }
         current = general.get();
@@ -32,8 +34,8 @@ abstract class Speculation<T> {
     static final class OfExpression extends Speculation<Expression> implements Expression {
         private final Expression narrow;
 
-        OfExpression(Expression narrow, Supplier<Expression> general) {
-            super(narrow, general);
+        OfExpression(String reason, Expression narrow, Supplier<Expression> general) {
+            super(reason, narrow, general);
             this.narrow = narrow;
         }
 
@@ -54,7 +56,7 @@ abstract class Speculation<T> {
 
     static final class OfCondition extends Speculation<Condition> implements Condition {
         OfCondition(Condition narrow, Supplier<Condition> general) {
-            super(narrow, general);
+            super(Limits.OUTGROWN, narrow, general);
         }
 
         /** The rows that were dropped before a failure were rightly dropped. */

@@ -1,8 +1,10 @@
 package io.minitable.vector.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.Micros;
 import io.minitable.engine.function.Regions;
-import io.minitable.sql.function.Builtin;
+import io.minitable.sql.compute.FieldBodies;
 import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -13,9 +15,11 @@ import io.minitable.sql.value.PgType;
 import io.minitable.vector.scan.IntegerArithmetic.Operator;
 import java.math.RoundingMode;
 import java.time.LocalDate;
-import java.time.temporal.IsoFields;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the kernels for the buckets and fields of times. Each method gives null where there is none. */
@@ -71,7 +75,9 @@ final class TimeCompiler {
     Expression call(Call call) {
         List<Scalar> arguments = call.arguments();
         if (arguments.size() < 2) {
-            return null;
+            return (arguments.isEmpty() || !isElapsed(arguments.getFirst()))
+                    ? null
+                    : partOf(call.name(), arguments.getFirst());
         }
         Scalar first = arguments.getFirst();
         Scalar second = arguments.get(1);
@@ -110,13 +116,43 @@ final class TimeCompiler {
                     ? new Expression.Fixed(days * DAY + micros)
                     : null;
         }
-        if (interval instanceof Call(Builtin function, List<Scalar> ends, var _)
-                && function.isNamed("-")
-                && ends.stream().allMatch(end -> isTimestamp(end.type()))) {
+        if (isElapsed(interval)) {
+            List<Scalar> ends = interval.children();
             return NumberCompiler.arithmetic(
                     Operator.SUBTRACT, compiler.number(ends.getFirst()), compiler.number(ends.getLast()), TIMESTAMPS);
         }
         return null;
+    }
+
+    /** Whether it is the difference of two timestamps. That has no months and under 24 hours, so its length determines it. */
+    static boolean isElapsed(Scalar interval) {
+        return interval instanceof Call call
+                && call.name().equals("-")
+                && call.arguments().stream().allMatch(end -> isTimestamp(end.type()));
+    }
+
+    /** Of two intervals. */
+    @Nullable
+    Condition comparison(String operator, List<Scalar> operands) {
+        Expression left = span(operands.getFirst());
+        Expression right = span(operands.getLast());
+        return left == null || right == null ? null : new BatchCondition.Comparison(operator, left, right, false);
+    }
+
+    /** A field or a part of a difference of timestamps. */
+    private @Nullable Expression partOf(String name, Scalar elapsed) {
+        Supplier<Expression> micros = () -> requireNonNull(span(elapsed));
+        LongFunction<Expression> within = unit ->
+                NumberCompiler.arithmetic(Operator.REMAINDER, micros.get(), new Expression.Fixed(unit), TIMESTAMPS);
+        return switch (name) {
+            case "epoch" -> micros.get();
+            case "months part", "month", "year" -> linear(micros.get(), 0, 0);
+            case "days part", "day" -> new Division(micros.get(), DAY, RoundingMode.DOWN);
+            case "micros part" -> within.apply(DAY);
+            case "hour" -> new Division(within.apply(DAY), HOUR, RoundingMode.DOWN);
+            case "minute" -> new Division(within.apply(HOUR), MINUTE, RoundingMode.DOWN);
+            default -> null;
+        };
     }
 
     private @Nullable Expression binned(Scalar stride, Scalar time, Scalar origin) {
@@ -130,18 +166,13 @@ final class TimeCompiler {
     }
 
     private @Nullable Expression truncated(String field, Scalar time) {
-        return switch (field) {
-            case "second" -> buckets(time, SECOND, 0);
-            case "minute" -> buckets(time, MINUTE, 0);
-            case "hour" -> buckets(time, HOUR, 0);
-            case "day" -> buckets(time, DAY, 0);
-            case "week" -> buckets(time, 7 * DAY, -EPOCH_WEEKDAY * DAY);
-            case "month" -> ofDate(time, date -> date.withDayOfMonth(1).toEpochDay() * DAY);
-            case "quarter" ->
-                ofDate(time, date -> date.with(IsoFields.DAY_OF_QUARTER, 1).toEpochDay() * DAY);
-            case "year" -> ofDate(time, date -> date.withDayOfYear(1).toEpochDay() * DAY);
-            default -> null;
-        };
+        if (field.equals("week")) {
+            return buckets(time, 7 * DAY, -EPOCH_WEEKDAY * DAY);
+        } else if (FieldBodies.lengthOf(field) > 1) {
+            return buckets(time, FieldBodies.lengthOf(field), 0);
+        }
+        UnaryOperator<LocalDate> start = FieldBodies.startOf(field);
+        return start == null ? null : ofDate(time, date -> start.apply(date).toEpochDay() * DAY);
     }
 
     private Expression ofDate(Scalar time, ToLongFunction<LocalDate> function) {
@@ -150,7 +181,7 @@ final class TimeCompiler {
 
     private @Nullable Expression extracted(String field, Scalar time) {
         if (!isTime(time.type())) {
-            return field.equals("epoch") ? span(time) : null;
+            return isElapsed(time) ? partOf(field, time) : null;
         }
         boolean isDate = time.type().is(PgType.DATE);
         return switch (field) {
@@ -159,14 +190,10 @@ final class TimeCompiler {
             case "hour" -> isDate ? null : new Division.Remainder(floor(compiler.number(time), HOUR), 24);
             case "dow" -> new Division.Remainder(linear(days(time), 1, EPOCH_WEEKDAY + 1), 7);
             case "isodow" -> linear(new Division.Remainder(linear(days(time), 1, EPOCH_WEEKDAY), 7), 1, 1);
-            case "day" -> ofDate(time, LocalDate::getDayOfMonth);
-            case "doy" -> ofDate(time, LocalDate::getDayOfYear);
-            case "week" -> ofDate(time, date -> date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
-            case "month" -> ofDate(time, LocalDate::getMonthValue);
-            case "quarter" -> ofDate(time, date -> (date.getMonthValue() + 2) / 3);
-            // There is no year 0.
-            case "year" -> ofDate(time, date -> date.getYear() > 0 ? date.getYear() : date.getYear() - 1);
-            default -> null;
+            default -> {
+                ToLongFunction<LocalDate> function = FieldBodies.ofDate(field);
+                yield function == null ? null : ofDate(time, function);
+            }
         };
     }
 }

@@ -2,11 +2,16 @@ package io.minitable.vector.scan;
 
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Nulls;
+import io.minitable.vector.page.Halves;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A value of some {@link Domain} for each row of a batch. */
 final class Vector {
+    /** The high halves of a batch that has none. Nothing writes to it. */
+    static final long[] ZEROS = new long[Selection.BATCH_ROWS];
+
     private static final long[] NO_NUMBERS = {};
     private static final Object[] NO_OBJECTS = {};
 
@@ -133,6 +138,16 @@ final class Vector {
             }
             bounded(low, high);
         }
+    }
+
+    long high(int position) {
+        return isWide ? highs[position] : 0;
+    }
+
+    BigDecimal decimal(int position, int scale) {
+        return high(position) == 0
+                ? BigDecimal.valueOf(values[position], scale)
+                : new BigDecimal(Halves.joined(values[position], highs[position]), scale);
     }
 
     boolean isNull(int position) {

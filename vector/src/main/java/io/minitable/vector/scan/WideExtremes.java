@@ -1,9 +1,10 @@
 package io.minitable.vector.scan;
 
+import io.minitable.sql.function.Arguments;
 import io.minitable.vector.block.BlockColumn;
 import java.util.Arrays;
 
-/** As {@link Extremes}, for numbers that come in {@linkplain WideHalf halves}. */
+/** As {@link Extremes}, for numbers that come in {@linkplain io.minitable.vector.page.Halves halves}. */
 final class WideExtremes implements Accumulator {
     private final int direction;
     private long[] lows = {};

@@ -87,14 +87,13 @@ class SameAsDuckDbTest {
         fill(seed, RandomTable.WILDEST);
         for (int i = 0; i < 150; i++) {
             List<Scalar> filter = Trees.append(some(1, () -> scalars.condition(1)), scalars.condition(2));
-            // A listing would have comparisons of wide numerics derived.
-            boolean grouped = Trees.variables(filter).contains(column("wide"));
+
             twin.check(
                     new Fragment(
                             filter,
                             List.of(),
                             List.of(column("id"), scalars.anyColumn()),
-                            grouped,
+                            false,
                             List.of(),
                             List.of(),
                             null),
