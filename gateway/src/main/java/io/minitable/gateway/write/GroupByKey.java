@@ -71,7 +71,7 @@ final class GroupByKey extends WriteGroup {
 
     private List<Integer> nextWave() {
         List<Integer> wave = new ArrayList<>();
-        Map<Key, Boolean> mayBeFollowed = new HashMap<>();
+        Map<Key, Boolean> mayBeFollowed = HashMap.newHashMap(end - answered);
         for (int i = answered; i < end; i++) {
             LoneWrite statement = statements.get(i);
             if (tags[i] == null) {

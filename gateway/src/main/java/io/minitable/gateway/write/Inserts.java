@@ -73,7 +73,7 @@ final class Inserts {
                 remember(insertion.key(), keys);
                 // Rows that are read are sent after the others, and RETURNING keeps the order of the input.
                 boolean mayMerge = onlyCopies && (write.returning().isEmpty() || toRead.isEmpty());
-                Change merge = mayMerge ? merge(schema, insertion.key(), row, conflict.assignments()) : null;
+                Change merge = mayMerge ? merge(schema, insertion, row, conflict.assignments()) : null;
                 (merge == null ? toRead : changes)
                         .add(
                                 merge == null
@@ -93,7 +93,11 @@ final class Inserts {
      * left out of it, so a new row reads them as their defaults, which must be what was proposed.
      */
     static @Nullable Change merge(
-            TableSchema schema, Key key, List<@Nullable Object> row, List<BoundWrite.Assignment> assignments) {
+            TableSchema schema, Change insertion, List<@Nullable Object> row, List<BoundWrite.Assignment> assignments) {
+Key key = insertion.key();
+if (assignments.size() == schema.cellCount() && assignments.stream().noneMatch(each -> schema.keyColumns().contains(each.column()))) {
+return Change.of(Mutation.Kind.UPSERT, key, insertion.write().value(), 0);
+}
         Map<Integer, @Nullable Object> assigned = new HashMap<>();
         assignments.forEach(assignment -> assigned.put(assignment.column(), row.get(assignment.column())));
         for (int position : schema.valueColumns()) {

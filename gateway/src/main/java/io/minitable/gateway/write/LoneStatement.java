@@ -96,7 +96,7 @@ public abstract sealed class LoneStatement {
             if (rule == null) {
                 return Optional.of(LoneWrite.known(write, insertion, Miss.CHANGES_NO_ROW));
             }
-            Change merge = onlyCopies ? Inserts.merge(schema, insertion.key(), row, conflict.assignments()) : null;
+            Change merge = onlyCopies ? Inserts.merge(schema, insertion, row, conflict.assignments()) : null;
             return merge != null
                     ? Optional.of(LoneWrite.known(write, merge, Miss.IMPOSSIBLE))
                     : LoneWrite.guessed(

@@ -100,7 +100,7 @@ public final class Proposer {
 
     void write(WriteRequest request, CompletableFuture<WriteResult> result) {
         wake();
-        RowLoader.Hold rows = keeper.loader().hold(replica.tablet().rowsToRead(List.of(request), List.of()));
+        RowLoader.Hold rows = keeper.loader().hold(replica.tablet().rowsToRead(request));
         result.thenRun(rows.release());
         waiting.addLast(new Waiting(request, loop.nanoTime(), rows.loaded(), result));
         turns.track(result);
@@ -261,7 +261,7 @@ public final class Proposer {
         TabletCommand.Builder command = TabletCommand.newBuilder()
                 .setTimestampBytes(TIMESTAMP_BYTES)
                 .setReadBytes(READ_BYTES)
-                .setRefusesSingly(true);
+                .setRefusesSingly(true).setCountsCells(true);
         List<Waiting> packed = new ArrayList<>();
         int bytes = 0;
         long nowMicros = deadlines.nowMicros();

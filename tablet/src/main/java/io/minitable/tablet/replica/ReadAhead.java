@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.tablet.state.RowsBefore;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.minitable.core.Key;
@@ -40,7 +41,7 @@ final class ReadAhead {
      * @return what to call once the entry was applied, or is no longer this leader's concern
      */
     Runnable prepare(TabletCommand.Builder command, boolean knowsAllInFlight) {
-        List<Long> hashes = new ArrayList<>();
+        List<Long> hashes = new ArrayList<>(); RowsBefore stored = tablet.rowsBefore(command);
         int budgetBytes = knowsAllInFlight ? MAX_BYTES : 0;
         for (WriteRequest write : command.getWritesList()) {
             for (Mutation mutation : write.getMutationsList()) {
@@ -48,7 +49,7 @@ final class ReadAhead {
                 hashes.add(key.hash());
                 boolean untouched = hashesInFlight.add(hashes.getLast(), 1) == 0;
                 TabletCommand.KnownRow row = untouched && budgetBytes > 0
-                        ? tablet.rowFor(mutation, key, hashes.getLast(), loader::isInMemory)
+                        ? stored.read(mutation, key, hashes.getLast(), loader::isInMemory)
                         : null;
                 if (row != null) {
                     budgetBytes -= row.getSerializedSize();

@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.workload.check.Verdict;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -228,7 +229,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
             prepared = new Prepared(
                     index,
                     command,
-                    keeper.loader().hold(tablet.rowsToRead(command.getWritesList(), command.getKnownRowsList())));
+                    keeper.loader().hold(tablet.rowsBefore(command).toRead(command.getWritesList())));
         }
         return prepared;
     }

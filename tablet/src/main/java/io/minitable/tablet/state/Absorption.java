@@ -116,7 +116,7 @@ public final class Absorption {
                 .setShapeIndex(index)
                 .setWritten(left.getWritten() || right.getWritten())
                 .setWrittenSince(Math.max(left.getWrittenSince(), right.getWrittenSince()))
-                .clearFences()
+                .setMostCells(Math.max(left.getMostCells(), right.getMostCells())).clearFences()
                 .addAllFences(TableFences.union(left.getFencesList(), right.getFencesList()))
                 .clearLastChildId()
                 .clearHistories();

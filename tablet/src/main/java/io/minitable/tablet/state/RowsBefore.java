@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import io.minitable.core.RowValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.Key;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds as much of a stored row as a mutation needs: from its log entry if the leader put it there, or else the store. */
-final class RowsBefore {
+public final class RowsBefore {
     private enum Need {
         NOTHING,
         TIMESTAMP,
@@ -29,9 +30,11 @@ final class RowsBefore {
     private final StoreReader store;
     private final long tableId;
     private final OptionalLong captureThreshold;
-    private final Map<ByteString, KnownRow> known = new HashMap<>();
+    private final int mostCells;
+private final Map<ByteString, KnownRow> known;
 
-    RowsBefore(StoreReader store, TabletRecord tablet, List<KnownRow> knownRows) {
+    /** {@code mostCells} is as {@link RowWidth} gives it. */
+RowsBefore(StoreReader store, TabletRecord tablet, List<KnownRow> knownRows, int mostCells) { this.mostCells = mostCells; this.known = knownRows.isEmpty() ? Map.of() : HashMap.newHashMap(knownRows.size());
         this.store = store;
         this.tableId = tablet.getTableId();
         this.captureThreshold = Capture.threshold(tablet);
@@ -43,17 +46,19 @@ final class RowsBefore {
     }
 
     boolean needsValue(Mutation mutation, long hash) {
-        return Mutations.isPatch(mutation) || isCaptured(hash);
-    }
+        return need(mutation, hash) == Need.VALUE; }
 
     private Need need(Mutation mutation, long hash) {
-        if (needsValue(mutation, hash)) {
-            return Need.VALUE;
-        }
+        if (isCaptured(hash)) { return Need.VALUE; }
+if (Mutations.isPatch(mutation)) { return replacesAnyRow(mutation) ? Need.NOTHING : Need.VALUE; }
         return Mutations.isBlind(mutation) ? Need.NOTHING : Need.TIMESTAMP;
     }
 
-    /** Null if there is no row or the mutation does not care. The value may be empty unless the mutation needs it. */
+    private boolean replacesAnyRow(Mutation mutation) {
+return mutation.getKind() == Mutation.Kind.UPSERT && mutation.getIfCommitTimestamp() == 0 && RowValue.leadingCellCount(mutation.getValue()) >= mostCells;
+}
+
+/** Null if there is no row or the mutation does not care. The value may be empty unless the mutation needs it. */
     @Nullable
     StoredRow find(Mutation mutation, Key key, long hash) {
         Need need = need(mutation, hash);
@@ -75,7 +80,7 @@ final class RowsBefore {
     }
 
     /** The store's keys of the rows that {@link #find} may have to read for these requests. */
-    List<byte[]> toRead(List<WriteRequest> writes) {
+    public List<byte[]> toRead(List<WriteRequest> writes) {
         List<byte[]> keys = new ArrayList<>();
         for (WriteRequest write : writes) {
             for (Mutation mutation : write.getMutationsList()) {
@@ -97,7 +102,7 @@ final class RowsBefore {
     }
 
     /** What a leader should put in the entry for this mutation, if anything. */
-    @Nullable
+    public @Nullable
     KnownRow read(Mutation mutation, Key key, long hash, Predicate<byte[]> inMemory) {
         Need need = need(mutation, hash);
         if (need == Need.NOTHING || !inMemory.test(Rows.locate(tableId, key, hash))) {

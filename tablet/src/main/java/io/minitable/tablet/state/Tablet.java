@@ -1,5 +1,6 @@
 package io.minitable.tablet.state;
 
+import io.minitable.protocol.TabletCommandOrBuilder;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -91,7 +92,7 @@ public final class Tablet {
     static Tablet open(Store store, TabletRecord record, TabletProgress progress) {
         RetryRecords retries = RetryRecords.load(store, record.getTabletId(), progress.getRetryHorizon());
         var tail = new ChangeTail(progress.getLast());
-        new ChangeWriter(store, record, new RowsBefore(store, record, List.of()), tail, _ -> {}).recover();
+        new ChangeWriter(store, record, new RowsBefore(store, record, List.of(), RowWidth.UNKNOWN), tail, _ -> {}).recover();
         return new Tablet(store, record, progress, retries, tail);
     }
 
@@ -161,7 +162,10 @@ public final class Tablet {
         long idleMicros = Math.max(0, command.getFloor() - last);
         last += idleMicros;
         boolean branched = enterBranch(command.getBranchId(), idleMicros);
-        RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList());
+        int mostCells = RowWidth.with(record, command);
+boolean widened = command.getCountsCells() && mostCells > record.getMostCells();
+if (widened) { record = record.toBuilder().setMostCells(mostCells).build(); }
+RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList(), mostCells);
         EntryWrites writes = new EntryWrites(stored, range, retries, last, record.getWritten(), command);
         List<WriteResult> results = new ArrayList<>(command.getWritesCount());
         MinitableException refusal = command.getWritesCount() == 0 ? null : refusalOfWrites();
@@ -201,7 +205,7 @@ public final class Tablet {
         TabletRecord before = record;
         Tablet child = record.getSealed() ? null : act(index, command, members);
         boolean recordChanged = branched
-                || firstWritten
+                || firstWritten || widened
                 || altered
                 || command.hasExpiryMark()
                 || TableFences.areChangedBy(command)
@@ -526,15 +530,13 @@ public final class Tablet {
         return Rows.get(store, tableId(), key, key.hash());
     }
 
-    /** The stored row, as far as the mutation depends on it; null if it does not, or if the row is not in memory. */
-    public TabletCommand.@Nullable KnownRow rowFor(Mutation mutation, Key key, long hash, Predicate<byte[]> inMemory) {
-        return new RowsBefore(store, record, List.of()).read(mutation, key, hash, inMemory);
-    }
+    /** What the entry's mutations would need of the stored rows, if it were applied next. */
+public RowsBefore rowsBefore(TabletCommandOrBuilder entry) { return new RowsBefore(store, record, entry.getKnownRowsList(), RowWidth.with(record, entry)); }
 
-    /** The store's keys of the rows that these requests would read if they were applied next. */
-    public List<byte[]> rowsToRead(List<WriteRequest> writes, List<TabletCommand.KnownRow> knownRows) {
-        return writes.isEmpty() ? List.of() : new RowsBefore(store, record, knownRows).toRead(writes);
-    }
+/** The store's keys of the rows that a new request would read if it were applied next. */
+public List<byte[]> rowsToRead(WriteRequest write) {
+List<WriteRequest> writes = List.of(write);
+return new RowsBefore(store, record, List.of(), RowWidth.with(record, writes)).toRead(writes); }
 
     public FrozenTablet freeze() {
         return new FrozenTablet(store.snapshot(), record, progress(appliedIndex), last());

@@ -1,0 +1,37 @@
+package io.minitable.tablet.state;
+
+import java.util.List;
+import io.minitable.core.RowValue;
+import io.minitable.protocol.SchemaDescriptor;
+import io.minitable.protocol.TabletCommandOrBuilder;
+import io.minitable.protocol.TabletRecord;
+import io.minitable.protocol.WriteRequest;
+/**
+ * A bound on the cells of a tablet's rows. An upsert that sets so many leaves nothing of the old row, which therefore need not be read.
+ *
+ * <p>The catalog cannot give that bound: a gateway may hear of {@code ADD COLUMN} and fill the column before the tablet does, and a
+ * slower gateway's upsert of all the columns that it knows must then keep that value. So the tablet goes by the widest mutation in its
+ * own log. Rows from before it counted are no wider than any present writer's, since all writers restart at an upgrade.
+ */
+final class RowWidth {
+    /** For the entries of earlier releases. */
+    static final int UNKNOWN = Integer.MAX_VALUE;
+
+    private RowWidth() {}
+
+    /** The bound during and after these requests. */
+    static int with(TabletRecord record, List<WriteRequest> writes) {
+        SchemaDescriptor logged = record.getColumns().getSchema();
+        int cells = Math.max(record.getMostCells(), logged.getColumnsCount() - logged.getKeyColumnsCount());
+        for (WriteRequest write : writes) {
+            for (int i = 0; i < write.getMutationsCount(); i++) {
+                cells = Math.max(cells, RowValue.cellCount(write.getMutations(i).getValue()));
+            }
+        }
+        return cells;
+    }
+
+    static int with(TabletRecord record, TabletCommandOrBuilder entry) {
+        return entry.getCountsCells() ? with(record, entry.getWritesList()) : UNKNOWN;
+    }
+}
