@@ -32,17 +32,15 @@ final class RetryRecords {
     static final int MAX_REQUESTS_FOR_A_CLIENT = 16;
     static final long MAX_IDLE_MICROS = 10 * 60 * Micros.PER_SECOND;
 
-    private static final Comparator<ClientRecord> BY_USE =
-            Comparator.comparingLong(ClientRecord::getUsedAt).thenComparingLong(ClientRecord::getClientId);
+    private final ClientTable clients = new ClientTable();
 
-    /** In the order {@link #BY_USE}, the same before and after a restart. */
-    private final LinkedHashMap<Long, ClientRecord> clients = new LinkedHashMap<>();
+/** The ids of the records that have changed. One may be here more than once. */
+private final List<Long> unsaved = new ArrayList<>();
 
-    private final Set<Long> unsaved = new LinkedHashSet<>();
     private long horizon;
 
     private RetryRecords(Collection<ClientRecord> records, long horizon) {
-        records.forEach(record -> clients.put(record.getClientId(), record));
+        records.forEach(clients::put);
         this.horizon = horizon;
     }
 
@@ -58,27 +56,22 @@ final class RetryRecords {
 
     /** Takes records that are saved already, in any order. */
     static RetryRecords of(List<ClientRecord> records, long horizon) {
-        return new RetryRecords(records.stream().sorted(BY_USE).toList(), horizon);
+        return new RetryRecords(records, horizon);
     }
 
     /** A copy for another tablet, none of which is saved yet. */
     RetryRecords copy() {
-        RetryRecords copy = new RetryRecords(clients.values(), horizon);
-        copy.unsaved.addAll(clients.keySet());
-        return copy;
+        RetryRecords copy = new RetryRecords(List.of(), horizon); clients.ids().mapToObj(clients::get).forEach(copy::put); return copy;
     }
 
     /** Adds the records of an absorbed tablet. A request that a split had cut in two has a part in each. */
     void absorb(List<ClientRecord> absorbed, long absorbedHorizon) {
         horizon = Math.max(horizon, absorbedHorizon);
         for (ClientRecord record : absorbed) {
-            clients.merge(record.getClientId(), record, RetryRecords::unite);
-            unsaved.add(record.getClientId());
-        }
-        clients.values().stream()
-                .sorted(BY_USE)
-                .toList()
-                .forEach(record -> clients.putLast(record.getClientId(), record));
+            put(clients.encoded(record.getClientId()) == null ? record : unite(clients.get(record.getClientId()), record)); }
+}
+
+private void put(ClientRecord record) { clients.put(record); unsaved.add(record.getClientId());
     }
 
     private static ClientRecord unite(ClientRecord one, ClientRecord other) {
@@ -112,8 +105,7 @@ final class RetryRecords {
 
     /** What they take in a message. */
     long bytes() {
-        return clients.values().stream()
-                .mapToLong(ClientRecord::getSerializedSize)
+        return clients.ids().mapToObj(clients::get).mapToLong(ClientRecord::getSerializedSize)
                 .sum();
     }
 
@@ -183,13 +175,8 @@ final class RetryRecords {
                                 && request.getPositionsList().contains(place.getPosition()));
     }
 
-    private ClientRecord client(WriteRequest write) {
-        return client(write.getClientId());
-    }
-
-    private ClientRecord client(long clientId) {
-        return clients.getOrDefault(clientId, ClientRecord.getDefaultInstance());
-    }
+    /** As much of its client's record as still matters beside the request. */
+private ClientRecord client(WriteRequest write) { return clients.isOutdatedBy(write) ? ClientRecord.getDefaultInstance() : clients.get(write.getClientId()); }
 
     /**
      * Remembers an attempt that applied something, and rules out the requests that it says were given up.
@@ -202,7 +189,7 @@ final class RetryRecords {
         long firstSent = write.getFirstSentTimestamp();
         horizon = Math.max(horizon, Math.min(write.getGivenUpBefore(), last - MAX_IDLE_MICROS));
         for (WriteRequest.GivenUp givenUp : write.getGivenUpList()) {
-            ClientRecord record = client(givenUp.getClientId());
+            ClientRecord record = clients.get(givenUp.getClientId());
             if (givenUp.getSequence() < record.getFinishedBelow()) {
                 continue;
             }
@@ -220,11 +207,7 @@ final class RetryRecords {
             }
         }
         changed.add(recordAfter(write, results, firstSent, last));
-        changed.sort(BY_USE);
-        for (ClientRecord record : changed) {
-            clients.putLast(record.getClientId(), record);
-            unsaved.add(record.getClientId());
-        }
+        changed.forEach(this::put);
     }
 
     private ClientRecord recordAfter(WriteRequest write, List<Long> results, long firstSent, long last) {
@@ -269,22 +252,22 @@ final class RetryRecords {
     /** Forgets the clients that are past a bound, and saves what has changed. */
     void save(Batch batch, long tabletId, long last) {
         while (clients.size() > MAX_CLIENTS || hasExpired(last)) {
-            ClientRecord forgotten = clients.pollFirstEntry().getValue();
+            ClientRecord forgotten = clients.leastRecentlyUsed(); clients.remove(forgotten.getClientId());
             horizon = Math.max(horizon, forgotten.getLatestFirstSent() + 1);
             unsaved.add(forgotten.getClientId());
         }
         for (long clientId : unsaved) {
-            ClientRecord record = clients.get(clientId);
+            byte[] record = clients.encoded(clientId);
             if (record == null) {
                 batch.delete(Space.STATE, StateKeys.client(tabletId, clientId));
             } else {
-                batch.put(Space.STATE, StateKeys.client(tabletId, clientId), record.toByteArray());
+                batch.put(Space.STATE, StateKeys.client(tabletId, clientId), record);
             }
         }
         unsaved.clear();
     }
 
     boolean hasExpired(long time) {
-        return !clients.isEmpty() && clients.firstEntry().getValue().getUsedAt() < time - MAX_IDLE_MICROS;
+        return clients.hasOneUsedBefore(time - MAX_IDLE_MICROS);
     }
 }
