@@ -25,7 +25,7 @@ enum PlantedBug {
     A_WRITE_OVERTAKING_THE_LAST_TO_ITS_KEY("tablet.state.EntryWrites", "retries.isTooEarly(write)", "false"),
     A_LEADER_IGNORING_ITS_FLOOR("tablet.replica.Proposer", ".setFloor(floor)", ""),
     CLOSING_PAST_AN_ENTRY_IN_FLIGHT(
-            "tablet.replica.Proposer", "Math.min(reached, floorsInFlight.getFirst())", "reached"),
+            "tablet.replica.Proposer", "Math.min(reached, inFlight.getFirst().command.getFloor())", "reached"),
     A_FEED_RESTING_THROUGH_AN_ENTRY(
             "tablet.forward.ListedFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
     CLOSED_TIME_PASSING_FOR_ENTRIES(

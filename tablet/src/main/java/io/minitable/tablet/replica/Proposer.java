@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.TabletCommand;
@@ -54,7 +55,15 @@ public final class Proposer {
             CompletableFuture<Void> loaded,
             CompletableFuture<WriteResult> result) {}
 
-    private final Loop loop;
+    /** An entry that is not applied yet. Two are never equal, whatever they hold. */
+private static final class Proposed {
+final TabletCommand command;
+final ByteString bytes;
+
+Proposed(TabletCommand command) { this.command = command; this.bytes = command.toByteString(); }
+}
+
+private final Loop loop;
     private final RandomGenerator random;
     private final ProposalTurns turns;
     private final NodeTime time;
@@ -65,8 +74,8 @@ public final class Proposer {
     private final WriteDeadlines deadlines;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
 
-    /** The floor of each entry in flight, oldest first. */
-    private final Deque<Long> floorsInFlight = new ArrayDeque<>();
+    /** Oldest first. */
+private final Deque<Proposed> inFlight = new ArrayDeque<>();
 
     private long branchId;
     private int jumpsAtBranch;
@@ -115,7 +124,7 @@ public final class Proposer {
         if (!replica.leading()) {
             return CompletableFuture.failedFuture(replica.notLeader());
         }
-        if (floorsInFlight.size() >= ENTRIES_IN_FLIGHT) {
+        if (inFlight.size() >= ENTRIES_IN_FLIGHT) {
             return CompletableFuture.failedFuture(
                     SqlState.OVERLOADED.error("tablet " + replica.id() + " is slow to commit"));
         }
@@ -148,14 +157,14 @@ public final class Proposer {
             branchId = random.nextLong() | 1;
             jumpsAtBranch = time.jumps();
         }
-        Long floor = time.floor();
+        long floor = time.floor();
         int doubts = time.doubts();
         command.setBranchId(branchId).setFloor(floor);
-        Runnable release = readAhead.prepare(command, replica.group().unappliedEntries() == floorsInFlight.size());
-        floorsInFlight.add(floor);
-        return replica.group().propose(command.build().toByteString()).whenComplete((_, failure) -> {
+        Runnable release = readAhead.prepare(command, replica.group().unappliedEntries() == inFlight.size());
+        var entry = new Proposed(command.build()); inFlight.add(entry);
+        return replica.group().propose(entry.bytes).whenComplete((_, failure) -> {
             release.run();
-            floorsInFlight.remove(floor);
+            inFlight.remove(entry);
             doubtsAtLastEntry = failure == null ? doubts : doubtsAtLastEntry;
             drainSoon();
         });
@@ -174,15 +183,21 @@ public final class Proposer {
     /** Moves the tablet's time towards one that the clock has reached, as far as its group has closed it. */
     public void close(long reached, long era) {
         if (mayClose(era)) {
-            long limit = floorsInFlight.isEmpty() ? reached : Math.min(reached, floorsInFlight.getFirst());
+            long limit = inFlight.isEmpty() ? reached : Math.min(reached, inFlight.getFirst().command.getFloor());
             replica.tablet()
                     .close(Math.min(
                             limit, replica.group().closing().map(Closing::time).orElse(0L)));
         }
     }
 
-    public boolean isIdle() {
-        return waiting.isEmpty() && floorsInFlight.isEmpty();
+    /** The command in an entry that is about to be applied. A leader's own need not be parsed. */
+@SuppressWarnings("ReferenceEquality") // The log hands back the very bytes, unless it had to read them from its disk.
+TabletCommand commandOf(ByteString entry) {
+return !inFlight.isEmpty() && inFlight.getFirst().bytes == entry ? inFlight.getFirst().command : Formats.parse(TabletCommand.parser(), entry);
+}
+
+public boolean isIdle() {
+        return waiting.isEmpty() && inFlight.isEmpty();
     }
 
     /** Has an idle tablet that {@link #mayClose} follow a closed time, until it gets work or is woken. It then runs the task. */
@@ -220,7 +235,7 @@ public final class Proposer {
             if (!replica.leading() || replica.isFrozen()) {
                 waiting.removeFirst().result().complete(new WriteResult.Elsewhere());
             } else if (!holdingWrites
-                    && floorsInFlight.size() < WRITE_ENTRIES_IN_FLIGHT
+                    && inFlight.size() < WRITE_ENTRIES_IN_FLIGHT
                     && isNextLoaded()
                     && keeper.takesNewWork()
                     && replica.group().room() == Room.ENOUGH) {

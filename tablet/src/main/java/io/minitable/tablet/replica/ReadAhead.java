@@ -1,5 +1,9 @@
 package io.minitable.tablet.replica;
 
+import java.util.Arrays;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Set;
 import io.minitable.tablet.state.RowsBefore;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -17,7 +21,7 @@ import java.util.List;
  * need not each read them. A point read costs several times as much as a write.
  *
  * <p>A row that is read now is still the row when the entry is applied, unless an entry in between writes its key. So
- * this class counts the keys of the entries in flight, and leaves those to be read at apply.
+ * this class keeps the keys of the entries in flight, and leaves those to be read at apply.
  */
 final class ReadAhead {
     /** With the largest request, the rows must still fit in one command. */
@@ -26,8 +30,8 @@ final class ReadAhead {
     private final Tablet tablet;
     private final RowLoader loader;
 
-    /** Keys that share a hash are only read later than they might be. */
-    private final Multiset<Long> hashesInFlight = HashMultiset.create();
+    /** For each entry, its keys' hashes in order. Keys that share a hash are only read later than they might be. */
+private final List<long[]> hashesInFlight = new ArrayList<>();
 
     ReadAhead(Tablet tablet, RowLoader loader) {
         this.loader = loader;
@@ -41,24 +45,32 @@ final class ReadAhead {
      * @return what to call once the entry was applied, or is no longer this leader's concern
      */
     Runnable prepare(TabletCommand.Builder command, boolean knowsAllInFlight) {
-        List<Long> hashes = new ArrayList<>(); RowsBefore stored = tablet.rowsBefore(command);
-        int budgetBytes = knowsAllInFlight ? MAX_BYTES : 0;
-        for (WriteRequest write : command.getWritesList()) {
-            for (Mutation mutation : write.getMutationsList()) {
-                Key key = Key.from(mutation.getKey());
-                hashes.add(key.hash());
-                boolean untouched = hashesInFlight.add(hashes.getLast(), 1) == 0;
-                TabletCommand.KnownRow row = untouched && budgetBytes > 0
-                        ? stored.read(mutation, key, hashes.getLast(), loader::isInMemory)
-                        : null;
-                if (row != null) {
-                    budgetBytes -= row.getSerializedSize();
-                    if (budgetBytes >= 0) {
-                        command.addKnownRows(row);
-                    }
-                }
-            }
-        }
-        return () -> hashes.forEach(hashesInFlight::remove);
-    }
+        List<WriteRequest> writes = command.getWritesList();
+int count = 0;
+for (WriteRequest write : writes) { count += write.getMutationsCount(); }
+long[] hashes = new long[count];
+RowsBefore stored = tablet.rowsBefore(command);
+Set<ByteString> known = new HashSet<>();
+int budgetBytes = knowsAllInFlight ? MAX_BYTES : 0;
+for (WriteRequest write : writes) {
+for (Mutation mutation : write.getMutationsList()) {
+Key key = Key.from(mutation.getKey());
+long hash = key.hash();
+hashes[--count] = hash;
+TabletCommand.KnownRow row = budgetBytes > 0 ? stored.read(mutation, key, hash, loader::isInMemory) : null;
+if (row != null) {
+budgetBytes -= row.getSerializedSize();
+if (budgetBytes >= 0 && !isInFlight(hash) && known.add(mutation.getKey())) { command.addKnownRows(row); }
+}
+}
+}
+Arrays.sort(hashes);
+hashesInFlight.add(hashes);
+return () -> hashesInFlight.remove(hashes);
+}
+
+private boolean isInFlight(long hash) {
+for (long[] hashes : hashesInFlight) { if (Arrays.binarySearch(hashes, hash) >= 0) { return true; } }
+return false;
+}
 }

@@ -225,7 +225,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private Prepared prepared(long index, ByteString entry) {
         if (prepared == null || prepared.index() != index) {
             forgetPrepared();
-            TabletCommand command = Formats.parse(TabletCommand.parser(), entry);
+            TabletCommand command = proposer.commandOf(entry);
             prepared = new Prepared(
                     index,
                     command,

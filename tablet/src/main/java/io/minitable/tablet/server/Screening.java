@@ -1,5 +1,6 @@
 package io.minitable.tablet.server;
 
+import io.minitable.core.RowValue;
 import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
 import io.minitable.core.TableSchema;
@@ -28,7 +29,17 @@ final class Screening {
         return each(request, mutation -> Mutations.removes(mutation) ? mutation : refused(mutation, Refusal.DISK_FULL));
     }
 
-    /** For a sender that may know the table by its earlier columns. If the defaults are large, it is to send the last writes again. */
+    /** Whether {@link #forColumns} would leave the request as it is. */
+static boolean fits(WriteRequest request, TableSchema schema) {
+for (Mutation mutation : request.getMutationsList()) {
+if (schema.fillsDroppedColumn(mutation.getValue()) || (isWholeRow(mutation) && RowValue.cellCount(mutation.getValue()) < schema.cellCount())) { return false; }
+}
+return true;
+}
+
+private static boolean isWholeRow(Mutation mutation) { return mutation.getKind() == Mutation.Kind.PUT || mutation.getKind() == Mutation.Kind.INSERT; }
+
+/** For a sender that may know the table by its earlier columns. If the defaults are large, it is to send the last writes again. */
     static WriteRequest forColumns(WriteRequest request, TableSchema schema, AddedColumns added) {
         // Half of the room is left for the longer headers.
         int spareBytes = (WriteService.MAX_REQUEST_BYTES - request.getSerializedSize()) / 2;
@@ -49,7 +60,7 @@ final class Screening {
         if (schema.fillsDroppedColumn(mutation.getValue())) {
             return refused(mutation, Refusal.DROPPED_COLUMN);
         }
-        if (mutation.getKind() != Mutation.Kind.PUT && mutation.getKind() != Mutation.Kind.INSERT) {
+        if (!isWholeRow(mutation)) {
             return mutation;
         }
         try {

@@ -107,7 +107,7 @@ public final class WriteService {
         TableSchema schema = request.getFollowsCatalog()
                 ? null
                 : TableColumns.of(replica.tablet().record(), cluster.catalog()).orElse(null);
-        if (schema == null) {
+        if (schema == null || Screening.fits(request, schema)) {
             return propose(request, request, replica);
         }
         Instant now = Micros.toInstant(Math.max(clock.lowerBoundMicros(), replica.last()));

@@ -125,7 +125,7 @@ final class EntryWrites {
     }
 
     private WriteResult applyNew(WriteRequest write, List<Key> keys, Map<Integer, Long> earlier) {
-        var undo = new Undo();
+        Undo undo = refusesSingly ? null : new Undo();
         long bytesAtTimestamp = 0;
         long seen = Overrun.carriedBy(write);
         long timestamp = Math.max(proposed, Math.max(last, seen) + 1);
@@ -154,7 +154,7 @@ final class EntryWrites {
                 Change change = evaluate(mutation, keys.get(i), timestamp);
                 if (change != null) {
                     if (change.after() != null && change.after().value().length > RowValue.MAX_BYTES) {
-                        if (refusesSingly) {
+                        if (undo == null) {
                             results.add(resultOf(Mutation.Refusal.ROW_TOO_LARGE));
                             continue;
                         }
@@ -162,7 +162,7 @@ final class EntryWrites {
                         return new WriteResult.Refused(SqlState.LIMIT_EXCEEDED.error("the update would make row ("
                                 + change.key() + ") larger than " + RowValue.MAX_BYTES + " bytes"));
                     }
-                    undo.note(change.key(), add(mutation, change));
+                    Draft replaced = add(mutation, change); if (undo != null) { undo.note(change.key(), replaced); }
                     bytesAtTimestamp += stored.isCaptured(change.hash()) ? ChangeCollector.bytesOf(change) : 0;
                 }
                 result = change == null ? 0 : change.timestamp();

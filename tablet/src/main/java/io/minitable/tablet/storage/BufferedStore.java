@@ -22,7 +22,10 @@ public final class BufferedStore implements Store {
     /** With more than this many runs' bytes waiting, the thread that writes has to help. */
     private static final int MAX_WAITING_RUNS = 3;
 
-    private final Store store;
+    /** Each snapshot ends a run early, so only this many small ones in a row show that the store is quiet. */
+private static final int QUIET_RUNS = 64;
+
+private final Store store;
     private final Executor background;
     private final long runBytes;
     private final HeldRows held = new HeldRows();
@@ -33,7 +36,8 @@ public final class BufferedStore implements Store {
     private final Deque<Run> waiting = new ArrayDeque<>();
     private EditBuffer gathering = new EditBuffer();
     private @Nullable EditBuffer spare;
-    private long waitingBytes;
+    private int smallRuns;
+private long waitingBytes;
     private long lastRunNumber;
     private volatile long passedRunNumber;
     private boolean acceptedWrites = true;
@@ -214,7 +218,8 @@ public final class BufferedStore implements Store {
         Run run = waiting.removeFirst();
         passedRunNumber = run.number();
         waitingBytes -= run.edits().bytes();
-        if (run.edits().bytes() >= runBytes / 8) {
+        smallRuns = run.edits().bytes() >= runBytes / 8 ? 0 : Math.min(QUIET_RUNS, smallRuns + 1);
+if (smallRuns < QUIET_RUNS) {
             run.edits().clear();
             spare = run.edits();
         }
