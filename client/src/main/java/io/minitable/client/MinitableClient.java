@@ -80,12 +80,12 @@ public final class MinitableClient implements AutoCloseable {
                         Messages.schema(response.getTable().getSchema())
                                 .withoutDropped()
                                 .ofTable(response.getTable().getId())))
-                .thenApply(table -> new Table(table, session(table), () -> {}, true));
+                .thenApply(table -> new Table(table, session(table), true));
     }
 
     /** Opens a table from a catalog that the caller already has, which costs next to nothing. Its schema is the given one, and the bytes of its writes are trusted. */
     public Table table(Catalog.Table table) {
-        return new Table(table, session(table), () -> {}, false);
+        return new Table(table, session(table), false);
     }
 
     private TableSession session(Catalog.Table table) {

@@ -30,9 +30,13 @@ final class PendingWrite {
 
     final WriteDeadline deadline;
 
+    /** Whether the next write of its {@link Caller} or its chain waits for it. */
+    boolean isAwaited;
+
     PendingWrite(Write write, WriteDeadline deadline, long deadlineNanos, @Nullable WriteChain chain) {
         this.deadline = deadline;
         this.chain = chain;
+        this.isAwaited = chain != null;
         this.write = write;
         this.deadlineNanos = deadlineNanos;
     }

@@ -42,8 +42,7 @@ public final class Table {
 
     private final Catalog.Table table;
     private final TableSession session;
-    private final Runnable check;
-    private final WriteDeadline deadline;
+    private final Giver giver;
 
     /** Whether it is given writes whose bytes a program has made. */
     private final boolean checksShapes;
@@ -59,17 +58,15 @@ public final class Table {
      */
     public record RowSizes(int leastValueBytes, int averageBytes) {}
 
-    Table(Catalog.Table table, TableSession session, Runnable check, boolean checksShapes) {
-        this(table, session, check, checksShapes, WriteDeadline.NONE);
+    Table(Catalog.Table table, TableSession session, boolean checksShapes) {
+        this(table, session, checksShapes, session.plainGiver());
     }
 
-    private Table(
-            Catalog.Table table, TableSession session, Runnable check, boolean checksShapes, WriteDeadline deadline) {
-        this.deadline = deadline;
+    private Table(Catalog.Table table, TableSession session, boolean checksShapes, Giver giver) {
         this.checksShapes = checksShapes;
         this.table = table;
         this.session = session;
-        this.check = check;
+        this.giver = giver;
     }
 
     /**
@@ -77,12 +74,17 @@ public final class Table {
      * same if it has given no write yet. Otherwise the writes that are left fail with it.
      */
     public Table interruptedBy(Runnable newCheck) {
-        return new Table(table, session, newCheck, checksShapes, deadline);
+        return new Table(table, session, checksShapes, new Giver(giver.caller(), giver.deadline(), newCheck));
     }
 
     /** This table, but its writes carry these deadlines. */
     public Table writingBy(WriteDeadline newDeadline) {
-        return new Table(table, session, check, checksShapes, newDeadline);
+        return new Table(table, session, checksShapes, new Giver(giver.caller(), newDeadline, giver.check()));
+    }
+
+    /** This table, for a caller that does not keep to one thread. */
+    public Table calledBy(Caller caller) {
+        return new Table(table, session, checksShapes, new Giver(() -> caller, giver.deadline(), giver.check()));
     }
 
     public String name() {
@@ -129,7 +131,7 @@ public final class Table {
     }
 
     private CompletableFuture<WriteResult> give(Write own) {
-        return session.write(List.of(own), deadline, check).getFirst();
+        return session.write(List.of(own), giver).getFirst();
     }
 
     private List<Write> checked(List<Write> writes) {
@@ -146,12 +148,12 @@ public final class Table {
 
     /** As {@link #write}, but where that would block for room, this gives nothing and writes nothing. */
     public Optional<CompletableFuture<WriteResult>> tryWrite(Write write) {
-        return session.tryWrite(checked(List.of(write)).getFirst(), deadline);
+        return session.tryWrite(checked(List.of(write)).getFirst(), giver);
     }
 
     /** Gives the writes together, so that those for one tablet share a request. Each succeeds or fails by itself. */
     public List<CompletableFuture<WriteResult>> writeAll(List<Write> writes) {
-        return session.write(checked(writes), deadline, check);
+        return session.write(checked(writes), giver);
     }
 
     /**
@@ -162,12 +164,13 @@ public final class Table {
      * write whose turn has not come cancels those behind it too.
      */
     public List<CompletableFuture<WriteResult>> writeInOrder(List<Write> writes) {
-        return session.writeChain(checked(writes), deadline, WriteRequest.Order.RISING, check);
+        return session.writeChain(checked(writes), giver.deadline(), WriteRequest.Order.RISING, giver.check());
     }
 
     /** As {@link #writeInOrder}, but those behind a write whose condition does not hold are not applied either. */
     public List<CompletableFuture<WriteResult>> writeUntilMiss(List<Write> writes) {
-        return session.writeChain(checked(writes), deadline, WriteRequest.Order.RISING_UNTIL_MISS, check);
+        return session.writeChain(
+                checked(writes), giver.deadline(), WriteRequest.Order.RISING_UNTIL_MISS, giver.check());
     }
 
     /** Reads the row as it is now. */
@@ -255,7 +258,7 @@ public final class Table {
      * It keeps no order with this client's other writes.
      */
     public CompletableFuture<SweptPage> sweep(SweepRequest request) {
-        return session.sweep(request, deadline, check);
+        return session.sweep(request, giver.deadline(), giver.check());
     }
 
     /** Makes any read of a tablet's leader, with the client's routing and retries. Cancelling it ends the retries. */

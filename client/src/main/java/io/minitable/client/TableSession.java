@@ -11,6 +11,7 @@ import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** A client's routes and queues for one table, and the way to them from other threads. */
 final class TableSession {
@@ -62,12 +64,12 @@ final class TableSession {
         routes.abandon(table.getAbandonedTabletIdsList());
     }
 
-    List<CompletableFuture<WriteResult>> write(List<Write> writes, WriteDeadline deadline, Runnable check) {
+    List<CompletableFuture<WriteResult>> write(List<Write> writes, Giver giver) {
         List<Write> given = List.copyOf(writes);
-        return admission.whileOpen(() -> admit(given, deadline, check));
+        return admission.whileOpen(() -> admit(given, giver));
     }
 
-    private List<CompletableFuture<WriteResult>> admit(List<Write> writes, WriteDeadline deadline, Runnable check) {
+    private List<CompletableFuture<WriteResult>> admit(List<Write> writes, Giver giver) {
         List<CompletableFuture<WriteResult>> results = new ArrayList<>(writes.size());
         List<PendingWrite> admitted = new ArrayList<>(writes.size());
         for (Write write : writes) {
@@ -76,7 +78,7 @@ final class TableSession {
                 enqueue(admitted);
                 admitted = new ArrayList<>();
                 try {
-                    admission.admit(write, check);
+                    admission.admit(write, giver.check());
                 } catch (RuntimeException reason) {
                     if (results.isEmpty()) {
                         throw reason;
@@ -86,32 +88,47 @@ final class TableSession {
                     return results;
                 }
             }
-            results.add(track(write, deadline, admitted));
+            results.add(track(write, giver, writes.size() == 1, admitted));
         }
         enqueue(admitted);
         return results;
     }
 
-    Optional<CompletableFuture<WriteResult>> tryWrite(Write write, WriteDeadline deadline) {
+    Optional<CompletableFuture<WriteResult>> tryWrite(Write write, Giver giver) {
         return admission.whileOpen(() -> {
             if (!admission.tryAdmit(write)) {
                 return Optional.empty();
             }
             List<PendingWrite> admitted = new ArrayList<>(1);
-            CompletableFuture<WriteResult> result = track(write, deadline, admitted);
+            CompletableFuture<WriteResult> result = track(write, giver, true, admitted);
             enqueue(admitted);
             return Optional.of(result);
         });
     }
 
-    private CompletableFuture<WriteResult> track(Write write, WriteDeadline deadline, List<PendingWrite> admitted) {
+    private CompletableFuture<WriteResult> track(
+            Write write, Giver giver, boolean isLone, List<PendingWrite> admitted) {
         PendingWrite pending =
-                new PendingWrite(write, deadline, environment.loop().nanoTime() + timeout.toNanos(), null);
+                new PendingWrite(write, giver.deadline(), environment.loop().nanoTime() + timeout.toNanos(), null);
         admitted.add(pending);
-        // The caller gets a copy, so that cancelling it cannot free the room of a write that is still on its way.
-        CompletableFuture<WriteResult> result = pending.result.copy();
-        pending.result.whenComplete((_, _) -> admission.release(write));
+        Caller caller = isLone ? giver.caller().get() : null;
+        pending.isAwaited =
+                caller != null && caller.givesPromptly(environment.loop().nanoTime());
+        // The caller gets a future of its own, so that cancelling it cannot free the room of a write still on its way.
+        CompletableFuture<WriteResult> result = new CompletableFuture<>();
+        pending.result.whenComplete((answer, failure) -> {
+            if (caller != null) {
+                caller.noteAnswer(environment.loop().nanoTime());
+            }
+            admission.release(write);
+            Futures.settle(result, answer, failure == null ? null : new CompletionException(failure));
+        });
         return result;
+    }
+
+    /** For a table that is given no terms. Each thread is a caller. */
+    Giver plainGiver() {
+        return new Giver(writer::callingThread, WriteDeadline.NONE, () -> {});
     }
 
     List<CompletableFuture<WriteResult>> writeChain(

@@ -174,6 +174,7 @@ final class WriteDelivery {
                 .setFirstSentTimestamp(part.firstSent)
                 .setFollowsCatalog(writer.servesSessions())
                 .setDeadline(deadlineMicros)
+                .setAwaited(part.writes.getFirst().isAwaited)
                 .setOrder(request.order);
         window.givenUp().addTo(attempt);
         for (PendingWrite write : part.writes.subList(0, Math.min(writesAnAttempt, part.writes.size()))) {

@@ -13,6 +13,10 @@ final class Writer {
 
     private final Environment environment;
     private final Duration timeout;
+
+    @SuppressWarnings("ThreadLocalUsage") // A thread's writes to another cluster say nothing about those to this one.
+    private final ThreadLocal<Caller> threads = ThreadLocal.withInitial(Caller::new);
+
     private volatile boolean servesSessions;
     private long lastSequence;
     private long seenTimestamp;
@@ -54,6 +58,11 @@ final class Writer {
 
     boolean servesSessions() {
         return servesSessions;
+    }
+
+    /** Any thread may call. */
+    Caller callingThread() {
+        return threads.get();
     }
 
     long nextSequence() {

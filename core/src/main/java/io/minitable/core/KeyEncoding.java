@@ -80,7 +80,9 @@ final class KeyEncoding {
     }
 
     static long hash(byte[] key) {
-if (isOnePlainText(key)) { return XXH3.hashBytesToLong(key, 1, key.length - 2); }
+        if (isOnePlainText(key)) {
+            return XXH3.hashBytesToLong(key, 1, key.length - 2);
+        }
         Reader reader = new Reader(key);
         byte[] cell = reader.next();
         if (!reader.hasNext()) {
@@ -97,13 +99,15 @@ if (isOnePlainText(key)) { return XXH3.hashBytesToLong(key, 1, key.length - 2); 
     }
 
     /** Such a key holds its one cell as it is, between a tag and the only zero, so hashing it needs no copy. */
-private static boolean isOnePlainText(byte[] key) {
-int end = 1;
-while (end < key.length && key[end] != 0) { end++; }
-return end == key.length - 1 && key[0] == TEXT;
-}
+    private static boolean isOnePlainText(byte[] key) {
+        int end = 1;
+        while (end < key.length && key[end] != 0) {
+            end++;
+        }
+        return end == key.length - 1 && key[0] == TEXT;
+    }
 
-static String describe(byte[] key) {
+    static String describe(byte[] key) {
         StringJoiner columns = new StringJoiner(", ");
         try {
             for (Reader reader = new Reader(key); reader.hasNext(); ) {

@@ -18,7 +18,8 @@ public final class RowValue {
 
     private static final int NULL = 0;
     private static final int ABSENT = 1;
-    private static final int LENGTH_BIAS = 2; private static final int MAX_HEADER_BITS = 28;
+    private static final int LENGTH_BIAS = 2;
+    private static final int MAX_HEADER_BITS = 28;
 
     private RowValue() {}
 
@@ -36,27 +37,38 @@ public final class RowValue {
     }
 
     /** The number of cells. Fails unless the bytes are a well-formed row. */
-    public static int cellCount(ByteString row) { return count(row, true); }
+    public static int cellCount(ByteString row) {
+        return count(row, true);
+    }
 
-/** The number of cells before the first that is absent. */
-public static int leadingCellCount(ByteString row) { return count(row, false); }
+    /** The number of cells before the first that is absent. */
+    public static int leadingCellCount(ByteString row) {
+        return count(row, false);
+    }
 
-/** As a {@link Cursor} walks, but with no copy of the bytes. Every mutation passes through here. */
-private static int count(ByteString row, boolean passesAbsent) {
-int count = 0;
-for (int offset = 0; offset < row.size(); count++) {
-int header = 0;
-byte part = -1;
-for (int shift = 0; part < 0; shift += 7) {
-if (shift == MAX_HEADER_BITS || offset == row.size()) { throw Cursor.malformed(); }
-part = row.byteAt(offset++);
-header |= (part & 0x7F) << shift;
-}
-offset += Math.max(0, header - LENGTH_BIAS);
-if (offset > row.size()) { throw Cursor.malformed(); }
-if (header == ABSENT && !passesAbsent) { break; }
-}
-return count; }
+    /** As a {@link Cursor} walks, but with no copy of the bytes. Every mutation passes through here. */
+    private static int count(ByteString row, boolean passesAbsent) {
+        int count = 0;
+        for (int offset = 0; offset < row.size(); count++) {
+            int header = 0;
+            byte part = -1;
+            for (int shift = 0; part < 0; shift += 7) {
+                if (shift == MAX_HEADER_BITS || offset == row.size()) {
+                    throw Cursor.malformed();
+                }
+                part = row.byteAt(offset++);
+                header |= (part & 0x7F) << shift;
+            }
+            offset += Math.max(0, header - LENGTH_BIAS);
+            if (offset > row.size()) {
+                throw Cursor.malformed();
+            }
+            if (header == ABSENT && !passesAbsent) {
+                break;
+            }
+        }
+        return count;
+    }
 
     /** Walks the cells of a row without copying them. Past the end, every cell is absent. */
     public static final class Cursor {

@@ -20,6 +20,11 @@ public interface StateStore<R> {
     /** Makes durable everything that was applied, created or destroyed before the call. */
     CompletableFuture<Void> flush();
 
+    /** Whether the log should sync at once, since its writers send no more until it has. */
+    default boolean isHurried() {
+        return false;
+    }
+
     /** Whether its machines have long applied nothing, or cannot be read. Its replicas then lead only if no other can. */
     default boolean isStuck() {
         return false;

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
@@ -26,6 +27,7 @@ public final class Pace {
     private final LongUnaryOperator delay;
 
     private List<Runnable> due = new ArrayList<>();
+    private BooleanSupplier isHurried = () -> false;
     private long lastTurnNanos;
     private long busyUntilNanos;
 
@@ -60,11 +62,17 @@ public final class Pace {
         busyUntilNanos = loop.nanoTime() + Math.max(MIN_BUSY_NANOS, BUSY_INTERVALS * intervalNanos.getAsLong());
     }
 
+    /** Puts off no turn while the condition holds, however busy the node is. */
+    public void hurryWhile(BooleanSupplier condition) {
+        isHurried = condition;
+    }
+
     public void atNextTurn(Runnable task) {
         due.add(task);
         if (due.size() == 1) {
             long now = loop.nanoTime();
-            long delayNanos = busyUntilNanos - now > 0 ? delay.applyAsLong(now - lastTurnNanos) : 0;
+            long delayNanos =
+                    busyUntilNanos - now > 0 && !isHurried.getAsBoolean() ? delay.applyAsLong(now - lastTurnNanos) : 0;
             if (delayNanos > 0) {
                 loop.schedule(Duration.ofNanos(delayNanos), this::turn);
             } else {

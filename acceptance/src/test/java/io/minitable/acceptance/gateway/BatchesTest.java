@@ -310,19 +310,19 @@ class BatchesTest {
         assertTimestampsRise("b_splits", rows);
     }
 
-@Test
-void aConnectionIsToldOnceThatTheOrderOfItsBatchesMakesThemSlow() throws Exception {
-try (Sql sql = Sql.connect(0)) {
-sql.run("CREATE TABLE advised (id int PRIMARY KEY) WITH (tablet_splits = '{0}')");
-PreparedStatement insert = sql.prepare("INSERT INTO advised VALUES (?)");
-for (int batch = 0; batch < 3; batch++) {
-for (int id = 100 * batch + 1; id < 100 * batch + 50; id++) {
-Sql.with(insert, batch > 0 && id % 2 == 0 ? -id : id).addBatch();
-}
-insert.clearWarnings();
-insert.executeBatch();
-assertThat(String.valueOf(insert.getWarnings())).contains(batch == 1 ? "batch_order = by_key" : "null");
-}
-}
-}
+    @Test
+    void aConnectionIsToldOnceThatTheOrderOfItsBatchesMakesThemSlow() throws Exception {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE TABLE advised (id int PRIMARY KEY) WITH (tablet_splits = '{0}')");
+            PreparedStatement insert = sql.prepare("INSERT INTO advised VALUES (?)");
+            for (int batch = 0; batch < 3; batch++) {
+                for (int id = 100 * batch + 1; id < 100 * batch + 50; id++) {
+                    Sql.with(insert, batch > 0 && id % 2 == 0 ? -id : id).addBatch();
+                }
+                insert.clearWarnings();
+                insert.executeBatch();
+                assertThat(String.valueOf(insert.getWarnings())).contains(batch == 1 ? "batch_order = by_key" : "null");
+            }
+        }
+    }
 }

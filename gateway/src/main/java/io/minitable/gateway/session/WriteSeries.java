@@ -1,9 +1,9 @@
 package io.minitable.gateway.session;
 
-import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.catalog.SessionNamespace;
+import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementContext;
@@ -45,7 +45,8 @@ final class WriteSeries {
     /** How many rows to read ahead from the table that was last written. */
     private ReadSize readSize = new ReadSize(FEWEST_GUESSES, WriteGroup.MAX_STATEMENTS);
 
-    private long tableId; private boolean hasAdvisedOnOrder;
+    private long tableId;
+    private boolean hasAdvisedOnOrder;
 
     WriteSeries(Services services, SessionState session, Activity activity, KeptPlans plans) {
         this.services = services;
@@ -130,14 +131,16 @@ final class WriteSeries {
         }
 
         @Override
-public void wasSlowedByOrder(int commits) {
-if (!hasAdvisedOnOrder) {
-hasAdvisedOnOrder = true;
-session.notice("a batch waited for " + commits + " commits in turn, to keep its order across tablets; if its rows are independent, SET " + KnownSettings.BATCH_ORDER + " = " + KnownSettings.BY_KEY + " is tens of times faster");
-}
-}
+        public void wasSlowedByOrder(int commits) {
+            if (!hasAdvisedOnOrder) {
+                hasAdvisedOnOrder = true;
+                session.notice("a batch waited for " + commits
+                        + " commits in turn, to keep its order across tablets; if its rows are independent, SET "
+                        + KnownSettings.BATCH_ORDER + " = " + KnownSettings.BY_KEY + " is tens of times faster");
+            }
+        }
 
-@Override
+        @Override
         public void succeeded(int statement, String tag) {
             services.meters().statements().increment();
             services.meters().writeLatency().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);

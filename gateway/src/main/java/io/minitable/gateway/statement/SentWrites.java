@@ -1,5 +1,6 @@
 package io.minitable.gateway.statement;
 
+import io.minitable.client.Caller;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
 import io.minitable.client.WriteDeadline;
@@ -48,6 +49,7 @@ public final class SentWrites {
 
     private final List<Batch> batches = new ArrayList<>();
     private final ClusterClock clock;
+    private final Caller caller = new Caller();
     private WriteLease lease;
 
     /** Whether writes were sent under the present lease, which the receipt does not cover. */
@@ -64,9 +66,9 @@ public final class SentWrites {
         this.lease = new WriteLease(clock);
     }
 
-    /** For the writes of the present statement. */
-    WriteDeadline deadline() {
-        return lease;
+    /** The table as the present statement writes to it. */
+    Table own(Table table) {
+        return table.writingBy(lease).calledBy(caller);
     }
 
     /** Notes writes that were just given to the client, and returns their results. */

@@ -139,10 +139,8 @@ public final class StatementContext {
 
     /** The client's way to a table's rows. The client's timestamps only rise, and so do those of each session. */
     public io.minitable.client.Table source(Table.Stored table) {
-        return services.client()
-                .table(definitionOf(table.id(), table.name()))
-                .interruptedBy(cancellation::check)
-                .writingBy(session.transaction().sentWrites().deadline());
+        io.minitable.client.Table shared = services.client().table(definitionOf(table.id(), table.name()));
+        return session.transaction().sentWrites().own(shared).interruptedBy(cancellation::check);
     }
 
     /** Gives writes to the client in the way that {@code sender} does, and keeps the session's later statements behind them. */

@@ -94,10 +94,11 @@ final class Inserts {
      */
     static @Nullable Change merge(
             TableSchema schema, Change insertion, List<@Nullable Object> row, List<BoundWrite.Assignment> assignments) {
-Key key = insertion.key();
-if (assignments.size() == schema.cellCount() && assignments.stream().noneMatch(each -> schema.keyColumns().contains(each.column()))) {
-return Change.of(Mutation.Kind.UPSERT, key, insertion.write().value(), 0);
-}
+        Key key = insertion.key();
+        if (assignments.size() == schema.cellCount()
+                && assignments.stream().noneMatch(each -> schema.keyColumns().contains(each.column()))) {
+            return Change.of(Mutation.Kind.UPSERT, key, insertion.write().value(), 0);
+        }
         Map<Integer, @Nullable Object> assigned = new HashMap<>();
         assignments.forEach(assignment -> assigned.put(assignment.column(), row.get(assignment.column())));
         for (int position : schema.valueColumns()) {

@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class OrderedGroup extends WriteGroup {
     private static final int NOTABLE_COMMITS = 32;
 
-private final Set<Key> keys = new HashSet<>();
+    private final Set<Key> keys = new HashSet<>();
     private Miss miss = Miss.IMPOSSIBLE;
 
     OrderedGroup(StatementContext context, Table table, ReadSize readSize) {
@@ -56,9 +56,12 @@ private final Set<Key> keys = new HashSet<>();
                 }
                 answer(progress, i, tag.get(), i + 1 < changes.size());
             }
-int commits = countCommits(outcomes);
-if (commits >= NOTABLE_COMMITS) { progress.wasSlowedByOrder(commits); }
-return changes.size(); } catch (RuntimeException failure) {
+            int commits = countCommits(outcomes);
+            if (commits >= NOTABLE_COMMITS) {
+                progress.wasSlowedByOrder(commits);
+            }
+            return changes.size();
+        } catch (RuntimeException failure) {
             // After a cancel, a time limit or a lost client, those that have not left stay unsent.
             outcomes.forEach(outcome -> outcome.cancel(false));
             throw failure;
@@ -66,17 +69,20 @@ return changes.size(); } catch (RuntimeException failure) {
     }
 
     /** The statements of one commit have consecutive timestamps. */
-private static int countCommits(List<CompletableFuture<WriteResult>> outcomes) {
-int commits = 0;
-long lastBase = 0;
-for (int i = 0; i < outcomes.size(); i++) {
-WriteResult result = outcomes.get(i).resultNow();
-if (result.applied() && result.commitTimestamp() - i != lastBase) { lastBase = result.commitTimestamp() - i; commits++; }
-}
-return commits;
-}
+    private static int countCommits(List<CompletableFuture<WriteResult>> outcomes) {
+        int commits = 0;
+        long lastBase = 0;
+        for (int i = 0; i < outcomes.size(); i++) {
+            WriteResult result = outcomes.get(i).resultNow();
+            if (result.applied() && result.commitTimestamp() - i != lastBase) {
+                lastBase = result.commitTimestamp() - i;
+                commits++;
+            }
+        }
+        return commits;
+    }
 
-private Optional<String> awaitTag(
+    private Optional<String> awaitTag(
             Progress progress, LoneWrite statement, Change sent, CompletableFuture<WriteResult> outcome) {
         var hasWaited = new AtomicBoolean();
         try {

@@ -28,8 +28,8 @@ public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
         /** Answers the client. Statements come in their order. */
         void succeeded(int statement, String tag);
 
-/** Hears that keeping the order of the statements has made them wait for many commits in turn. */
-void wasSlowedByOrder(int commits);
+        /** Hears that keeping the order of the statements has made them wait for many commits in turn. */
+        void wasSlowedByOrder(int commits);
     }
 
     final StatementContext context;

@@ -103,6 +103,7 @@ public final class Host<R> implements ReplicationHost<R> {
         this.logs = recovery.logs();
         this.flusher = new Flusher<>(environment, store, replicas.values());
         recovery.shared().beforeHalting(flusher::flush);
+        recovery.shared().hurryWhile(store::isHurried);
         this.peers = new Peers(
                 surroundings,
                 new Arbiters(surroundings, logs.values(), this::rewind),

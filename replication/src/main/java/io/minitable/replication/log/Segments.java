@@ -30,7 +30,8 @@ final class Segments {
     static final int HEADER_BYTES = SegmentFile.HEADER_BYTES;
 
     private static final String SPARE_PREFIX = "spare-";
-    private static final int MAX_SPARES = 3; private static final int MAX_KEPT_BUFFER_BYTES = 4 << 20;
+    private static final int MAX_SPARES = 3;
+    private static final int MAX_KEPT_BUFFER_BYTES = 4 << 20;
     /** Format 2 brought the secret, and format 3 marked terms. */
     private static final short FORMAT = 3;
 
@@ -43,9 +44,9 @@ final class Segments {
     private final Queue<String> spares = new ConcurrentLinkedQueue<>();
 
     /** Only the thread that writes uses it. */
-private ByteBuffer writeBuffer = ByteBuffer.allocate(0);
+    private ByteBuffer writeBuffer = ByteBuffer.allocate(0);
 
-Segments(Disk disk) {
+    Segments(Disk disk) {
         this.disk = disk;
         disk.list().forEach(name -> SegmentFile.named(name).ifPresent(file -> files.put(file.number(), file)));
     }
@@ -78,7 +79,7 @@ Segments(Disk disk) {
             sizeBytes += Frames.size(record);
         }
         ByteBuffer buffer = sizeBytes <= writeBuffer.capacity() ? writeBuffer.clear() : ByteBuffer.allocate(sizeBytes);
-writeBuffer = buffer.capacity() <= MAX_KEPT_BUFFER_BYTES ? buffer : writeBuffer;
+        writeBuffer = buffer.capacity() <= MAX_KEPT_BUFFER_BYTES ? buffer : writeBuffer;
         int segment = segment(position);
         SegmentFile file =
                 files.computeIfAbsent(segment, _ -> new SegmentFile(segment, OptionalLong.of(disk.newSecret())));

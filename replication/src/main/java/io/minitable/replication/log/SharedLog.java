@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -100,6 +101,11 @@ public final class SharedLog {
                 .description(description)
                 .tag("host", host)
                 .register(environment.meters());
+    }
+
+    /** As {@link Pace#hurryWhile}. */
+    public void hurryWhile(BooleanSupplier condition) {
+        pace.hurryWhile(condition);
     }
 
     public Drops drops() {

@@ -15,6 +15,12 @@ final class ProposalTurns {
     private static final int MAX_STRETCH = 4;
     private static final int STEPS_AN_INTERVAL = 128;
 
+    /** About so many of the latest requests decide whether the node hurries. */
+    private static final int JUDGED_REQUESTS = 64;
+
+    /** With more than this in hand, turns of their own accord are large enough only once the node is saturated. */
+    private static final int MAX_HURRIED_WRITES = 64;
+
     private final Loop loop;
     private final long shortestNanos;
     private final Pace pace;
@@ -24,10 +30,19 @@ final class ProposalTurns {
 
     private int writesInHand;
 
+    /** The lead of the awaited requests over the others. */
+    private int awaitedLead;
+
     ProposalTurns(Loop loop, ClusterClock clock, Duration shortestInterval) {
         this.loop = loop;
         this.shortestNanos = shortestInterval.toNanos();
         this.pace = Pace.aligned(loop, this::intervalNanos, clock);
+        pace.hurryWhile(this::isHurried);
+    }
+
+    /** Whether most callers wait for their answers before they write again. Holding their writes would gather no others. */
+    boolean isHurried() {
+        return awaitedLead > JUDGED_REQUESTS / 2 && writesInHand <= MAX_HURRIED_WRITES;
     }
 
     /** A turn leaves time for its entries to commit, and for their clients to send the next writes. */
@@ -40,7 +55,8 @@ final class ProposalTurns {
     }
 
     /** Overlapping writes are the sign that waiting for more of them pays. */
-    void track(CompletableFuture<?> write) {
+    void track(CompletableFuture<?> write, boolean isAwaited) {
+        awaitedLead = Math.clamp(awaitedLead + (isAwaited ? 1L : -1L), 0, JUDGED_REQUESTS);
         if (writesInHand++ > 0) {
             pace.markBusy();
         }

@@ -56,14 +56,17 @@ public final class Proposer {
             CompletableFuture<WriteResult> result) {}
 
     /** An entry that is not applied yet. Two are never equal, whatever they hold. */
-private static final class Proposed {
-final TabletCommand command;
-final ByteString bytes;
+    private static final class Proposed {
+        final TabletCommand command;
+        final ByteString bytes;
 
-Proposed(TabletCommand command) { this.command = command; this.bytes = command.toByteString(); }
-}
+        Proposed(TabletCommand command) {
+            this.command = command;
+            this.bytes = command.toByteString();
+        }
+    }
 
-private final Loop loop;
+    private final Loop loop;
     private final RandomGenerator random;
     private final ProposalTurns turns;
     private final NodeTime time;
@@ -75,7 +78,7 @@ private final Loop loop;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
 
     /** Oldest first. */
-private final Deque<Proposed> inFlight = new ArrayDeque<>();
+    private final Deque<Proposed> inFlight = new ArrayDeque<>();
 
     private long branchId;
     private int jumpsAtBranch;
@@ -112,7 +115,7 @@ private final Deque<Proposed> inFlight = new ArrayDeque<>();
         RowLoader.Hold rows = keeper.loader().hold(replica.tablet().rowsToRead(request));
         result.thenRun(rows.release());
         waiting.addLast(new Waiting(request, loop.nanoTime(), rows.loaded(), result));
-        turns.track(result);
+        turns.track(result, request.getAwaited());
         if (request.getSerializedSize() >= LARGE_BYTES) {
             rows.loaded().thenRun(() -> loop.execute(this::drain));
         }
@@ -161,7 +164,8 @@ private final Deque<Proposed> inFlight = new ArrayDeque<>();
         int doubts = time.doubts();
         command.setBranchId(branchId).setFloor(floor);
         Runnable release = readAhead.prepare(command, replica.group().unappliedEntries() == inFlight.size());
-        var entry = new Proposed(command.build()); inFlight.add(entry);
+        var entry = new Proposed(command.build());
+        inFlight.add(entry);
         return replica.group().propose(entry.bytes).whenComplete((_, failure) -> {
             release.run();
             inFlight.remove(entry);
@@ -183,7 +187,9 @@ private final Deque<Proposed> inFlight = new ArrayDeque<>();
     /** Moves the tablet's time towards one that the clock has reached, as far as its group has closed it. */
     public void close(long reached, long era) {
         if (mayClose(era)) {
-            long limit = inFlight.isEmpty() ? reached : Math.min(reached, inFlight.getFirst().command.getFloor());
+            long limit = inFlight.isEmpty()
+                    ? reached
+                    : Math.min(reached, inFlight.getFirst().command.getFloor());
             replica.tablet()
                     .close(Math.min(
                             limit, replica.group().closing().map(Closing::time).orElse(0L)));
@@ -191,12 +197,15 @@ private final Deque<Proposed> inFlight = new ArrayDeque<>();
     }
 
     /** The command in an entry that is about to be applied. A leader's own need not be parsed. */
-@SuppressWarnings("ReferenceEquality") // The log hands back the very bytes, unless it had to read them from its disk.
-TabletCommand commandOf(ByteString entry) {
-return !inFlight.isEmpty() && inFlight.getFirst().bytes == entry ? inFlight.getFirst().command : Formats.parse(TabletCommand.parser(), entry);
-}
+    @SuppressWarnings(
+            "ReferenceEquality") // The log hands back the very bytes, unless it had to read them from its disk.
+    TabletCommand commandOf(ByteString entry) {
+        return !inFlight.isEmpty() && inFlight.getFirst().bytes == entry
+                ? inFlight.getFirst().command
+                : Formats.parse(TabletCommand.parser(), entry);
+    }
 
-public boolean isIdle() {
+    public boolean isIdle() {
         return waiting.isEmpty() && inFlight.isEmpty();
     }
 
@@ -276,7 +285,8 @@ public boolean isIdle() {
         TabletCommand.Builder command = TabletCommand.newBuilder()
                 .setTimestampBytes(TIMESTAMP_BYTES)
                 .setReadBytes(READ_BYTES)
-                .setRefusesSingly(true).setCountsCells(true);
+                .setRefusesSingly(true)
+                .setCountsCells(true);
         List<Waiting> packed = new ArrayList<>();
         int bytes = 0;
         long nowMicros = deadlines.nowMicros();

@@ -1,20 +1,18 @@
 package io.minitable.tablet.replica;
 
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
-import java.util.Set;
-import io.minitable.tablet.state.RowsBefore;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.minitable.core.Key;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.tablet.state.RowsBefore;
 import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.storage.RowLoader;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Reads the rows that an entry's mutations depend on once, on the leader, and sends them along, so that three replicas
@@ -31,7 +29,7 @@ final class ReadAhead {
     private final RowLoader loader;
 
     /** For each entry, its keys' hashes in order. Keys that share a hash are only read later than they might be. */
-private final List<long[]> hashesInFlight = new ArrayList<>();
+    private final List<long[]> hashesInFlight = new ArrayList<>();
 
     ReadAhead(Tablet tablet, RowLoader loader) {
         this.loader = loader;
@@ -46,31 +44,40 @@ private final List<long[]> hashesInFlight = new ArrayList<>();
      */
     Runnable prepare(TabletCommand.Builder command, boolean knowsAllInFlight) {
         List<WriteRequest> writes = command.getWritesList();
-int count = 0;
-for (WriteRequest write : writes) { count += write.getMutationsCount(); }
-long[] hashes = new long[count];
-RowsBefore stored = tablet.rowsBefore(command);
-Set<ByteString> known = new HashSet<>();
-int budgetBytes = knowsAllInFlight ? MAX_BYTES : 0;
-for (WriteRequest write : writes) {
-for (Mutation mutation : write.getMutationsList()) {
-Key key = Key.from(mutation.getKey());
-long hash = key.hash();
-hashes[--count] = hash;
-TabletCommand.KnownRow row = budgetBytes > 0 ? stored.read(mutation, key, hash, loader::isInMemory) : null;
-if (row != null) {
-budgetBytes -= row.getSerializedSize();
-if (budgetBytes >= 0 && !isInFlight(hash) && known.add(mutation.getKey())) { command.addKnownRows(row); }
-}
-}
-}
-Arrays.sort(hashes);
-hashesInFlight.add(hashes);
-return () -> hashesInFlight.remove(hashes);
-}
+        int count = 0;
+        for (WriteRequest write : writes) {
+            count += write.getMutationsCount();
+        }
+        long[] hashes = new long[count];
+        RowsBefore stored = tablet.rowsBefore(command);
+        Set<ByteString> known = new HashSet<>();
+        int budgetBytes = knowsAllInFlight ? MAX_BYTES : 0;
+        for (WriteRequest write : writes) {
+            for (Mutation mutation : write.getMutationsList()) {
+                Key key = Key.from(mutation.getKey());
+                long hash = key.hash();
+                hashes[--count] = hash;
+                TabletCommand.KnownRow row =
+                        budgetBytes > 0 ? stored.read(mutation, key, hash, loader::isInMemory) : null;
+                if (row != null) {
+                    budgetBytes -= row.getSerializedSize();
+                    if (budgetBytes >= 0 && !isInFlight(hash) && known.add(mutation.getKey())) {
+                        command.addKnownRows(row);
+                    }
+                }
+            }
+        }
+        Arrays.sort(hashes);
+        hashesInFlight.add(hashes);
+        return () -> hashesInFlight.remove(hashes);
+    }
 
-private boolean isInFlight(long hash) {
-for (long[] hashes : hashesInFlight) { if (Arrays.binarySearch(hashes, hash) >= 0) { return true; } }
-return false;
-}
+    private boolean isInFlight(long hash) {
+        for (long[] hashes : hashesInFlight) {
+            if (Arrays.binarySearch(hashes, hash) >= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
 }

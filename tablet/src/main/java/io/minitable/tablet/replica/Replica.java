@@ -1,6 +1,5 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.workload.check.Verdict;
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -24,7 +23,6 @@ import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.LocalTablet;
-import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.Rows;
 import io.minitable.tablet.state.TableFences;

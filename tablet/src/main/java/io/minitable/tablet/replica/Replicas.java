@@ -87,6 +87,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.store = keeper.store();
         this.pace = new TransferPace(environment, keeper, settings.transferBytesPerSecond());
         this.turns = new ProposalTurns(environment.loop(), clock, settings.proposalInterval());
+        keeper.loader().hurryWhile(turns::isHurried);
         this.sender = environment.newWorker("tablet-snapshot", 1);
         this.time = new NodeTime(clock);
         this.pins = new Pins(environment);
@@ -309,6 +310,11 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     /** How often the process has found that it was restored with its memory. */
     public int rewinds() {
         return rewinds;
+    }
+
+    @Override
+    public boolean isHurried() {
+        return turns.isHurried();
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.minitable.tablet.server;
 
-import io.minitable.core.RowValue;
 import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
+import io.minitable.core.RowValue;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.Mutation.Refusal;
@@ -30,16 +30,21 @@ final class Screening {
     }
 
     /** Whether {@link #forColumns} would leave the request as it is. */
-static boolean fits(WriteRequest request, TableSchema schema) {
-for (Mutation mutation : request.getMutationsList()) {
-if (schema.fillsDroppedColumn(mutation.getValue()) || (isWholeRow(mutation) && RowValue.cellCount(mutation.getValue()) < schema.cellCount())) { return false; }
-}
-return true;
-}
+    static boolean fits(WriteRequest request, TableSchema schema) {
+        for (Mutation mutation : request.getMutationsList()) {
+            if (schema.fillsDroppedColumn(mutation.getValue())
+                    || (isWholeRow(mutation) && RowValue.cellCount(mutation.getValue()) < schema.cellCount())) {
+                return false;
+            }
+        }
+        return true;
+    }
 
-private static boolean isWholeRow(Mutation mutation) { return mutation.getKind() == Mutation.Kind.PUT || mutation.getKind() == Mutation.Kind.INSERT; }
+    private static boolean isWholeRow(Mutation mutation) {
+        return mutation.getKind() == Mutation.Kind.PUT || mutation.getKind() == Mutation.Kind.INSERT;
+    }
 
-/** For a sender that may know the table by its earlier columns. If the defaults are large, it is to send the last writes again. */
+    /** For a sender that may know the table by its earlier columns. If the defaults are large, it is to send the last writes again. */
     static WriteRequest forColumns(WriteRequest request, TableSchema schema, AddedColumns added) {
         // Half of the room is left for the longer headers.
         int spareBytes = (WriteService.MAX_REQUEST_BYTES - request.getSerializedSize()) / 2;

@@ -172,6 +172,9 @@ public final class WriteService {
                     + " bytes is over the limit of " + MAX_REQUEST_BYTES);
         }
         Overrun.requirePlausible(Overrun.carriedBy(request), clock);
+        if (request.hasSweptKeys() || request.hasExpiredBy()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error("only a tablet's leader can sweep its rows");
+        }
         if (request.getOrder() == WriteRequest.Order.UNRECOGNIZED) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error("writes in order " + request.getOrderValue() + " are not known");
         }

@@ -116,7 +116,8 @@ public final class Absorption {
                 .setShapeIndex(index)
                 .setWritten(left.getWritten() || right.getWritten())
                 .setWrittenSince(Math.max(left.getWrittenSince(), right.getWrittenSince()))
-                .setMostCells(Math.max(left.getMostCells(), right.getMostCells())).clearFences()
+                .setMostCells(Math.max(left.getMostCells(), right.getMostCells()))
+                .clearFences()
                 .addAllFences(TableFences.union(left.getFencesList(), right.getFencesList()))
                 .clearLastChildId()
                 .clearHistories();

@@ -1,12 +1,13 @@
 package io.minitable.tablet.state;
 
-import java.util.Arrays;
-import io.minitable.protocol.ClientRecord;
-import java.util.stream.IntStream;
 import com.google.common.math.LongMath;
+import io.minitable.protocol.ClientRecord;
+import io.minitable.protocol.WriteRequest;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import io.minitable.protocol.WriteRequest;
+
 /**
  * A tablet's retry records by client id. A server has one for each client and tablet, far more than a processor's caches hold, and
  * every request replaces one. So each is kept encoded, and the few numbers that a usual request needs of it lie beside its id in one
@@ -70,7 +71,8 @@ final class ClientTable {
         }
         long freeSequence = record.getFinishedBelow();
         for (int i = 0; i < record.getRequestsCount(); i++) {
-            freeSequence = Math.max(freeSequence, LongMath.saturatedAdd(record.getRequests(i).getSequence(), 1));
+            freeSequence = Math.max(
+                    freeSequence, LongMath.saturatedAdd(record.getRequests(i).getSequence(), 1));
         }
         int slot = slotOf(record.getClientId());
         size += isEmpty(slot) ? 1 : 0;
@@ -119,7 +121,9 @@ final class ClientTable {
 
     /** In no particular order. */
     LongStream ids() {
-        return IntStream.range(0, encoded.length).filter(slot -> !isEmpty(slot)).mapToLong(slot -> numbers[slot * WIDTH + ID]);
+        return IntStream.range(0, encoded.length)
+                .filter(slot -> !isEmpty(slot))
+                .mapToLong(slot -> numbers[slot * WIDTH + ID]);
     }
 
     /** The client's slot, or the empty one where it belongs. */

@@ -162,7 +162,10 @@ final class EntryWrites {
                         return new WriteResult.Refused(SqlState.LIMIT_EXCEEDED.error("the update would make row ("
                                 + change.key() + ") larger than " + RowValue.MAX_BYTES + " bytes"));
                     }
-                    Draft replaced = add(mutation, change); if (undo != null) { undo.note(change.key(), replaced); }
+                    Draft replaced = add(mutation, change);
+                    if (undo != null) {
+                        undo.note(change.key(), replaced);
+                    }
                     bytesAtTimestamp += stored.isCaptured(change.hash()) ? ChangeCollector.bytesOf(change) : 0;
                 }
                 result = change == null ? 0 : change.timestamp();

@@ -13,11 +13,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -34,8 +32,8 @@ final class RetryRecords {
 
     private final ClientTable clients = new ClientTable();
 
-/** The ids of the records that have changed. One may be here more than once. */
-private final List<Long> unsaved = new ArrayList<>();
+    /** The ids of the records that have changed. One may be here more than once. */
+    private final List<Long> unsaved = new ArrayList<>();
 
     private long horizon;
 
@@ -61,17 +59,25 @@ private final List<Long> unsaved = new ArrayList<>();
 
     /** A copy for another tablet, none of which is saved yet. */
     RetryRecords copy() {
-        RetryRecords copy = new RetryRecords(List.of(), horizon); clients.ids().mapToObj(clients::get).forEach(copy::put); return copy;
+        RetryRecords copy = new RetryRecords(List.of(), horizon);
+        clients.ids().mapToObj(clients::get).forEach(copy::put);
+        return copy;
     }
 
     /** Adds the records of an absorbed tablet. A request that a split had cut in two has a part in each. */
     void absorb(List<ClientRecord> absorbed, long absorbedHorizon) {
         horizon = Math.max(horizon, absorbedHorizon);
         for (ClientRecord record : absorbed) {
-            put(clients.encoded(record.getClientId()) == null ? record : unite(clients.get(record.getClientId()), record)); }
-}
+            put(
+                    clients.encoded(record.getClientId()) == null
+                            ? record
+                            : unite(clients.get(record.getClientId()), record));
+        }
+    }
 
-private void put(ClientRecord record) { clients.put(record); unsaved.add(record.getClientId());
+    private void put(ClientRecord record) {
+        clients.put(record);
+        unsaved.add(record.getClientId());
     }
 
     private static ClientRecord unite(ClientRecord one, ClientRecord other) {
@@ -105,7 +111,9 @@ private void put(ClientRecord record) { clients.put(record); unsaved.add(record.
 
     /** What they take in a message. */
     long bytes() {
-        return clients.ids().mapToObj(clients::get).mapToLong(ClientRecord::getSerializedSize)
+        return clients.ids()
+                .mapToObj(clients::get)
+                .mapToLong(ClientRecord::getSerializedSize)
                 .sum();
     }
 
@@ -176,7 +184,9 @@ private void put(ClientRecord record) { clients.put(record); unsaved.add(record.
     }
 
     /** As much of its client's record as still matters beside the request. */
-private ClientRecord client(WriteRequest write) { return clients.isOutdatedBy(write) ? ClientRecord.getDefaultInstance() : clients.get(write.getClientId()); }
+    private ClientRecord client(WriteRequest write) {
+        return clients.isOutdatedBy(write) ? ClientRecord.getDefaultInstance() : clients.get(write.getClientId());
+    }
 
     /**
      * Remembers an attempt that applied something, and rules out the requests that it says were given up.
@@ -252,7 +262,8 @@ private ClientRecord client(WriteRequest write) { return clients.isOutdatedBy(wr
     /** Forgets the clients that are past a bound, and saves what has changed. */
     void save(Batch batch, long tabletId, long last) {
         while (clients.size() > MAX_CLIENTS || hasExpired(last)) {
-            ClientRecord forgotten = clients.leastRecentlyUsed(); clients.remove(forgotten.getClientId());
+            ClientRecord forgotten = clients.leastRecentlyUsed();
+            clients.remove(forgotten.getClientId());
             horizon = Math.max(horizon, forgotten.getLatestFirstSent() + 1);
             unsaved.add(forgotten.getClientId());
         }

@@ -1,11 +1,12 @@
 package io.minitable.tablet.state;
 
-import java.util.List;
 import io.minitable.core.RowValue;
 import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TabletCommandOrBuilder;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.WriteRequest;
+import java.util.List;
+
 /**
  * A bound on the cells of a tablet's rows. An upsert that sets so many leaves nothing of the old row, which therefore need not be read.
  *

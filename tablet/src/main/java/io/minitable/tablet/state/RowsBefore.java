@@ -1,9 +1,9 @@
 package io.minitable.tablet.state;
 
-import io.minitable.core.RowValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.Key;
+import io.minitable.core.RowValue;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand.KnownRow;
 import io.minitable.protocol.TabletRecord;
@@ -31,10 +31,12 @@ public final class RowsBefore {
     private final long tableId;
     private final OptionalLong captureThreshold;
     private final int mostCells;
-private final Map<ByteString, KnownRow> known;
+    private final Map<ByteString, KnownRow> known;
 
     /** {@code mostCells} is as {@link RowWidth} gives it. */
-RowsBefore(StoreReader store, TabletRecord tablet, List<KnownRow> knownRows, int mostCells) { this.mostCells = mostCells; this.known = knownRows.isEmpty() ? Map.of() : HashMap.newHashMap(knownRows.size());
+    RowsBefore(StoreReader store, TabletRecord tablet, List<KnownRow> knownRows, int mostCells) {
+        this.mostCells = mostCells;
+        this.known = knownRows.isEmpty() ? Map.of() : HashMap.newHashMap(knownRows.size());
         this.store = store;
         this.tableId = tablet.getTableId();
         this.captureThreshold = Capture.threshold(tablet);
@@ -46,19 +48,26 @@ RowsBefore(StoreReader store, TabletRecord tablet, List<KnownRow> knownRows, int
     }
 
     boolean needsValue(Mutation mutation, long hash) {
-        return need(mutation, hash) == Need.VALUE; }
+        return need(mutation, hash) == Need.VALUE;
+    }
 
     private Need need(Mutation mutation, long hash) {
-        if (isCaptured(hash)) { return Need.VALUE; }
-if (Mutations.isPatch(mutation)) { return replacesAnyRow(mutation) ? Need.NOTHING : Need.VALUE; }
+        if (isCaptured(hash)) {
+            return Need.VALUE;
+        }
+        if (Mutations.isPatch(mutation)) {
+            return replacesAnyRow(mutation) ? Need.NOTHING : Need.VALUE;
+        }
         return Mutations.isBlind(mutation) ? Need.NOTHING : Need.TIMESTAMP;
     }
 
     private boolean replacesAnyRow(Mutation mutation) {
-return mutation.getKind() == Mutation.Kind.UPSERT && mutation.getIfCommitTimestamp() == 0 && RowValue.leadingCellCount(mutation.getValue()) >= mostCells;
-}
+        return mutation.getKind() == Mutation.Kind.UPSERT
+                && mutation.getIfCommitTimestamp() == 0
+                && RowValue.leadingCellCount(mutation.getValue()) >= mostCells;
+    }
 
-/** Null if there is no row or the mutation does not care. The value may be empty unless the mutation needs it. */
+    /** Null if there is no row or the mutation does not care. The value may be empty unless the mutation needs it. */
     @Nullable
     StoredRow find(Mutation mutation, Key key, long hash) {
         Need need = need(mutation, hash);
@@ -102,8 +111,7 @@ return mutation.getKind() == Mutation.Kind.UPSERT && mutation.getIfCommitTimesta
     }
 
     /** What a leader should put in the entry for this mutation, if anything. */
-    public @Nullable
-    KnownRow read(Mutation mutation, Key key, long hash, Predicate<byte[]> inMemory) {
+    public @Nullable KnownRow read(Mutation mutation, Key key, long hash, Predicate<byte[]> inMemory) {
         Need need = need(mutation, hash);
         if (need == Need.NOTHING || !inMemory.test(Rows.locate(tableId, key, hash))) {
             return null;

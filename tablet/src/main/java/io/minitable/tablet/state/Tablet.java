@@ -1,6 +1,5 @@
 package io.minitable.tablet.state;
 
-import io.minitable.protocol.TabletCommandOrBuilder;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -9,8 +8,8 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Lineage;
-import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.TabletCommandOrBuilder;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletVersion;
@@ -33,7 +32,6 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +90,8 @@ public final class Tablet {
     static Tablet open(Store store, TabletRecord record, TabletProgress progress) {
         RetryRecords retries = RetryRecords.load(store, record.getTabletId(), progress.getRetryHorizon());
         var tail = new ChangeTail(progress.getLast());
-        new ChangeWriter(store, record, new RowsBefore(store, record, List.of(), RowWidth.UNKNOWN), tail, _ -> {}).recover();
+        new ChangeWriter(store, record, new RowsBefore(store, record, List.of(), RowWidth.UNKNOWN), tail, _ -> {})
+                .recover();
         return new Tablet(store, record, progress, retries, tail);
     }
 
@@ -163,9 +162,11 @@ public final class Tablet {
         last += idleMicros;
         boolean branched = enterBranch(command.getBranchId(), idleMicros);
         int mostCells = RowWidth.with(record, command);
-boolean widened = command.getCountsCells() && mostCells > record.getMostCells();
-if (widened) { record = record.toBuilder().setMostCells(mostCells).build(); }
-RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList(), mostCells);
+        boolean widened = command.getCountsCells() && mostCells > record.getMostCells();
+        if (widened) {
+            record = record.toBuilder().setMostCells(mostCells).build();
+        }
+        RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList(), mostCells);
         EntryWrites writes = new EntryWrites(stored, range, retries, last, record.getWritten(), command);
         List<WriteResult> results = new ArrayList<>(command.getWritesCount());
         MinitableException refusal = command.getWritesCount() == 0 ? null : refusalOfWrites();
@@ -205,7 +206,8 @@ RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList(), mo
         TabletRecord before = record;
         Tablet child = record.getSealed() ? null : act(index, command, members);
         boolean recordChanged = branched
-                || firstWritten || widened
+                || firstWritten
+                || widened
                 || altered
                 || command.hasExpiryMark()
                 || TableFences.areChangedBy(command)
@@ -531,12 +533,15 @@ RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList(), mo
     }
 
     /** What the entry's mutations would need of the stored rows, if it were applied next. */
-public RowsBefore rowsBefore(TabletCommandOrBuilder entry) { return new RowsBefore(store, record, entry.getKnownRowsList(), RowWidth.with(record, entry)); }
+    public RowsBefore rowsBefore(TabletCommandOrBuilder entry) {
+        return new RowsBefore(store, record, entry.getKnownRowsList(), RowWidth.with(record, entry));
+    }
 
-/** The store's keys of the rows that a new request would read if it were applied next. */
-public List<byte[]> rowsToRead(WriteRequest write) {
-List<WriteRequest> writes = List.of(write);
-return new RowsBefore(store, record, List.of(), RowWidth.with(record, writes)).toRead(writes); }
+    /** The store's keys of the rows that a new request would read if it were applied next. */
+    public List<byte[]> rowsToRead(WriteRequest write) {
+        List<WriteRequest> writes = List.of(write);
+        return new RowsBefore(store, record, List.of(), RowWidth.with(record, writes)).toRead(writes);
+    }
 
     public FrozenTablet freeze() {
         return new FrozenTablet(store.snapshot(), record, progress(appliedIndex), last());

@@ -23,9 +23,9 @@ public final class BufferedStore implements Store {
     private static final int MAX_WAITING_RUNS = 3;
 
     /** Each snapshot ends a run early, so only this many small ones in a row show that the store is quiet. */
-private static final int QUIET_RUNS = 64;
+    private static final int QUIET_RUNS = 64;
 
-private final Store store;
+    private final Store store;
     private final Executor background;
     private final long runBytes;
     private final HeldRows held = new HeldRows();
@@ -37,7 +37,7 @@ private final Store store;
     private EditBuffer gathering = new EditBuffer();
     private @Nullable EditBuffer spare;
     private int smallRuns;
-private long waitingBytes;
+    private long waitingBytes;
     private long lastRunNumber;
     private volatile long passedRunNumber;
     private boolean acceptedWrites = true;
@@ -219,7 +219,7 @@ private long waitingBytes;
         passedRunNumber = run.number();
         waitingBytes -= run.edits().bytes();
         smallRuns = run.edits().bytes() >= runBytes / 8 ? 0 : Math.min(QUIET_RUNS, smallRuns + 1);
-if (smallRuns < QUIET_RUNS) {
+        if (smallRuns < QUIET_RUNS) {
             run.edits().clear();
             spare = run.edits();
         }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,11 @@ public final class RowLoader {
             rows.add(row);
         }
         return new Hold(CompletableFuture.allOf(loads), () -> rows.forEach(held::release));
+    }
+
+    /** As {@link Pace#hurryWhile}. */
+    public void hurryWhile(BooleanSupplier condition) {
+        pace.hurryWhile(condition);
     }
 
     public boolean isInMemory(byte[] key) {

@@ -1,6 +1,5 @@
 package io.minitable.tablet.state;
 
-import com.google.protobuf.ByteString;
 import static io.minitable.tablet.Requests.TABLET;
 import static io.minitable.tablet.Requests.delete;
 import static io.minitable.tablet.Requests.describeRows;
@@ -14,6 +13,7 @@ import static io.minitable.tablet.Requests.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
@@ -74,39 +74,47 @@ class TabletTest {
     }
 
     /** A null stands for an absent cell. */
-private static ByteString cells(String... texts) {
-var row = new RowValue.Builder(16);
-for (String text : texts) { if (text == null) { row.addAbsent(); } else { row.add(text); } }
-return row.build();
-}
+    private static ByteString cells(String... texts) {
+        var row = new RowValue.Builder(16);
+        for (String text : texts) {
+            if (text == null) {
+                row.addAbsent();
+            } else {
+                row.add(text);
+            }
+        }
+        return row.build();
+    }
 
-private static void upsert(TabletDriver target, long sequence, ByteString row) {
-target.apply(TabletCommand.newBuilder().setCountsCells(true).addWrites(request(1, sequence, mutation(Mutation.Kind.UPSERT, 9, row))));
-}
+    private static void upsert(TabletDriver target, long sequence, ByteString row) {
+        target.apply(TabletCommand.newBuilder()
+                .setCountsCells(true)
+                .addWrites(request(1, sequence, mutation(Mutation.Kind.UPSERT, 9, row))));
+    }
 
-@Test
-void anUpsertOfEveryCellReadsNoRowUntilAWiderOneHasBeenWritten() {
-upsert(driver, 1, cells("a", "a"));
-upsert(driver, 2, cells("b", "b"));
-assertThat(store.rowReads()).isZero();
+    @Test
+    void anUpsertOfEveryCellReadsNoRowUntilAWiderOneHasBeenWritten() {
+        upsert(driver, 1, cells("a", "a"));
+        upsert(driver, 2, cells("b", "b"));
+        assertThat(store.rowReads()).isZero();
 
-upsert(driver, 3, cells("c", null));
-assertThat(driver.valueOf(9)).isEqualTo(cells("c", "b"));
-upsert(driver, 4, cells(null, null, "added"));
-TabletDriver right = driver.split(77, 5);
-upsert(right, 5, cells("d", "d"));
-assertThat(right.valueOf(9)).isEqualTo(cells("d", "d", "added"));
-}
+        upsert(driver, 3, cells("c", null));
+        assertThat(driver.valueOf(9)).isEqualTo(cells("c", "b"));
+        upsert(driver, 4, cells(null, null, "added"));
+        TabletDriver right = driver.split(77, 5);
+        upsert(right, 5, cells("d", "d"));
+        assertThat(right.valueOf(9)).isEqualTo(cells("d", "d", "added"));
+    }
 
-@Test
-void anUpsertInTheLogOfAnEarlierReleaseIsMergedIntoAWiderRow() {
-driver.write(1, request(1, 1, mutation(Mutation.Kind.PUT, 9, cells("a", "added"))));
-driver.write(2, request(1, 2, mutation(Mutation.Kind.UPSERT, 9, cells("b"))));
+    @Test
+    void anUpsertInTheLogOfAnEarlierReleaseIsMergedIntoAWiderRow() {
+        driver.write(1, request(1, 1, mutation(Mutation.Kind.PUT, 9, cells("a", "added"))));
+        driver.write(2, request(1, 2, mutation(Mutation.Kind.UPSERT, 9, cells("b"))));
 
-assertThat(driver.valueOf(9)).isEqualTo(cells("b", "added"));
-}
+        assertThat(driver.valueOf(9)).isEqualTo(cells("b", "added"));
+    }
 
-private static Mutation restore(long key, String text, long commitTimestamp) {
+    private static Mutation restore(long key, String text, long commitTimestamp) {
         return mutation(Mutation.Kind.RESTORE, key, value(text)).toBuilder()
                 .setIfCommitTimestamp(commitTimestamp)
                 .build();
@@ -448,7 +456,8 @@ private static Mutation restore(long key, String text, long commitTimestamp) {
     @Test
     void aRowThatCameWithoutItsValueIsReadAgainIfCaptureHasBegunSince() {
         driver.write(10, request(1, 1, put(1, "a")));
-        TabletCommand.KnownRow known = tablet.rowsBefore(TabletCommand.getDefaultInstance()).read(delete(1), key(1), key(1).hash(), _ -> true);
+        TabletCommand.KnownRow known =
+                tablet.rowsBefore(TabletCommand.getDefaultInstance()).read(delete(1), key(1), key(1).hash(), _ -> true);
         assertThat(known.hasValue()).isFalse();
         driver.capture(1, -1L);
         driver.apply(TabletCommand.newBuilder().addKnownRows(known).addWrites(request(1, 2, delete(1))));
