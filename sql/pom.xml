@@ -26,6 +26,10 @@
       <artifactId>commons-math3</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.lucene</groupId>
+      <artifactId>lucene-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.minitable</groupId>
       <artifactId>minitable-testing</artifactId>
     </dependency>

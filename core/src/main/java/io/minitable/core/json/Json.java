@@ -39,6 +39,18 @@ public record Json(String text) {
         ARRAY,
         OBJECT;
 
+        /** That of a valid value, by its first character. */
+        public static Kind startingWith(int first) {
+            return switch (first) {
+                case '{' -> OBJECT;
+                case '[' -> ARRAY;
+                case '"' -> STRING;
+                case 'n' -> NULL;
+                case 't', 'f' -> BOOLEAN;
+                default -> NUMBER;
+            };
+        }
+
         public String sqlName() {
             return name().toLowerCase(Locale.ROOT);
         }
@@ -135,14 +147,7 @@ public record Json(String text) {
     }
 
     public Kind kind() {
-        return switch (text.isEmpty() ? ' ' : text.charAt(0)) {
-            case '{' -> Kind.OBJECT;
-            case '[' -> Kind.ARRAY;
-            case '"' -> Kind.STRING;
-            case 'n' -> Kind.NULL;
-            case 't', 'f' -> Kind.BOOLEAN;
-            default -> Kind.NUMBER;
-        };
+        return Kind.startingWith(text.isEmpty() ? ' ' : text.charAt(0));
     }
 
     public boolean isScalar() {

@@ -76,7 +76,7 @@ final class Rehearsal {
             SELECT date_trunc('month', at AT TIME ZONE 'Europe/Berlin'), stddev(measure * 2) FROM t WHERE score > 0.3 AND big > 99 GROUP BY 1
             SELECT kind, count(DISTINCT name), count(DISTINCT big) FROM t WHERE measure < 0.9 GROUP BY 1
             SELECT big, count(*), max(whole + small) FROM t WHERE name <> 'n1' GROUP BY 1 HAVING count(*) > 1
-            SELECT upper(kind), sum(length(name)), avg(measure / (score + 1)) FROM t WHERE name LIKE '%1%' GROUP BY 1
+            SELECT md5(kind), upper(kind), sum(length(name)), avg(measure / (score + 1)) FROM t WHERE name LIKE '%1%' GROUP BY 1, 2
             SELECT part, count(*) FROM t, unnest(string_to_array(name, '1')) part WHERE kind = 'k2' GROUP BY 1
             SELECT split_part(url, '/', 2), count(*) FROM t WHERE url ILIKE '%/%#%' GROUP BY 1
             SELECT width_bucket(score, 0, 1, 10), least(small / 90, 5), count(*), max(score), corr(measure, whole) FROM t GROUP BY 1, 2

@@ -259,6 +259,7 @@ class QueryServiceTest {
 
         assertThat(process.meters()
                         .get("minitable.sample.derived.values")
+                        .tag("by", "worker")
                         .counter()
                         .count())
                 .isPositive();

@@ -4,15 +4,19 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.regex.LongestMatch;
 import io.minitable.sql.function.regex.RegexShape;
+import io.minitable.sql.function.regex.RegexTree;
+import io.minitable.sql.pattern.Regular;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -25,7 +29,7 @@ import java.util.stream.IntStream;
  * <p>The two agree on whether text matches, but not always on which part: PostgreSQL takes the longest match, and RE2
  * the first that its alternatives find. So functions that use the matched part refuse patterns where that can differ.
  */
-final class Regex {
+public final class Regex {
     private static final int MAX_PATTERN_CHARACTERS = 32_768;
     private static final int MIN_WORD_CHARACTERS = 3;
     private static final int MAX_QUICK_TESTS = 3;
@@ -71,6 +75,21 @@ final class Regex {
         (flags + (embedded ? options.group(1) : "")).chars().forEach(regex::setFlag);
         regex.translate();
         return regex;
+    }
+
+    /** The pattern for matching in Java. It is empty where only DuckDB can match, or will say what is wrong. */
+    public static Optional<Regular> tree(String pattern, String flags, boolean forExtraction) {
+        try {
+            Regex regex = of(pattern, flags);
+            if (regex.byLine || (forExtraction && regex.tokens.stream().anyMatch(Regex::isBoundary))) {
+                return Optional.empty();
+            }
+            return RegexTree.of(
+                    forExtraction ? LongestMatch.arranged(regex.tokens, regex.ignoreCase, false) : regex.tokens,
+                    regex.ignoreCase);
+        } catch (MinitableException refused) {
+            return Optional.empty();
+        }
     }
 
     private void setFlag(int flag) {

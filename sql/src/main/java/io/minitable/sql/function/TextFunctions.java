@@ -10,7 +10,7 @@ import java.util.List;
 /** Functions on text, and {@code gen_random_uuid}. */
 public final class TextFunctions {
     /** DuckDB builds a padded or repeated string outside of its memory limit, so the size is checked first. */
-    private static final int MAX_BUILT_BYTES = 1 << 16;
+    public static final int MAX_BUILT_BYTES = 1 << 16;
 
     private static final Constant SPACE = Constant.text(" ");
 

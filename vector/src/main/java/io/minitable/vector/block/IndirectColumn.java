@@ -15,10 +15,12 @@ public record IndirectColumn(IntegerColumn numbers, Codes values) implements Byt
             return new Codes(only, Integer.MAX_VALUE, null);
         }
 
-        byte[] get(long code) {
-            return code < firstCount
-                    ? requireNonNull(first).get((int) code)
-                    : requireNonNull(rest).get((int) code - firstCount);
+        private Dictionary dictionaryOf(long code) {
+            return requireNonNull(code < firstCount ? first : rest);
+        }
+
+        private int codeWithin(long code) {
+            return (int) (code < firstCount ? code : code - firstCount);
         }
 
         /** The code of a value, or -1. */
@@ -41,6 +43,7 @@ public record IndirectColumn(IntegerColumn numbers, Codes values) implements Byt
     public Reader reader() {
         return new Reader() {
             private byte[] value = {};
+            private int length;
             private long number = -1;
 
             @Override
@@ -48,7 +51,14 @@ public record IndirectColumn(IntegerColumn numbers, Codes values) implements Byt
                 long wanted = numbers.get(row);
                 if (wanted != number) {
                     number = wanted;
-                    value = values.get(wanted);
+                    Dictionary dictionary = values.dictionaryOf(wanted);
+                    int code = values.codeWithin(wanted);
+                    length = dictionary.length(code);
+                    // The spare word lets a search read eight bytes at a time up to the end.
+                    value = length + Long.BYTES <= value.length
+                            ? value
+                            : new byte[length + length / 2 + 2 * Long.BYTES];
+                    dictionary.copy(code, value, 0);
                 }
             }
 
@@ -64,7 +74,7 @@ public record IndirectColumn(IntegerColumn numbers, Codes values) implements Byt
 
             @Override
             public int length() {
-                return value.length;
+                return length;
             }
         };
     }

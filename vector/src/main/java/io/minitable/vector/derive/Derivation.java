@@ -10,7 +10,6 @@ import io.minitable.vector.block.Memory;
 import io.minitable.vector.scan.Unsupported;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,6 @@ final class Derivation implements DerivedCache.Entry {
     /** The tree of an expression takes several times the memory of its SQL. */
     private static final int BYTES_A_CHARACTER = 16;
 
-    private static final Set<String> LENGTHS = Set.of("length", "char_length", "character_length");
     private static final AtomicLong LAST_ID = new AtomicLong();
 
     /** What was computed for it is cached under this, since its codes mean nothing in another dictionary. */
@@ -31,18 +29,16 @@ final class Derivation implements DerivedCache.Entry {
     final List<Grain> grains;
     final Carrier result;
     final String sql;
-    final Optional<LikePattern> like;
 
-    /** Whether it is the length of a column in characters. */
-    final boolean isLength;
+    /** Whether it is computed {@link InPlace}, so that the engine sees only the rows that are declined there. */
+    final boolean isInPlace;
 
-    /** The call that it is, or is a function of. */
-    final Optional<SplitPart> split;
+    final Optional<Extracts> extracts;
 
-    /** That function, if it is more than the call. Its input is the call's result. */
-    final @Nullable Derivation ofSplit;
+    /** The function of those that it is. */
+    final @Nullable Derivation ofExtracts;
 
-    /** The one that is in the cache: this, or the one whose {@link #ofSplit} this is. */
+    /** The one that is in the cache: this, or the one whose {@link #ofExtracts} this is. */
     final Derivation owner;
 
     final Dictionary strings = new Dictionary(Memory.HEAP);
@@ -61,34 +57,21 @@ final class Derivation implements DerivedCache.Entry {
         this.grains =
                 variables.stream().map(input -> Grain.of(expression, input)).toList();
         this.result = Carrier.of(expression.type());
-        this.like = LikePattern.of(expression);
-        this.isLength = expression instanceof Scalar.Call call
-                && LENGTHS.contains(call.name())
-                && LikePattern.isColumn(call.arguments().getFirst());
+        this.isInPlace = InPlace.computes(expression);
         this.owner = owner == null ? this : owner;
-        this.split = owner == null ? SplitPart.in(expression) : Optional.empty();
-        this.ofSplit = split.filter(part -> !part.call.equals(expression))
-                .map(part -> new Derivation(part.without(expression), this))
-                .orElse(null);
+        this.extracts = owner == null ? Extracts.of(expression, isInPlace) : Optional.empty();
+        this.ofExtracts =
+                extracts.map(found -> new Derivation(found.rest(), this)).orElse(null);
         this.sql = result.packed(DuckDbSql.scalar(expression, variable -> {
             int position = variables.indexOf(variable);
             return inputs.get(position).unpacked("p" + position);
         }));
     }
 
-    /** Whether it needs no engine. Such an expression has one input, a text, and never fails. */
-    boolean isInPlace() {
-        return like.isPresent() || isLength || asSplit().isPresent();
-    }
-
-    Optional<SplitPart> asSplit() {
-        return ofSplit == null ? split : Optional.empty();
-    }
-
     @Override
     public long sizeBytes() {
         return (long) BYTES_A_CHARACTER * sql.length()
                 + strings.sizeBytes()
-                + (ofSplit == null ? 0 : ofSplit.sizeBytes());
+                + (ofExtracts == null ? 0 : ofExtracts.sizeBytes());
     }
 }

@@ -11,17 +11,22 @@ public final class Derivations {
     private final DerivedCache cache;
     private final Scratch.Pool scratch = new Scratch.Pool();
     private final LongResults longResults = new LongResults();
-    private final Counter evaluated;
+    private final Evaluator.Counts evaluated;
 
     /** The cache is on the heap. */
     public Derivations(EngineWorkers workers, long cacheBytes, MeterRegistry meters) {
         this.workers = workers;
         this.cache = new DerivedCache(cacheBytes);
-        this.evaluated = Counter.builder("minitable.sample.derived.values")
-                .description("Values for which the engine computed an expression")
-                .register(meters);
+        this.evaluated = new Evaluator.Counts(counter("server", meters), counter("worker", meters));
         Gauge.builder("minitable.sample.derived.bytes", cache, DerivedCache::sizeBytes)
                 .description("Memory of the cached look-up tables and derived columns")
+                .register(meters);
+    }
+
+    private static Counter counter(String process, MeterRegistry meters) {
+        return Counter.builder("minitable.sample.derived.values")
+                .description("Values for which an expression was computed, by the process that did it")
+                .tag("by", process)
                 .register(meters);
     }
 

@@ -1,10 +1,14 @@
 package io.minitable.vector.derive;
 
+import io.minitable.sql.text.ArrayTerms;
+import io.minitable.sql.text.Term;
+import io.minitable.sql.text.Terms;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Dictionary;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbered arrays, as the codes of their elements' texts. An array comes from the engine as one string, which is cached
@@ -39,6 +43,27 @@ final class ElementLists {
     /** The string for an expression that prints as a list. */
     static Scalar packed(Scalar array) {
         return new Scalar.Raw(PACKED, List.of(array), SqlType.TEXT);
+    }
+
+    /** The term of an expression that {@link #packed} made, or null for any other. */
+    static @Nullable Term term(Scalar expression, Terms terms) {
+        if (!(expression instanceof Scalar.Raw raw && raw.template().equals(PACKED))) {
+            return null;
+        }
+        Term array = terms.of(raw.arguments().getFirst());
+        return terms.strict(
+                out -> {
+                    out.clear();
+                    for (int at = array.start; at < array.end; at = ArrayTerms.next(array, at)) {
+                        if (!ArrayTerms.isNull(array, at)) {
+                            out.appendDigits(ArrayTerms.next(array, at) - ArrayTerms.textOf(at));
+                        }
+                        out.appendCharacter(':');
+                        out.append(array.bytes, ArrayTerms.textOf(at), ArrayTerms.next(array, at));
+                    }
+                    return true;
+                },
+                array);
     }
 
     int count() {

@@ -9,13 +9,11 @@ import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.EngineVector;
 import io.minitable.protocol.VectorExpression;
 import io.minitable.vector.block.BlockColumn;
-import io.minitable.vector.block.Bytes;
-import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Form;
-import io.minitable.vector.block.Nulls;
 import io.minitable.vector.scan.Unsupported;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,7 +25,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One query's calls to the engine. Several threads make them at once, and any thread may cancel them.
+ * Computes one query's expressions, in place or by calls to the engine. Several threads use it at once, and any thread may cancel it.
  *
  * <p>The engine fails a whole call for one value, so a call that fails is halved until that value is found. A query with
  * many such values is left to the engine, which meets only those that matter.
@@ -54,18 +52,21 @@ final class Evaluator {
     /** The classes of SQLSTATE that say nothing about a value: a lack of resources, a cancellation, a broken system. */
     private static final Set<String> NOT_OF_A_VALUE = Set.of("53", "57", "58");
 
+    /** Of the values that were computed. */
+    record Counts(Counter inPlace, Counter inEngine) {}
+
     private final EngineWorkers workers;
     private final LongResults longResults;
-    private final Counter evaluated;
+    private final Counts counts;
     private final long maxStringBytes;
     private final Set<WorkerSession> running = ConcurrentHashMap.newKeySet();
     private final AtomicInteger failedCalls = new AtomicInteger();
     private volatile @Nullable MinitableException cancelled;
 
-    Evaluator(EngineWorkers workers, LongResults longResults, Counter evaluated, long maxStringBytes) {
+    Evaluator(EngineWorkers workers, LongResults longResults, Counts counts, long maxStringBytes) {
         this.longResults = longResults;
         this.workers = workers;
-        this.evaluated = evaluated;
+        this.counts = counts;
         this.maxStringBytes = maxStringBytes;
     }
 
@@ -79,13 +80,39 @@ final class Evaluator {
         return longResults.new Making(this::throwIfCancelled);
     }
 
-    /** As the other {@code evaluate}, and tells the listener the size of each of the engine's replies. */
+    /** As the other {@code evaluate}, and tells the listener of the bytes of results as they come. */
     Outcomes evaluate(
+            Derivation derivation, List<BlockColumn> inputs, int[] rows, Dictionary strings, IntConsumer listener) {
+        if (!derivation.isInPlace) {
+            return inEngine(derivation, inputs, rows, strings, listener);
+        }
+        var outcomes = new Outcomes(rows.length, derivation.result, strings);
+        outcomes.onGrowth(bytes -> {
+            listener.accept(bytes);
+            requireShort(outcomes);
+        });
+        int[] declined = new InPlace(derivation, inputs, rows).run(outcomes, this::throwIfCancelled);
+        counts.inPlace.increment(rows.length - declined.length);
+        if (declined.length > 0) {
+            int[] theirRows =
+                    Arrays.stream(declined).map(position -> rows[position]).toArray();
+            outcomes.setAll(declined, inEngine(derivation, inputs, theirRows, strings, listener));
+        }
+        return outcomes;
+    }
+
+    private Outcomes inEngine(
             Derivation derivation, List<BlockColumn> inputs, int[] rows, Dictionary strings, IntConsumer listener) {
         var job = new Job(derivation, inputs, rows, strings, true);
         job.replyListener = listener;
         job.run(0, rows.length);
         return job.outcomes;
+    }
+
+    private void requireShort(Outcomes outcomes) {
+        if (outcomes.stringBytes() > maxStringBytes) {
+            throw new Unsupported("long results");
+        }
     }
 
     /** As {@link #evaluate}, but empty if any row fails. */
@@ -100,7 +127,6 @@ final class Evaluator {
 
     private final class Job {
         private final Derivation derivation;
-        private final List<BlockColumn> columns;
         private final List<InputVector> inputs;
         private final int[] rows;
         private final boolean findsFailures;
@@ -110,13 +136,12 @@ final class Evaluator {
 
         Job(Derivation derivation, List<BlockColumn> columns, int[] rows, Dictionary strings, boolean findsFailures) {
             this.derivation = derivation;
-            this.columns = columns;
             this.rows = rows;
             this.findsFailures = findsFailures;
             this.callRows = derivation.result.form() == Form.BYTES ? FIRST_STRING_ROWS : MAX_CALL_ROWS;
             this.outcomes = new Outcomes(rows.length, derivation.result, strings);
 
-            this.inputs = IntStream.range(0, derivation.isInPlace() ? 0 : columns.size())
+            this.inputs = IntStream.range(0, columns.size())
                     .mapToObj(i -> new InputVector(
                             derivation.inputs.get(i), columns.get(i), Math.min(rows.length, MAX_CALL_ROWS)))
                     .toList();
@@ -124,10 +149,6 @@ final class Evaluator {
 
         /** Returns whether every position in the range got its outcome. */
         boolean run(int from, int to) {
-            if (derivation.isInPlace()) {
-                runInPlace(texts());
-                return true;
-            }
             for (int start = from; start < to; ) {
                 int end = gather(start, Math.min(to, start + callRows));
                 try {
@@ -143,38 +164,10 @@ final class Evaluator {
                     }
                     findFailures(start, end, failure);
                 }
-                if (outcomes.stringBytes() > maxStringBytes) {
-                    throw new Unsupported("long results");
-                }
+                requireShort(outcomes);
                 start = end;
             }
             return true;
-        }
-
-        private void runInPlace(BytesColumn texts) {
-            derivation.like.ifPresent(
-                    pattern -> pattern.match(texts, rows, outcomes.words, Evaluator.this::throwIfCancelled));
-            derivation.asSplit().ifPresent(split -> split.cut(texts, rows, outcomes::setString));
-            BytesColumn.Reader cells = texts.reader();
-            for (int i = 0; derivation.isLength && i < rows.length; i++) {
-                if (!outcomes.nulls.get(i)) {
-                    cells.seek(rows[i]);
-                    outcomes.words[i] = characters(cells.bytes(), cells.offset(), cells.length());
-                }
-            }
-        }
-
-        /** The only input, whose NULLs give NULLs. */
-        private BytesColumn texts() {
-            Nulls nulls = columns.getFirst().nulls();
-            byte[] flags = new byte[rows.length];
-            nulls.flags(rows, 0, rows.length, flags);
-            for (int i = 0; i < rows.length; i++) {
-                if (flags[i] != 0) {
-                    outcomes.nulls.set(i);
-                }
-            }
-            return (BytesColumn) columns.getFirst();
         }
 
         private int gather(int from, int to) {
@@ -215,22 +208,8 @@ final class Evaluator {
         }
     }
 
-    /** The bytes of UTF-8 that do not continue a character. */
-    private static int characters(byte[] text, int offset, int length) {
-        int continuing = 0;
-        int at = offset;
-        for (; at + Long.BYTES <= offset + length; at += Long.BYTES) {
-            long eight = Bytes.longAt(text, at);
-            continuing += Long.bitCount(eight & ~(eight << 1) & 0x8080_8080_8080_8080L);
-        }
-        for (; at < offset + length; at++) {
-            continuing += (text[at] & 0xC0) == 0x80 ? 1 : 0;
-        }
-        return length - continuing;
-    }
-
     private EngineVector call(VectorExpression request) {
-        evaluated.increment(request.getRowCount());
+        counts.inEngine.increment(request.getRowCount());
         try (WorkerSession session = workers.session()) {
             running.add(session);
             try {

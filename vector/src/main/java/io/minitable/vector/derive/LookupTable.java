@@ -209,7 +209,7 @@ final class LookupTable {
                         wanted += take(index[i], entries) ? 1 : 0;
                     }
                 }
-                if (wanted > 0) {
+                if (wanted > 0 && !derivation.isInPlace) {
                     addGuesses(entries, Math.max(MIN_GUESSES, GUESSES_A_WANTED_ENTRY * wanted), inputs);
                 }
                 if (wanted > 0 || !lacksAny) {

@@ -12,9 +12,12 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /** What an expression gave for each of a list of inputs: a word, NULL or a failure. */
 final class Outcomes {
+    private static final int BYTES_TO_TELL = 64 << 10;
+
     final long[] words;
 
     /** The failures are among them. */
@@ -24,21 +27,39 @@ final class Outcomes {
 
     private final Carrier carrier;
     private final Dictionary strings;
-    private int lastCode = -1;
+    private final RecentStrings recent;
+    private IntConsumer growthListener = _ -> {};
+    private int untoldBytes;
 
     /** Strings are added to the dictionary. */
     Outcomes(int count, Carrier carrier, Dictionary strings) {
         this.words = new long[count];
         this.carrier = carrier;
         this.strings = strings;
+        this.recent = new RecentStrings(strings, carrier.form() == Form.BYTES ? count : 0);
     }
 
-    /** Texts in order of key often have the same part as the one before, which then needs no look-up. */
+    /** The listener is told, now and then, of the bytes that {@link #setString} was given. */
+    void onGrowth(IntConsumer listener) {
+        growthListener = listener;
+    }
+
     void setString(int position, byte[] source, int offset, int length) {
-        if (lastCode < 0 || !strings.has(lastCode, source, offset, length)) {
-            lastCode = strings.add(source, offset, length);
+        words[position] = recent.codeOf(source, offset, length);
+        untoldBytes += length;
+        if (untoldBytes >= BYTES_TO_TELL) {
+            growthListener.accept(untoldBytes);
+            untoldBytes = 0;
         }
-        words[position] = lastCode;
+    }
+
+    /** Takes those of some positions from others, which have the same dictionary. */
+    void setAll(int[] positions, Outcomes theirs) {
+        for (int i = 0; i < positions.length; i++) {
+            words[positions[i]] = theirs.words[i];
+            nulls.set(positions[i], theirs.nulls.get(i));
+        }
+        theirs.failures.forEach((i, failure) -> failures.put(positions[i], failure));
     }
 
     int stringBytes() {

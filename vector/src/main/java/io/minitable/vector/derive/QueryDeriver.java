@@ -88,13 +88,15 @@ public final class QueryDeriver implements Deriver, QuerySession {
 
     /** The inputs are the derivation's variables at the source's rows. */
     Computed compute(Derivation derivation, List<BlockColumn> inputs, DerivedSource source, long[] wanted) {
-        if (derivation.ofSplit != null && inputs.getFirst() instanceof PlainColumn) {
-            Derivation split = derivationOf(derivation.split.orElseThrow().call);
-            return compute(
-                    derivation.ofSplit,
-                    List.of(compute(split, inputs, source, wanted).values()),
-                    source,
-                    wanted);
+        Derivation rest = derivation.ofExtracts;
+        if (rest != null && inputs.stream().anyMatch(PlainColumn.class::isInstance)) {
+            Extracts extracts = derivation.extracts.orElseThrow();
+            List<Computed> parts = rest.variables.stream()
+                    .map(variable -> source.column(extracts.meaningOf(variable), wanted))
+                    .toList();
+            if (parts.stream().allMatch(part -> part.failures() == null)) {
+                return compute(rest, parts.stream().map(Computed::values).toList(), source, wanted);
+            }
         }
         return lookUp(derivation, inputs, source, wanted).orElseGet(() -> byRow(derivation, inputs, source, wanted));
     }

@@ -218,7 +218,7 @@ class DerivedColumnsTest {
             twins.assertAgree("upper", upper, _ -> true);
         }
         var hosts = (CodedColumn) twins.shard.view().slices().getFirst().block().column(Pages.HOST);
-        assertThat(twins.evaluated()).isEqualTo(hosts.dictionary().size() + 1);
+        assertThat(twins.computedInPlace()).isEqualTo(hosts.dictionary().size() + 1);
     }
 
     @ParameterizedTest

@@ -74,7 +74,13 @@ final class Twins implements AutoCloseable {
 
     /** How many values the engine has been given. */
     long evaluated() {
-        return (long) meters.counter("minitable.sample.derived.values").count();
+        return (long) meters.counter("minitable.sample.derived.values", "by", "worker")
+                .count();
+    }
+
+    long computedInPlace() {
+        return (long) meters.counter("minitable.sample.derived.values", "by", "server")
+                .count();
     }
 
     long cachedBytes() {
