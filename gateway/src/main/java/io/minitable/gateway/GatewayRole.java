@@ -13,6 +13,7 @@ import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.GatewayMeters;
 import io.minitable.gateway.statement.KeyLocks;
 import io.minitable.gateway.statement.OpenSessions;
+import io.minitable.gateway.statement.SendWindows;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SlowStatements;
 import io.minitable.gateway.statement.SpoolSpace;
@@ -61,6 +62,7 @@ public final class GatewayRole implements Role {
                         settings.bytes("gateway.write_spool_disk", 16L << 30),
                         environment.meters()),
                 environment.memory(),
+                new SendWindows(System::nanoTime),
                 new KeyLocks(),
                 open,
                 new SlowStatements(environment, open, gateways),

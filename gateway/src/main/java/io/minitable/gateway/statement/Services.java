@@ -20,6 +20,7 @@ public record Services(
         Backups backups,
         SpoolSpace spools,
         MemoryAccount memory,
+        SendWindows sendWindows,
         KeyLocks keyLocks,
         OpenSessions sessions,
         SlowStatements slowStatements,

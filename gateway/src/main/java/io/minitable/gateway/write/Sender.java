@@ -7,6 +7,7 @@ import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.SendWindows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
@@ -54,18 +55,32 @@ final class Sender {
         this.onWritten = onWritten;
     }
 
-    /** Sends all the changes, and returns the number of rows written. It waits for memory before the first, and not after. */
+    /** Sends all the changes, and returns the number of rows written. It waits for its turn and for memory before the first, and not after. */
     long sendAll(Spool changes) {
+        long bytes = changes.heapBytes(BATCHES_IN_FLIGHT);
+        if (Use.CHANGES.isSmall(bytes) || context.isInBlock()) {
+            return sendAll(changes, () -> {});
+        }
+        try (SendWindows.Place place = context.services().sendWindows().request(table.id(), bytes)) {
+            place.await(context.cancellation());
+            long batchBytes = changes.heapBytes(1);
+            return sendAll(changes, () -> place.wrote(batchBytes));
+        }
+    }
+
+    private long sendAll(Spool changes, Runnable afterBatch) {
         try (Claim claim = context.services().memory().claim(Use.CHANGES)) {
             context.cancellation().obtain(claim, changes.heapBytes(BATCHES_IN_FLIGHT));
             for (List<Change> batch = changes.takeBatch(); !batch.isEmpty(); batch = changes.takeBatch()) {
                 flights.add(launch(batch));
                 if (flights.size() == BATCHES_IN_FLIGHT) {
                     settle(flights.remove());
+                    afterBatch.run();
                 }
             }
             while (!flights.isEmpty()) {
                 settle(flights.remove());
+                afterBatch.run();
             }
             return written;
         } catch (RuntimeException failure) {

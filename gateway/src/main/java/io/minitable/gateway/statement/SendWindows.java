@@ -1,0 +1,130 @@
+package io.minitable.gateway.statement;
+
+import io.minitable.core.SqlState;
+import io.minitable.query.fetch.Cancellation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/**
+ * Admits large writes to a table as fast as it takes them. A statement that has begun to write must be finished, so it should not
+ * begin behind minutes of others' rows. It waits here instead, in order, where it can still be refused or cancelled with nothing
+ * written. Any thread may call.
+ *
+ * <p>A table's <em>window</em> is what it has written in the last few seconds. A statement begins once those that are sending hold less.
+ */
+public final class SendWindows {
+    private static final long LEAST_WINDOW_BYTES = 32 << 20;
+    private static final long HALF_LIFE_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** A statement that gets no answer for this long may be waiting for a tablet that is down. It leaves its room to others. */
+    private static final long STUCK_NANOS = Duration.ofSeconds(15).toNanos();
+
+    private static final Duration WAIT_LIMIT = Duration.ofSeconds(90);
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    private final LongSupplier nanoTime;
+
+    /** Of the tables that have statements waiting or sending. */
+    private final Map<Long, Window> windows = new HashMap<>();
+
+    private static final class Window {
+        private final SequencedSet<Place> waiting = new LinkedHashSet<>();
+        private final Set<Place> sending = new HashSet<>();
+        private double writtenBytes;
+        private long decayedNanos;
+
+        Window(long nowNanos) {
+            this.decayedNanos = nowNanos;
+        }
+    }
+
+    public SendWindows(LongSupplier nanoTime) {
+        this.nanoTime = nanoTime;
+    }
+
+    /** Asks for the place of a statement that will have so many bytes under way at a time. It must be closed. */
+    public synchronized Place request(long tableId, long bytes) {
+        var place = new Place(tableId, windows.computeIfAbsent(tableId, _ -> new Window(nanoTime.getAsLong())), bytes);
+        place.window.waiting.add(place);
+        admit(place.window);
+        return place;
+    }
+
+    private synchronized void admit(Window window) {
+        long now = nanoTime.getAsLong();
+        window.writtenBytes *= Math.pow(0.5, (double) (now - window.decayedNanos) / HALF_LIFE_NANOS);
+        window.decayedNanos = now;
+        long heldBytes = window.sending.stream()
+                .filter(place -> now - place.heardNanos < STUCK_NANOS)
+                .mapToLong(place -> place.bytes)
+                .sum();
+        while (!window.waiting.isEmpty() && heldBytes < Math.max(LEAST_WINDOW_BYTES, (long) window.writtenBytes)) {
+            Place next = window.waiting.removeFirst();
+            window.sending.add(next);
+            heldBytes += next.bytes;
+            next.heardNanos = now;
+            next.begun.complete(true);
+        }
+    }
+
+    public final class Place implements AutoCloseable {
+        private final long tableId;
+        private final Window window;
+        private final long bytes;
+        private final CompletableFuture<Boolean> begun = new CompletableFuture<>();
+        private long heardNanos;
+
+        private Place(long tableId, Window window, long bytes) {
+            this.tableId = tableId;
+            this.window = window;
+            this.bytes = bytes;
+        }
+
+        boolean hasBegun() {
+            return begun.isDone();
+        }
+
+        /** Blocks until the statement may begin. Fails with 53000 if that takes too long. */
+        public void await(Cancellation cancellation) {
+            long startNanos = nanoTime.getAsLong();
+            while (!hasBegun() && !cancellation.awaitAny(List.of(begun), CHECK_INTERVAL)) {
+                if (nanoTime.getAsLong() - startNanos > WAIT_LIMIT.toNanos()) {
+                    throw SqlState.OVERLOADED.error(
+                            "the table is taking writes too slowly: this statement has waited %d s for others to finish"
+                                    .formatted(WAIT_LIMIT.toSeconds()),
+                            "Try again later, or write from fewer sessions.");
+                }
+                admit(window);
+            }
+        }
+
+        /** Notes that the tablets have answered for so many bytes. */
+        public void wrote(long moreBytes) {
+            synchronized (SendWindows.this) {
+                heardNanos = nanoTime.getAsLong();
+                window.writtenBytes += (double) moreBytes;
+                admit(window);
+            }
+        }
+
+        @Override
+        public void close() {
+            synchronized (SendWindows.this) {
+                window.waiting.remove(this);
+                window.sending.remove(this);
+                admit(window);
+                if (window.sending.isEmpty()) {
+                    windows.remove(tableId, window);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.minitable.gateway.statement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SendWindowsTest {
+    private static final long MEGABYTE = 1 << 20;
+
+    private long nanos;
+    private final SendWindows windows = new SendWindows(() -> nanos);
+    private final List<SendWindows.Place> crowd =
+            Stream.generate(() -> windows.request(1, MEGABYTE)).limit(400).toList();
+
+    private long begun() {
+        return crowd.stream().takeWhile(SendWindows.Place::hasBegun).count();
+    }
+
+    @Test
+    void aSlowTableTakesItsCrowdInOrderAFewAtATimeAndHoldsUpNoOther() {
+        for (int ended = 0; ended < 10; ended++) {
+            assertThat(begun()).isEqualTo(32 + ended);
+            nanos += Duration.ofSeconds(1).toNanos();
+            crowd.get(ended).wrote(MEGABYTE);
+            crowd.get(ended).close();
+        }
+
+        assertThat(windows.request(2, MEGABYTE).hasBegun()).isTrue();
+    }
+
+    @Test
+    void aFastTableSoonTakesAll() {
+        crowd.forEach(place -> place.wrote(MEGABYTE));
+
+        assertThat(begun()).isEqualTo(400);
+    }
+
+    @Test
+    void statementsThatGetNoAnswerLeaveTheirRoom() {
+        nanos += Duration.ofSeconds(20).toNanos();
+        crowd.getLast().close();
+
+        assertThat(begun()).isEqualTo(64);
+    }
+}
