@@ -160,10 +160,41 @@ class PinTest {
         long beforeMany = hold(4).getAt();
         cluster.write(puts(0, 200, "b"));
         assertThat(fix(4, beforeMany).hasTablet()).isTrue();
+    }
 
-        long beforeSplit = hold(3).getAt();
+    @Test
+    void bothHalvesOfASplitGoOnWithAnOpenPin() {
+        cluster.write(puts(0, 20, "a"));
+        hold(1);
+        cluster.write(List.of(put(1, "b"), delete(2), put(11, "b"), delete(12)));
         cluster.split(10, 2);
-        assertThat(fix(3, beforeSplit).hasTablet()).isFalse();
+        long timestamp = Math.max(
+                cluster.write(List.of(put(3, "c"))).getLast(),
+                cluster.write(List.of(put(13, "c"), delete(14))).getLast());
+        List<String> left = cluster.leader(0).rowsAround(0);
+        List<String> right = cluster.leader(10).rowsAround(10);
+
+        assertThat(fix(1, timestamp).getTablet().getKeys().getEnd()).isEqualTo(key(10).toByteString());
+        cluster.call(
+                cluster.leader(10),
+                TabletMethods.PIN,
+                PinRequest.newBuilder()
+                        .setTableId(TABLE)
+                        .setTabletId(2)
+                        .setKey(key(10).toByteString())
+                        .setStep(PinStep.newBuilder().setPinId(1).setFixAt(timestamp))
+                        .build());
+        cluster.write(puts(0, 10, "d"));
+        cluster.write(puts(10, 20, "d"));
+
+        for (Server server : replicas) {
+            cluster.awaitSameRows(0, server);
+            cluster.awaitSameRows(10, server);
+            assertThat(rows(server, ref(1, timestamp))).hasSize(9).isEqualTo(left);
+            assertThat(rows(server, ref(1, timestamp).toBuilder().setTabletId(2).build()))
+                    .hasSize(8)
+                    .isEqualTo(right);
+        }
     }
 
     @Test

@@ -31,6 +31,17 @@ public final class PinnedTablet {
         return pin;
     }
 
+    /** The address that is tried first. */
+    String server() {
+        return servers.get(preferred);
+    }
+
+    /** Has another replica tried first from now on, if this server was. */
+    void passOver(String server) {
+        int first = preferred;
+        preferred = servers.get(first).equals(server) ? (first + 1) % servers.size() : first;
+    }
+
     /** Makes the attempt with one server's address after another. Fails with 40001 if none has the pin any more. */
     public <T> T read(Cancellation cancellation, Function<String, T> attempt) {
         int first = preferred;

@@ -42,11 +42,9 @@ final class Pinning {
 
     private record Target(Table table, Key key) {}
 
-    private record Held(Table table, PinResponse answer) {
-        Target target() {
-            return new Target(table, Key.from(answer.getTablet().getKeys().getStart()));
-        }
-    }
+    private record Held(Table table, PinResponse answer) {}
+
+    private record Unfixed(Table table, KeyRange range) {}
 
     Pinning(Leases.Lease lease, Cancellation cancellation) {
         this.lease = lease;
@@ -138,19 +136,36 @@ final class Pinning {
         }
     }
 
+    /** A tablet that has split meanwhile answers for its left half. Its child holds the rest, and is fixed in a further round. */
     private boolean fix(long timestamp) {
-        List<Held> tablets = List.copyOf(held.values());
-        List<PinResponse> answers = commit(
-                tablets.stream().map(Held::target).toList(),
-                PinStep.newBuilder().setFixAt(timestamp));
-        for (int i = 0; i < answers.size(); i++) {
-            TabletRoute before = tablets.get(i).answer().getTablet();
-            TabletRoute after = answers.get(i).getTablet();
-            if (after.getTabletId() != before.getTabletId() || !after.getKeys().equals(before.getKeys())) {
-                return false;
+        List<Unfixed> left = held.values().stream()
+                .map(tablet -> new Unfixed(
+                        tablet.table(),
+                        Messages.range(tablet.answer().getTablet().getKeys())))
+                .toList();
+        held.clear();
+        while (!left.isEmpty()) {
+            List<PinResponse> answers = commit(
+                    left.stream()
+                            .map(keys -> new Target(keys.table, keys.range.start()))
+                            .toList(),
+                    PinStep.newBuilder().setFixAt(timestamp));
+            List<Unfixed> rest = new ArrayList<>();
+            for (int i = 0; i < answers.size(); i++) {
+                Unfixed asked = left.get(i);
+                TabletRoute tablet = answers.get(i).getTablet();
+                KeyRange fixed = Messages.range(tablet.getKeys());
+                // After a merge, the answer can be a neighbour's for its own keys.
+                if (!answers.get(i).hasTablet() || !fixed.contains(asked.range.start())) {
+                    return false;
+                }
+                lease.add(tablet);
+                held.put(tablet.getTabletId(), new Held(asked.table, answers.get(i)));
+                if (!fixed.encloses(asked.range)) {
+                    rest.add(new Unfixed(asked.table, new KeyRange(fixed.end(), asked.range.end())));
+                }
             }
-            lease.add(after);
-            held.put(after.getTabletId(), new Held(tablets.get(i).table(), answers.get(i)));
+            left = rest;
         }
         return true;
     }

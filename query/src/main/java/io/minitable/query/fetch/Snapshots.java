@@ -34,7 +34,7 @@ public final class Snapshots {
         this.leases = new Leases(environment);
         this.lifetime = lifetime;
         this.retries = Counter.builder("minitable.gateway.snapshot.retries")
-                .description("Snapshots of the source begun again, as when a tablet split meanwhile")
+                .description("Snapshots of the source begun again, as when tablets merged meanwhile")
                 .register(environment.meters());
     }
 

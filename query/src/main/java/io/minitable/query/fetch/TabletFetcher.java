@@ -7,21 +7,36 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.engine.query.PageSource;
 import io.minitable.protocol.TabletQueryRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.plan.Read;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Runs a partial query on tablets. */
 final class TabletFetcher {
+    private static final int MAX_PIECES_A_REQUEST = 1_024;
+
+    /** The pages of all servers can arrive at once, so together they get about this size. */
+    private static final int ALL_PAGES_BYTES = 16 << 20;
+
+    private static final int LEAST_PAGE_BYTES = 16 << 10;
+
+    /** For those of a server that has failed. */
     private static final int MAX_TABLETS_AT_ONCE = 16;
+
     private static final int LISTED_TABLETS_AT_ONCE = 4;
 
     private final Liveness servers;
@@ -58,7 +73,7 @@ final class TabletFetcher {
             if (!Messages.range(query.await(cancellation).getKeys()).equals(keys)) {
                 return Optional.empty();
             }
-            Spools.Spool rows = collect(read, query, keys, trace, cancellation);
+            Spools.Spool rows = collect(read, query, keys::toString, trace, cancellation);
             if (pieces.size() == 1 || rows.rowCount() >= read.enough().rows()) {
                 return Optional.of(rows);
             }
@@ -73,7 +88,7 @@ final class TabletFetcher {
         }
     }
 
-    /** Starts the query on a snapshot. Tablets are read a little ahead, so a reader that stops early spares the others. */
+    /** Starts the query on a snapshot. An aggregate or a top list runs on all servers at once. A listing reads a few tablets ahead, so a reader that stops early spares the others. */
     Feed fetch(
             Read.Partial read,
             List<Snapshot.Piece> inKeyOrder,
@@ -83,6 +98,10 @@ final class TabletFetcher {
         boolean mayStopEarly = mayStopEarly(read);
         if (!mayStopEarly) {
             guard.check(read.table(), pieces.size() - read.ranges().size() + 1, options.allowLargeScans());
+        }
+        boolean isReduced = read.fragment().aggregated() || read.fragment().top() != null;
+        if (isReduced && !mayStopEarly) {
+            return fromAllServers(read, pieces, options.trace(), cancellation);
         }
         var rowCounts = new AtomicLongArray(pieces.size());
         List<Function<Cancellation, Feed>> parts = IntStream.range(0, pieces.size())
@@ -101,10 +120,53 @@ final class TabletFetcher {
                     return rows;
                 })
                 .toList();
-        int width = read.fragment().aggregated() || read.fragment().top() != null
-                ? MAX_TABLETS_AT_ONCE
-                : LISTED_TABLETS_AT_ONCE;
+        int width = isReduced ? MAX_TABLETS_AT_ONCE : LISTED_TABLETS_AT_ONCE;
         return new FanOut(parts, mayStopEarly ? 1 : width, width, cancellation);
+    }
+
+    private Feed fromAllServers(
+            Read.Partial read, List<Snapshot.Piece> pieces, Trace trace, Cancellation cancellation) {
+        Map<String, List<Snapshot.Piece>> byServer = pieces.stream()
+                .collect(Collectors.groupingBy(
+                        piece -> piece.tablet().server(), LinkedHashMap::new, Collectors.toList()));
+        int pageBytes = Math.max(LEAST_PAGE_BYTES, ALL_PAGES_BYTES / byServer.size());
+        List<Function<Cancellation, Feed>> requests = new ArrayList<>();
+        for (int from = 0; from < pieces.size(); from += MAX_PIECES_A_REQUEST) {
+            for (var server : byServer.entrySet()) {
+                int count = server.getValue().size();
+                if (from < count) {
+                    List<Snapshot.Piece> share =
+                            server.getValue().subList(from, Math.min(count, from + MAX_PIECES_A_REQUEST));
+                    requests.add(stop -> fromServer(read, share, server.getKey(), pageBytes, trace, stop));
+                }
+            }
+        }
+        return new FanOut(requests, byServer.size(), byServer.size(), cancellation);
+    }
+
+    /** If the server fails, each of its pieces is read from whichever replica can answer. */
+    private Feed fromServer(
+            Read.Partial read,
+            List<Snapshot.Piece> pieces,
+            String server,
+            int pageBytes,
+            Trace trace,
+            Cancellation cancellation) {
+        try {
+            return ask(read, pieces, server, pageBytes, trace, cancellation);
+        } catch (MinitableException failure) {
+            if (!PinnedTablet.isWorthAnother(failure)) {
+                throw failure;
+            }
+            pieces.forEach(piece -> piece.tablet().passOver(server));
+            return new FanOut(
+                    pieces.stream()
+                            .<Function<Cancellation, Feed>>map(piece -> stop -> fetch(read, piece, trace, stop))
+                            .toList(),
+                    MAX_TABLETS_AT_ONCE,
+                    MAX_TABLETS_AT_ONCE,
+                    cancellation);
+        }
     }
 
     private static boolean mayStopEarly(Read.Partial read) {
@@ -116,28 +178,48 @@ final class TabletFetcher {
     }
 
     private Spools.Spool fetch(Read.Partial read, Snapshot.Piece piece, Trace trace, Cancellation cancellation) {
+        return piece.tablet()
+                .read(
+                        cancellation,
+                        server -> ask(read, List.of(piece), server, PageSource.PAGE_BYTES, trace, cancellation));
+    }
+
+    private Spools.Spool ask(
+            Read.Partial read,
+            List<Snapshot.Piece> pieces,
+            String server,
+            int pageBytes,
+            Trace trace,
+            Cancellation cancellation) {
+        Snapshot.Piece first = pieces.getFirst();
         TabletQueryRequest.Builder request =
-                request(read, piece.keys()).setPin(piece.tablet().pin());
-        return piece.tablet().read(cancellation, server -> {
-            try (RemoteQuery query = start(request, server)) {
-                KeyRange answered = Messages.range(query.await(cancellation).getKeys());
-                if (!answered.equals(piece.keys())) {
-                    throw SqlState.INTERNAL_ERROR.error(
-                            server + " answered for the keys " + answered + " instead of " + piece.keys());
-                }
-                return collect(read, query, piece.keys(), trace, cancellation);
-            } catch (MinitableException failure) {
-                retries.increment(PinnedTablet.isWorthAnother(failure) ? 1 : 0);
-                throw failure;
+                request(read, first.keys()).setPin(first.tablet().pin()).setPageBytes(pageBytes);
+        for (Snapshot.Piece piece : pieces.subList(1, pieces.size())) {
+            request.addMoreBuilder().setPin(piece.tablet().pin()).setKeys(Messages.of(piece.keys()));
+        }
+        try (RemoteQuery query = start(request, server)) {
+            KeyRange answered = Messages.range(query.await(cancellation).getKeys());
+            if (!answered.equals(first.keys())) {
+                throw SqlState.INTERNAL_ERROR.error(
+                        server + " answered for the keys " + answered + " instead of " + first.keys());
             }
-        });
+            return collect(
+                    read,
+                    query,
+                    () -> first.keys() + (pieces.size() == 1 ? "" : " and " + (pieces.size() - 1) + " more"),
+                    trace,
+                    cancellation);
+        } catch (MinitableException failure) {
+            retries.increment(PinnedTablet.isWorthAnother(failure) ? 1 : 0);
+            throw failure;
+        }
     }
 
     private Spools.Spool collect(
-            Read.Partial read, RemoteQuery query, KeyRange keys, Trace trace, Cancellation cancellation) {
+            Read.Partial read, RemoteQuery query, Supplier<String> keys, Trace trace, Cancellation cancellation) {
         boolean anyWillDo = read.enough().which() == Read.Enough.Which.ANY;
         Spools.Spool rows = query.collect(spools, anyWillDo ? read.enough().rows() : Long.MAX_VALUE, cancellation);
-        return query.traced(trace, read, () -> "the tablet of " + keys, rows);
+        return query.traced(trace, read, () -> "the tablet of " + keys.get(), rows);
     }
 
     private static TabletQueryRequest.Builder request(Read.Partial read, KeyRange keys) {

@@ -19,8 +19,10 @@ public final class Pin {
     private final long id;
     private final FrozenTablet base;
     private final List<Change> kept = new ArrayList<>();
-    /** The registry, and each view that is being read. */
-    private final AtomicInteger users = new AtomicInteger(1);
+    /** Of the base: each pin that shares it since a split, and each view that is being read. */
+    private final AtomicInteger users;
+
+    private KeyRange range;
 
     private @Nullable NavigableMap<Key, Change> overlay;
     private long at;
@@ -30,6 +32,13 @@ public final class Pin {
     private long completeTo = Long.MAX_VALUE;
 
     Pin(long id, FrozenTablet base) {
+        this(id, base, base.range(), new AtomicInteger());
+    }
+
+    private Pin(long id, FrozenTablet base, KeyRange range, AtomicInteger users) {
+        this.range = range;
+        this.users = users;
+        users.incrementAndGet();
         this.id = id;
         this.base = base;
         this.at = base.at();
@@ -41,7 +50,7 @@ public final class Pin {
     }
 
     public KeyRange range() {
-        return base.range();
+        return range;
     }
 
     /** Its timestamp once it is fixed, and until then the tablet's time when it was held. */
@@ -83,6 +92,18 @@ public final class Pin {
         completeTo = Math.min(completeTo, entry.changesCompleteTo());
     }
 
+    /** Leaves this open pin with the left half of its keys, and gives one for the right. Their bytes add up to what it had. */
+    Pin split(KeyRange left, KeyRange right) {
+        var child = new Pin(id, base, right, users);
+        kept.stream().filter(change -> right.contains(change.key())).forEach(child.kept::add);
+        kept.removeIf(change -> right.contains(change.key()));
+        child.completeTo = completeTo;
+        child.bytes = child.kept.stream().mapToLong(Pin::sizeOf).sum();
+        bytes -= child.bytes;
+        range = left;
+        return child;
+    }
+
     void fix(long timestamp) {
         NavigableMap<Key, Change> latest = new TreeMap<>();
         kept.stream().filter(change -> change.timestamp() <= timestamp).forEach(each -> latest.put(each.key(), each));
@@ -106,7 +127,7 @@ public final class Pin {
             return null;
         }
         users.incrementAndGet();
-        return new PinnedView(base, overlay, at, this::release);
+        return new PinnedView(base, range, overlay, at, this::release);
     }
 
     void release() {

@@ -19,14 +19,16 @@ import org.jspecify.annotations.Nullable;
 /** One reader's view of a pin: the rows of an earlier view, under the last change to each key since. */
 final class PinnedView implements TabletView {
     private final TabletView base;
+    private final KeyRange range;
     private final NavigableMap<Key, Change> overlay;
     private final long at;
     private final Runnable whenClosed;
     private final List<RowCursor> cursors = new ArrayList<>();
     private boolean isClosed;
 
-    PinnedView(TabletView base, NavigableMap<Key, Change> overlay, long at, Runnable whenClosed) {
+    PinnedView(TabletView base, KeyRange range, NavigableMap<Key, Change> overlay, long at, Runnable whenClosed) {
         this.base = base;
+        this.range = range;
         this.overlay = overlay;
         this.at = at;
         this.whenClosed = whenClosed;
@@ -39,7 +41,7 @@ final class PinnedView implements TabletView {
 
     @Override
     public KeyRange range() {
-        return base.range();
+        return range;
     }
 
     @Override

@@ -60,16 +60,22 @@ public final class Pins {
      * @param isCurrent false while the replica replays old entries, whose readers are gone
      */
     public void follow(Tablet tablet, TabletCommand command, Tablet.Applied applied, boolean isCurrent) {
-        if (Tablet.reshapes(command)) {
+        if (Tablet.reshapes(command) && !command.hasSplit()) {
             dropOpen(tablet.id());
         }
         if (tablet.record().getFrozen()) {
             return;
         }
+        Tablet child = applied.child();
         for (Pin pin : openOf(tablet.id())) {
             long before = pin.bytes();
             pin.keep(applied, maxBytes - bytes);
             bytes += pin.bytes() - before;
+            if (child != null && (isFull() || find(pin.id(), child.id()) != null)) {
+                drop(pin.id(), tablet.id());
+            } else if (child != null) {
+                open(pin.split(tablet.range(), child.range()), child.id());
+            }
         }
         for (PinStep step : command.getPinStepsList()) {
             if (step.hasFixAt()) {
@@ -84,13 +90,16 @@ public final class Pins {
         if (isFull() || releasedIds.contains(pinId) || find(pinId, tablet.id()) != null) {
             return false;
         }
-        Pin pin = new Pin(pinId, tablet.freeze());
-        Lease lease = leases.computeIfAbsent(pinId, _ -> new Lease());
-        lease.renewedNanos = loop.nanoTime();
-        lease.byTablet.put(tablet.id(), pin);
-        openByTablet.computeIfAbsent(tablet.id(), _ -> new ArrayList<>()).add(pin);
-        count++;
+        open(new Pin(pinId, tablet.freeze()), tablet.id());
         return true;
+    }
+
+    private void open(Pin pin, long tabletId) {
+        Lease lease = leases.computeIfAbsent(pin.id(), _ -> new Lease());
+        lease.renewedNanos = loop.nanoTime();
+        lease.byTablet.put(tabletId, pin);
+        openByTablet.computeIfAbsent(tabletId, _ -> new ArrayList<>()).add(pin);
+        count++;
     }
 
     private void fix(long pinId, long tabletId, long timestamp) {

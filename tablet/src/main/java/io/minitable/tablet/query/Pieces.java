@@ -8,14 +8,16 @@ import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.state.Rows;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a range of a tablet into pieces of about equal size, for threads to share. The cuts come from the smallest stratum, so
+ * Cuts ranges of tablets into pieces of about equal size, for threads to share. The cuts come from the smallest stratum, so
  * little is read to find them. They only divide the work: every key is in one piece wherever they fall.
  *
  * <p>That stratum has a 64th of most tables, but all of one that was filled from a 1% sample. So the pieces that have been
@@ -30,25 +32,33 @@ final class Pieces {
     /** What crosses to the worker in one message. */
     private static final int BATCH_BYTES = 256 << 10;
 
-    private final TabletView view;
     private final RowLayout layout;
-    private final RowCursor sample;
-    private @Nullable KeyRange uncut;
+    private final Deque<Range> uncut;
+
+    /** Over the first of those, once it has been begun. */
+    private @Nullable RowCursor sample;
+
     private double weight = Rows.ROWS_FOR_ONE_IN_SMALLEST;
 
     // Of the pieces that threads have read to their ends. Guarded by this.
     private long finishedBytes;
     private long finishedSampleBytes;
 
-    Pieces(TabletView view, KeyRange keys, RowLayout layout) {
-        this.view = view;
+    /** Keys that lie in one view. */
+    record Range(TabletView view, KeyRange keys) {
+        /** Those of the keys that the view has. */
+        static Range within(TabletView view, KeyRange keys) {
+            return new Range(view, keys.intersection(view.range()).orElseThrow());
+        }
+    }
+
+    Pieces(List<Range> ranges, RowLayout layout) {
         this.layout = layout;
-        this.sample = view.rows(keys, Rows.SMALLEST_STRATUM);
-        this.uncut = keys;
+        this.uncut = new ArrayDeque<>(ranges);
     }
 
     boolean isUsedUp() {
-        return uncut == null;
+        return uncut.isEmpty();
     }
 
     /** The next pieces, in key order, until they have about this many bytes. */
@@ -58,17 +68,24 @@ final class Pieces {
         weight = Math.max(weight / 4, bytesForOneSampled());
         long takenSampleBytes = 0;
         long sampleBytes = 0;
-        while (uncut != null && weight * takenSampleBytes < wantedBytes) {
+        while (!uncut.isEmpty() && weight * takenSampleBytes < wantedBytes) {
+            Range range = uncut.element();
+            if (sample == null) {
+                sample = range.view.rows(range.keys, Rows.SMALLEST_STRATUM);
+            }
             StoredRow row = sample.next();
             if (row == null) {
-                pieces.add(piece(uncut, sampleBytes));
-                uncut = null;
-                break;
+                sample.close();
+                sample = null;
+                pieces.add(piece(uncut.remove(), sampleBytes));
+                takenSampleBytes += sampleBytes;
+                sampleBytes = 0;
+                continue;
             }
             if (weight * sampleBytes >= PIECE_BYTES) {
-                List<KeyRange> halves = uncut.splitAt(row.key());
-                pieces.add(piece(halves.getFirst(), sampleBytes));
-                uncut = halves.getLast();
+                List<KeyRange> halves = uncut.remove().keys.splitAt(row.key());
+                pieces.add(piece(new Range(range.view, halves.getFirst()), sampleBytes));
+                uncut.addFirst(new Range(range.view, halves.getLast()));
                 takenSampleBytes += sampleBytes;
                 sampleBytes = 0;
             }
@@ -90,9 +107,9 @@ final class Pieces {
         finishedSampleBytes += sampleBytes;
     }
 
-    private Supplier<Iterator<RowBatch>> piece(KeyRange keys, long sampleBytes) {
+    private Supplier<Iterator<RowBatch>> piece(Range range, long sampleBytes) {
         return () -> new Iterator<>() {
-            private final RowCursor rows = view.rows(keys, HashBand.ALL);
+            private final RowCursor rows = range.view.rows(range.keys, HashBand.ALL);
             private boolean more = true;
             private long readBytes;
 

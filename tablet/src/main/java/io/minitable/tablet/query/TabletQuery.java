@@ -1,6 +1,5 @@
 package io.minitable.tablet.query;
 
-import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.RowLayout;
 import io.minitable.engine.RowScan;
@@ -13,19 +12,19 @@ import io.minitable.rpc.Messages;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.FragmentSql;
 import io.minitable.sql.fragment.Fragments;
-import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.storage.StoreException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One partial query on one tablet. It answers for a chunk of rows, which DuckDB's threads read in pieces, and repeats. */
+/** One partial query on some tablets. It answers for a chunk of rows, which DuckDB's threads read in pieces, and repeats. */
 final class TabletQuery implements PageSource<WorkerSession> {
     /** Bounds the groups that a query holds at once. */
     private static final long MAX_CHUNK_BYTES = 32L << 20;
 
     private final PartialQuery query;
     private final TableSchema schema;
-    private final KeyRange keys;
-    private final TabletView view;
+    private final List<Pieces.Range> ranges;
+    private final int pageBytes;
     private @Nullable Scan scan;
     private boolean chunkHasMore;
     private long chunkBytes;
@@ -33,11 +32,12 @@ final class TabletQuery implements PageSource<WorkerSession> {
     /** What is made for the first page, which is not on the loop. */
     private record Scan(Fragment fragment, RowLayout layout, Pieces pieces) {}
 
-    TabletQuery(PartialQuery query, TableSchema schema, KeyRange keys, TabletView view) {
+    /** It owns the views. */
+    TabletQuery(PartialQuery query, TableSchema schema, List<Pieces.Range> ranges, int pageBytes) {
         this.query = query;
         this.schema = schema;
-        this.keys = keys.intersection(view.range()).orElseThrow();
-        this.view = view;
+        this.ranges = ranges;
+        this.pageBytes = pageBytes;
         // A listing's chunks start small, so that one with a LIMIT reads little.
         this.chunkBytes = query.getAggregated() ? MAX_CHUNK_BYTES : Pieces.PIECE_BYTES;
     }
@@ -55,13 +55,13 @@ final class TabletQuery implements PageSource<WorkerSession> {
         if (scan == null) {
             Fragment fragment = Fragments.decode(query);
             var layout = new RowLayout(schema, fragment.positionsRead()::get);
-            scan = new Scan(fragment, layout, new Pieces(view, keys, layout));
+            scan = new Scan(fragment, layout, new Pieces(ranges, layout));
         }
-        WorkerPage page = chunkHasMore ? session.nextPage(PAGE_BYTES) : startChunk(session, scan);
+        WorkerPage page = chunkHasMore ? session.nextPage(pageBytes) : startChunk(session, scan);
         chunkHasMore = page.getMore();
         return QueryPage.newBuilder()
-                .setKeys(Messages.of(keys))
-                .setReadAt(view.at())
+                .setKeys(Messages.of(ranges.getFirst().keys()))
+                .setReadAt(ranges.getFirst().view().at())
                 .setRows(page.getRows())
                 .setMore(chunkHasMore || !scan.pieces.isUsedUp())
                 .build();
@@ -71,11 +71,11 @@ final class TabletQuery implements PageSource<WorkerSession> {
         RowScan chunk = unread.layout.scan(unread.pieces.take(chunkBytes));
         chunkBytes = Math.min(chunkBytes * 4, MAX_CHUNK_BYTES);
         return session.isolating(
-                () -> session.query(FragmentSql.select(unread.fragment, session.scan(chunk)), PAGE_BYTES));
+                () -> session.query(FragmentSql.select(unread.fragment, session.scan(chunk)), pageBytes));
     }
 
     @Override
     public void close() {
-        view.close();
+        ranges.forEach(range -> range.view().close());
     }
 }

@@ -1,11 +1,14 @@
 package io.minitable.tablet.query;
 
 import io.minitable.core.KeyRange;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.engine.query.PageSource;
 import io.minitable.engine.query.QueryHost;
 import io.minitable.engine.worker.EngineWorkers;
 import io.minitable.engine.worker.WorkerOptions;
 import io.minitable.engine.worker.WorkerSession;
+import io.minitable.protocol.PinnedKeys;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.TabletQueryRequest;
 import io.minitable.rpc.Environment;
@@ -15,6 +18,7 @@ import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.tablet.api.LocalTablets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -59,12 +63,36 @@ public final class TabletQueryService {
     private CompletableFuture<QueryPage> query(TabletQueryRequest request) {
         KeyRange keys = Messages.range(request.getKeys());
         TableSchema schema = Messages.schema(request.getSchema());
+        int pageBytes = request.getPageBytes() > 0
+                ? Math.min(request.getPageBytes(), PageSource.PAGE_BYTES)
+                : PageSource.PAGE_BYTES;
         return host.start(
                 request.getQueryId(),
                 request.getTimeoutMillis(),
                 () -> (request.hasPin()
                                 ? CompletableFuture.completedFuture(tablets.pinnedView(request.getPin()))
                                 : tablets.linearizableView(request.getTableId(), keys.start()))
-                        .thenApply(view -> new TabletQuery(request.getQuery(), schema, keys, view)));
+                        .thenApply(view -> new TabletQuery(
+                                request.getQuery(),
+                                schema,
+                                withMore(Pieces.Range.within(view, keys), request.getMoreList()),
+                                pageBytes)));
+    }
+
+    private List<Pieces.Range> withMore(Pieces.Range first, List<PinnedKeys> more) {
+        List<Pieces.Range> ranges = new ArrayList<>(List.of(first));
+        try {
+            for (PinnedKeys pinned : more) {
+                KeyRange keys = Messages.range(pinned.getKeys());
+                ranges.add(new Pieces.Range(tablets.pinnedView(pinned.getPin()), keys));
+                if (!ranges.getLast().view().range().encloses(keys)) {
+                    throw SqlState.SERIALIZATION_FAILURE.error("a server's pin lacks some of the keys " + keys);
+                }
+            }
+            return ranges;
+        } catch (RuntimeException failure) {
+            ranges.forEach(range -> range.view().close());
+            throw failure;
+        }
     }
 }

@@ -14,6 +14,8 @@ import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
+import io.minitable.engine.RowBatches;
+import io.minitable.engine.query.PageSource;
 import io.minitable.engine.worker.EngineWorkers;
 import io.minitable.engine.worker.WorkerOptions;
 import io.minitable.engine.worker.WorkerSession;
@@ -149,7 +151,11 @@ class TabletQueryTest {
     }
 
     private List<Object> merged(Fragment query, KeyRange keys, String merge) {
-        try (var pages = new TabletQuery(Fragments.encode(query), CURRENT, keys, new CountingTablet());
+        try (var pages = new TabletQuery(
+                        Fragments.encode(query),
+                        CURRENT,
+                        List.of(Pieces.Range.within(new CountingTablet(), keys)),
+                        PageSource.PAGE_BYTES);
                 EngineSession gateway = engine.session()) {
             QueryPage page;
             do {
@@ -160,6 +166,24 @@ class TabletQueryTest {
             return List.of(gateway.queryAll("SELECT " + merge + " FROM pages AS page(p0"
                             + (query.results().size() > 1 ? ", p1)" : ")"))
                     .getFirst());
+        }
+    }
+
+    @Test
+    void smallTabletsAreAggregatedTogether() {
+        List<Pieces.Range> tablets = LongStream.range(0, 20)
+                .mapToObj(i -> new Pieces.Range(
+                        new CountingTablet(), new KeyRange(Key.of(1000 * i), Key.of(1000 * i + 1 + 10 * i))))
+                .toList();
+
+        try (var pages = new TabletQuery(
+                Fragments.encode(totals(Scalar.Constant.TRUE)), CURRENT, tablets, PageSource.PAGE_BYTES)) {
+            QueryPage page = pages.next(session);
+
+            assertThat(page.getMore()).isFalse();
+            assertThat(RowBatches.rows(page.getRows()))
+                    .map(row -> ((Number) row[0]).longValue())
+                    .containsExactly(3L * (20 + 1900));
         }
     }
 
@@ -216,7 +240,11 @@ class TabletQueryTest {
     void theFirstPageReadsOnlyASmallChunk() {
         var query = Fragments.encode(listing(ID).withTop(new Top(List.of(), List.of(), 5)));
 
-        try (var pages = new TabletQuery(query, CURRENT, KeyRange.ALL, new CountingTablet())) {
+        try (var pages = new TabletQuery(
+                query,
+                CURRENT,
+                List.of(Pieces.Range.within(new CountingTablet(), KeyRange.ALL)),
+                PageSource.PAGE_BYTES)) {
             assertThat(pages.next(session).getRows().getRowCount()).isEqualTo(5);
         }
         assertThat(rowsRead.get()).isLessThan(ROWS / 5);
