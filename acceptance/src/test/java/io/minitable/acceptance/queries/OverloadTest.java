@@ -27,14 +27,9 @@ class OverloadTest {
     private static final int ROWS = 30_000;
     private static final int SORTED_ROWS = 20_000;
 
-    /** Minutes of work on the shards. */
-    private static final String ENDLESS = "SELECT count(*) FROM numbers TABLESAMPLE BERNOULLI (100)"
-            + " WHERE md5(md5(md5(md5(regexp_replace(repeat(id::text, 2000), '(.)(.)', '\\2\\1', 'g'))))) LIKE 'abc%'";
-
-    /** It lacks its last number. */
-    private static final String ENDLESS_IN_THE_EXECUTOR =
-            "SELECT count(*) AS endless FROM numbers TABLESAMPLE BERNOULLI (100),"
-                    + " generate_series(1, 10000 + kind % 1) a, generate_series(0, 10000 + a) b WHERE (a + b) % 7 = ";
+    /** Hours of work on the shards. It lacks its last number. */
+    private static final String ENDLESS = "SELECT count(*) AS endless FROM numbers TABLESAMPLE BERNOULLI (100),"
+            + " generate_series(1, 10000 + kind % 1) a, generate_series(0, 10000 + a) b WHERE (a + b) % 7 = ";
 
     private static TestCluster cluster;
 
@@ -55,7 +50,8 @@ class OverloadTest {
     void aQueryThatOutlastsTheStalenessLimitIsNotToldThatTheSampleIsStale() throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, "SET minitable.max_staleness = '3s'")) {
             await().atMost(TestCluster.PATIENCE)
-                    .untilAsserted(() -> analyst.assertFails(ENDLESS, "53000", "the query has run for"));
+                    .untilAsserted(
+                            () -> analyst.assertFails(ENDLESS + "7 AND b > 0", "53000", "the query has run for"));
         }
     }
 
@@ -64,13 +60,22 @@ class OverloadTest {
     void aBuildThatOutlastsTheStalenessLimitIsFinishedAndRefreshed() throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, "SET minitable.max_staleness = '3s'")) {
             long tookMillis = 0;
-            for (int copies = 10; tookMillis <= 3_000; copies *= 2) {
-                String sql = ENDLESS.replace("2000", Integer.toString(copies)).replace("LIKE 'abc%'", "<> ''");
+            for (int copies = 100; tookMillis <= 3_000; copies *= 2) {
+                String sql =
+                        "SELECT count(*) FROM numbers TABLESAMPLE BERNOULLI (100), generate_series(1, %d + kind %% 1) a,"
+                                        .formatted(copies)
+                                + " generate_series(1, 10 + a % 1) b WHERE (a + b) % 7 < 7";
                 long startNanos = System.nanoTime();
-                assertThat(analyst.number(sql)).isEqualTo(ROWS);
+                double before = retries();
+                assertThat(analyst.number(sql)).isEqualTo(10L * copies * ROWS);
+                assertThat(retries() - before).as("attempts after the first").isLessThanOrEqualTo(1);
                 tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             }
         }
+    }
+
+    private static double retries() {
+        return TestCluster.metric(cluster.nodes(RoleName.GATEWAY).getFirst(), "minitable_gateway_sample_retries");
     }
 
     @Test
@@ -82,7 +87,7 @@ class OverloadTest {
             assertThat(analyst.number(panel)).isEqualTo(ROWS);
             List<Future<Long>> dear = new ArrayList<>();
             for (int i = 0; i < 40; i++) {
-                String sql = ENDLESS_IN_THE_EXECUTOR + (8 + i);
+                String sql = ENDLESS + (8 + i);
                 dear.add(sessions.submit(() -> {
                     try (Analyst other = new Analyst(cluster, 0, "SET minitable.max_staleness = '10min'")) {
                         return other.number(sql);
@@ -113,7 +118,7 @@ class OverloadTest {
         try (Connection analyst = cluster.connect();
                 Statement statement = analyst.createStatement()) {
             statement.execute("SET minitable.max_staleness = '10min'");
-            var running = new FutureTask<>(() -> statement.execute(ENDLESS_IN_THE_EXECUTOR + "7 AND a > 0"));
+            var running = new FutureTask<>(() -> statement.execute(ENDLESS + "7 AND a > 0"));
             Thread.startVirtualThread(running);
             await().atMost(TestCluster.PATIENCE)
                     .during(Duration.ofMillis(500))

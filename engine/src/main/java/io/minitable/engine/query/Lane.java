@@ -67,6 +67,12 @@ public enum Lane {
         return new Turns(seats, Duration.ofMillis(seatMillis), 2 * (seats + slow), nanoTime, timer);
     }
 
+    /** The same for queries that keep one of these cores busy all the time. They get a quarter of them, and hardly any beyond the seats. */
+    public Turns newNarrowTurns(int cores, LongSupplier nanoTime, BiConsumer<Duration, Runnable> timer) {
+        int seats = Math.ceilDiv(cores, Math.max(4, narrowing));
+        return new Turns(seats, Duration.ofMillis(seatMillis), 2 * (seats + 1), nanoTime, timer);
+    }
+
     /** Its name in metrics and in the names of threads. */
     public String label() {
         return name().toLowerCase(Locale.ROOT);

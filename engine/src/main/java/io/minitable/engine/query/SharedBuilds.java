@@ -16,6 +16,10 @@ public final class SharedBuilds {
         return Optional.ofNullable(ends.putIfAbsent(shape, new CompletableFuture<>()));
     }
 
+    public boolean isUnderWay(Object shape) {
+        return ends.containsKey(shape);
+    }
+
     /** Wakes those who wait, whether or not the build has succeeded. */
     public void end(Object shape) {
         requireNonNull(ends.remove(shape)).complete(true);

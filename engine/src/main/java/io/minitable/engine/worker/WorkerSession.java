@@ -8,6 +8,7 @@ import io.minitable.engine.LoneRow;
 import io.minitable.engine.QuerySession;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.RowScan;
+import io.minitable.engine.WorkClock;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.EngineVector;
 import io.minitable.protocol.Failure;
@@ -225,7 +226,9 @@ public final class WorkerSession implements QuerySession {
         unsentBytes = 0;
         awaited = at.worker().call(at.id(), call);
         throwIfCancelled();
+        long startNanos = System.nanoTime();
         FromWorker answer = awaited.join();
+        WorkClock.credit(System.nanoTime() - startNanos);
         throwIfCancelled();
         scans.values().forEach(ServedScan::check);
         if (answer.hasPage()) {

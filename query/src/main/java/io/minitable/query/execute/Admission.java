@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * Lets a few sample queries of each {@link Lane} run at a time. The others wait here, and take their watermarks afterwards, so that
@@ -29,6 +30,10 @@ final class Admission {
     private static final int MAX_SAVED_ANSWERS = 100 * ANSWERS_FOR_A_SECOND_RUN;
 
     private final Map<Lane, Turns> lanes = new EnumMap<>(Lane.class);
+
+    /** For the queries whose final steps cost more than their reads. These are as wide as this gateway's cores allow. */
+    private final Map<Lane, Turns> ownLanes = new EnumMap<>(Lane.class);
+
     private final ShapeCosts costs = new ShapeCosts();
     private final SharedBuilds builds = new SharedBuilds();
     private final AtomicInteger savedAnswers = new AtomicInteger(MAX_SAVED_ANSWERS);
@@ -39,8 +44,11 @@ final class Admission {
         this.waitLimit = settings.duration("gateway.sample_wait_limit", Duration.ofMinutes(5));
         for (Lane lane : Lane.values()) {
             Turns turns = lane.newTurns(seats, System::nanoTime, Admission::runAfter);
+            Turns own = lane.newNarrowTurns(
+                    Runtime.getRuntime().availableProcessors(), System::nanoTime, Admission::runAfter);
             lanes.put(lane, turns);
-            Gauge.builder("minitable.gateway.sample.waiting", turns::waiting)
+            ownLanes.put(lane, own);
+            Gauge.builder("minitable.gateway.sample.waiting", () -> turns.waiting() + own.waiting())
                     .tag("lane", lane.label())
                     .description("Sample queries that wait for their turn")
                     .register(meters);
@@ -52,8 +60,8 @@ final class Admission {
                 .execute(task);
     }
 
-    Turns turnsOf(Lane lane) {
-        return requireNonNull(lanes.get(lane));
+    Turns turnsOf(Lane lane, boolean isOwn) {
+        return requireNonNull((isOwn ? ownLanes : lanes).get(lane));
     }
 
     ShapeCosts costs() {
@@ -66,8 +74,10 @@ final class Admission {
 
     /** How many queries are running outside the light lane. */
     int crowd() {
-        return lanes.values().stream().mapToInt(Turns::running).sum()
-                - turnsOf(Lane.LIGHT).running();
+        return Stream.concat(lanes.values().stream(), ownLanes.values().stream())
+                        .mapToInt(Turns::running)
+                        .sum()
+                - turnsOf(Lane.LIGHT, false).running();
     }
 
     void countAnswer() {

@@ -142,8 +142,8 @@ final class QueryRun implements AutoCloseable {
             Samples awaited = samples == null ? steps.await(query) : samples;
             samples = awaited;
             QueryContext reading = heldSource == null ? context : context.readingFrom(heldSource);
-            return awaited.attempts.run(view ->
-                    steps.readSamples(new SampleRead(query, awaited.tails, view, hasRoom, allowanceMillis, reading)));
+            return steps.readSamples(
+                    new SampleRead(query, awaited.tails, awaited.attempts.view(), hasRoom, allowanceMillis, reading));
         } catch (MinitableException failure) {
             return new Failed(failure);
         }
@@ -200,7 +200,8 @@ final class QueryRun implements AutoCloseable {
             attempts().notBefore(change.rightWatermark().getAsLong());
             return true;
         }
-        SourceReader.Held held = steps.hold(query.possibleReads(attempts().watermark()));
+        SourceReader.Held held =
+                steps.hold(query.possibleReads(attempts().view().watermark()));
         heldSource = held.snapshot();
         attempts().notBefore(held.unchangedSince());
         return true;

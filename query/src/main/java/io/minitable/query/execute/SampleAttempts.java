@@ -2,7 +2,6 @@ package io.minitable.query.execute;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -14,9 +13,7 @@ import io.minitable.query.fetch.Trace;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,23 +74,12 @@ final class SampleAttempts implements AutoCloseable {
         this.context = context;
     }
 
-    /** Runs work in the attempt that is under way, or else begins one. */
-    <T> T run(Function<SampleView, T> work) {
-        SampleView current = view == null ? begin() : view;
-        view = current;
-        if (!shape.keepsGatewayBusy()) {
-            return work.apply(current);
+    /** That of the attempt under way. If there is none, it begins one. */
+    SampleView view() {
+        if (view == null) {
+            view = begin();
         }
-        // Sessions share a few carrier threads, which nothing takes from a virtual thread that computes.
-        try {
-            return CompletableFuture.supplyAsync(
-                            () -> work.apply(current),
-                            Thread.ofPlatform().name("gateway-dear-query").daemon()::start)
-                    .join();
-        } catch (CompletionException failure) {
-            Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
-            throw failure;
-        }
+        return view;
     }
 
     private SampleView begin() {
@@ -103,6 +89,9 @@ final class SampleAttempts implements AutoCloseable {
             return choice.viewAt(chosen, new ShardWork(new ShardWork.Terms(true, Duration.ZERO, grace()), isSuspect));
         }
         Duration waitedBefore = waited;
+        if (purpose == Purpose.ANSWER && !hasJoinedBuild && admission.builds().isUnderWay(shape)) {
+            purpose = Purpose.BUILD;
+        }
         lane = chooseLane();
         if (lane.isForBuilds() && !hasJoinedBuild) {
             Optional<CompletableFuture<Boolean>> others = admission.builds().joinOrBegin(shape);
@@ -114,7 +103,7 @@ final class SampleAttempts implements AutoCloseable {
                 lane = chooseLane();
             }
         }
-        turn = admission.turnsOf(lane).request(context.requester());
+        turn = turnsIn(lane).request(context.requester());
         await(turn.begun());
         chosen = choice.afterWait(waited.minus(waitedBefore), chosen, unanswered);
         return choice.viewAt(chosen, new ShardWork(terms(), isSuspect));
@@ -128,7 +117,11 @@ final class SampleAttempts implements AutoCloseable {
             return shape.repeatLane();
         }
         // Another gateway may have had it built, which is worth a round trip to find out before it waits.
-        return admission.turnsOf(build).waiting() > 0 && shape.repeatLane() == Lane.LIGHT ? Lane.LIGHT : build;
+        return turnsIn(build).waiting() > 0 && shape.repeatLane() == Lane.LIGHT ? Lane.LIGHT : build;
+    }
+
+    private Turns turnsIn(Lane chosen) {
+        return admission.turnsOf(chosen, shape.isMostlyOnGateway(chosen));
     }
 
     private ShardWork.Terms terms() {
@@ -155,12 +148,7 @@ final class SampleAttempts implements AutoCloseable {
         }
     }
 
-    /** Of the attempt that is under way. */
-    long watermark() {
-        return requireNonNull(view).watermark();
-    }
-
-    /** Moves that attempt on to this timestamp, unless its watermark is there already. */
+    /** Moves the attempt that is under way on to this timestamp, unless its watermark is there already. */
     void notBefore(long sourceChange) {
         view = choice.notBefore(requireNonNull(view), sourceChange);
     }
@@ -179,7 +167,7 @@ final class SampleAttempts implements AutoCloseable {
                 && ageMillis >= OLD_MILLIS
                 && gainNanos >= Math.max(LEAST_GAIN_NANOS, shape.repeatNanos())
                 && (shape.repeatLane() == Lane.LIGHT
-                        || admission.turnsOf(shape.repeatLane()).waiting() == 0)
+                        || turnsIn(shape.repeatLane()).waiting() == 0)
                 && (spent.hasBuilt() || (shape.repeatLane() == Lane.LIGHT && admission.takeSecondRun()));
         purpose = Purpose.REFRESH;
         choice.renewPatience();

@@ -26,7 +26,7 @@ final class ShapeCosts {
 
     private record Key(int hash, Rate rate) {}
 
-    /** What its shapes cost when they are built, and when they are not; and the gateway's own part of either. */
+    /** What its shapes cost when they are built, and when they are not; and the gateway's own part of those. */
     private record Family(MeasuredCost build, MeasuredCost repeat, MeasuredCost own) {}
 
     static final class Shape {
@@ -55,8 +55,12 @@ final class ShapeCosts {
             return family.build.lane(true);
         }
 
-        boolean keepsGatewayBusy() {
-            return Lane.of(family.own.nanos().orElse(0), false) != Lane.LIGHT;
+        /** Whether this gateway's cores, rather than the shards', limit how many such queries should run in the lane. */
+        boolean isMostlyOnGateway(Lane lane) {
+            long totalNanos = lane.isForBuilds() ? family.build.nanos().orElse(0) : repeatNanos();
+            return lane != Lane.LIGHT
+                    && lane != Lane.UNTRIED
+                    && family.own.nanos().orElse(0) > totalNanos / 2;
         }
 
         /** A first build is not held against the shape. Later ones are, since then the shards are failing to keep it. */

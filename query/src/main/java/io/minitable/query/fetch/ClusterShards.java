@@ -3,6 +3,7 @@ package io.minitable.query.fetch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.Subscription;
+import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.plan.Read;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,9 @@ import java.util.concurrent.locks.Lock;
 /** Shards on sample servers. */
 record ClusterShards(SampleFetcher fetcher, SampleView view, Cancellation cancellation) implements Shards {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
+    /** A light query gives up its turn rather than wait longer for another. */
+    private static final Duration LONGEST_REFRESH = Duration.ofMillis(500);
 
     @Override
     public long watermark() {
@@ -25,7 +29,7 @@ record ClusterShards(SampleFetcher fetcher, SampleView view, Cancellation cancel
 
     @Override
     public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards) {
-        return view.work().awaiting(() -> fetcher.ask(read, shards, view, cancellation));
+        return fetcher.ask(read, shards, view, cancellation);
     }
 
     @Override
@@ -35,9 +39,12 @@ record ClusterShards(SampleFetcher fetcher, SampleView view, Cancellation cancel
 
     @Override
     public void queueFor(Lock lock) {
-        while (!view.work().awaiting(() -> Uninterruptibles.tryLockUninterruptibly(lock, CHECK_INTERVAL))) {
+        while (!Uninterruptibles.tryLockUninterruptibly(lock, CHECK_INTERVAL)) {
             cancellation.check();
-            view.requireFresh().run();
+            view.requireWanted();
+            if (!view.work().terms().mayBuild() && view.work().elapsedNanos() > LONGEST_REFRESH.toNanos()) {
+                throw QueryMethods.DECLINED.error("another query is building the same groups");
+            }
         }
     }
 }

@@ -295,7 +295,7 @@ public final class SampleFetcher {
                 running.forEach(silent -> note(silent.silenceError()));
                 throw unanswered();
             } else if (silence.compareTo(SILENT) < 0) {
-                view.requireFresh().run();
+                view.requireWanted();
             }
         }
 

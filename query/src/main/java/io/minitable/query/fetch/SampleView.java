@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * The samples as one attempt at a query sees them.
  *
  * @param giveUpNanos when, on {@link System#nanoTime}, a shard that is still silent counts as unreachable
- * @param requireFresh throws once the answer would be refused as stale, so that no server works on for nothing
+ * @param requireFresh throws once the answer would be refused as stale
  */
 public record SampleView(
         WatermarkReading reading,
@@ -26,6 +26,13 @@ public record SampleView(
         Trace trace,
         ShardWork work,
         Runnable requireFresh) {
+    /** Throws once there is no point in waiting for the shards. */
+    void requireWanted() {
+        if (!work.isWithinGrace()) {
+            requireFresh.run();
+        }
+    }
+
     /** The part of a key range that one shard holds. */
     public record Part(ShardDescriptor shard, KeyRange keys) {}
 

@@ -1,23 +1,21 @@
 package io.minitable.query.fetch;
 
+import io.minitable.engine.WorkClock;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 
-/** The terms on which one attempt at a query asks the shards, and what they have spent on it. Any thread may call. */
+/** The terms on which one attempt at a query asks the shards, and what they have spent on it. It is made on the query's own thread. */
 public final class ShardWork {
     private final Terms terms;
     private final AtomicBoolean isSuspect;
     private final long startNanos = System.nanoTime();
+    private final long startWorkNanos = WorkClock.nanos();
     private final Map<Long, Long> workNanosByShard = new HashMap<>();
     private final Map<Long, Long> repeatNanosByShard = new HashMap<>();
     private boolean hasBuilt;
-    private int readsUnderWay;
-    private long awaitedSinceNanos;
-    private long awaitedNanos;
 
     /**
      * A shard declines a query that it cannot run on these.
@@ -50,24 +48,7 @@ public final class ShardWork {
         return elapsedNanos() < terms.grace.toNanos();
     }
 
-    /** Does something that only waits for shards, or for another query that does. */
-    public <T> T awaiting(Supplier<T> wait) {
-        count(1);
-        try {
-            return wait.get();
-        } finally {
-            count(-1);
-        }
-    }
-
-    private synchronized void count(int change) {
-        long now = System.nanoTime();
-        awaitedNanos += readsUnderWay > 0 ? now - awaitedSinceNanos : 0;
-        awaitedSinceNanos = now;
-        readsUnderWay += change;
-    }
-
-    /** Notes one answer of a shard. */
+    /** Notes one answer of a shard. Any thread may call. */
     public synchronized void add(long shardId, long workNanos, boolean isBuilt) {
         workNanosByShard.merge(shardId, workNanos, Long::sum);
         repeatNanosByShard.merge(shardId, isBuilt ? 0 : workNanos, Long::sum);
@@ -77,15 +58,15 @@ public final class ShardWork {
     /**
      * What an attempt has cost.
      *
-     * @param ownNanos the time in which no shard was awaited. It stands for the gateway's CPU, which virtual threads do not report
+     * @param ownNanos the gateway's work
      * @param totalNanos that, and the work of the busiest shard
      * @param repeatNanos the same without the builds
      */
     public record Spent(long ownNanos, long totalNanos, long repeatNanos, boolean hasBuilt) {}
 
+    /** Call it on the query's own thread. */
     public synchronized Spent spent() {
-        count(0);
-        long ownNanos = awaitedSinceNanos - startNanos - awaitedNanos;
+        long ownNanos = WorkClock.nanos() - startWorkNanos;
         return new Spent(ownNanos, ownNanos + most(workNanosByShard), ownNanos + most(repeatNanosByShard), hasBuilt);
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
+import io.minitable.engine.WorkClock;
 import io.minitable.engine.query.Lane;
 import io.minitable.engine.query.PageSource;
 import io.minitable.engine.query.Requester;
@@ -24,12 +25,9 @@ import io.minitable.vector.block.ShardView;
 import io.minitable.vector.scan.Results;
 import io.minitable.vector.scan.ScanExecutor;
 import io.minitable.vector.scan.Unsupported;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class ShardQuery implements PageSource<ShardSession> {
     /** A refresh that is stopped halfway loses the kept groups, so for this long it takes no notice of a cancel. */
     private static final long REFRESH_GRACE_NANOS = Duration.ofMillis(500).toNanos();
-
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** Each page of a long result is a round trip. */
     private static final int LATER_PAGE_BYTES = 4 * PAGE_BYTES;
@@ -63,7 +59,6 @@ final class ShardQuery implements PageSource<ShardSession> {
     private @Nullable Results results;
 
     private boolean pinned = true;
-    private boolean isInDuckDb;
 
     /** Prepares a query that its pin has admitted. */
     ShardQuery(
@@ -129,28 +124,22 @@ final class ShardQuery implements PageSource<ShardSession> {
     }
 
     private QueryPage measuredFirstPage(ShardSession session, FragmentCosts.Entry measured) {
-        long startNanos = System.nanoTime();
-        long waitedMillis = TimeUnit.NANOSECONDS.toMillis(startNanos - admittedNanos);
+
+        long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - admittedNanos);
         if (request.getBeginWithinMillis() > 0 && waitedMillis > request.getBeginWithinMillis()) {
             throw QueryMethods.DECLINED.error("the query has waited " + waitedMillis + " ms for its turn on a replica");
         }
-        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-        // Waiting for a lock or for a share of the cores is no work. All the time in DuckDB is.
-        LongSupplier work = () -> isInDuckDb
-                ? System.nanoTime() - startNanos
-                : Math.max(
-                        THREADS.getCurrentThreadCpuTime() - startCpuNanos,
-                        execution == null ? 0 : execution.spentNanos());
+        long beganNanos = WorkClock.nanos();
         QueryPage page;
         try {
             page = firstPage(session, fragment.get(), view());
         } catch (RuntimeException failure) {
             if (!request.getIsSuspect()) {
-                measured.stopped(work.getAsLong());
+                measured.stopped(WorkClock.nanos() - beganNanos);
             }
             throw failure;
         }
-        long workNanos = work.getAsLong();
+        long workNanos = WorkClock.nanos() - beganNanos;
         boolean isBuilt =
                 reuses() && !page.getRefreshed() && engines.executor().rowsToScan(fragment.get(), view()) == 0;
         if (!request.getIsSuspect()) {
@@ -195,7 +184,7 @@ final class ShardQuery implements PageSource<ShardSession> {
 
     private QueryPage fallBack(ShardSession session, Fragment fragment, ShardView rows, Unsupported cause) {
         results = null;
-        isInDuckDb = true;
+
         requireNonNull(execution).close();
         session.deriver().forget();
         engines.countFallback(cause);

@@ -147,11 +147,6 @@ public final class ScanExecutor {
             return results(fragment, groups, !isScanned);
         }
 
-        /** The time that its threads have spent on blocks. */
-        public long spentNanos() {
-            return scan.spentNanos();
-        }
-
         /**
          * Does work that runs a fragment. If that runs short of memory, it is done again in its turn with the reserve. If the
          * reserve is too small as well, this throws {@link Unsupported}, since DuckDB can spill to disk.

@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import com.google.common.base.Throwables;
 import io.minitable.core.SqlState;
+import io.minitable.engine.WorkClock;
 import io.minitable.engine.query.Requester;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,6 +75,7 @@ public final class ScanPool implements AutoCloseable {
         private @Nullable AtomicInteger counted;
         private int called;
         private int busyHelpers;
+        private long helpedNanos;
         private @Nullable Throwable failure;
 
         Job(CpuShares.Share share, List<U> units, Supplier<W> more) {
@@ -146,6 +148,7 @@ public final class ScanPool implements AutoCloseable {
             if (!enter()) {
                 return;
             }
+            long beganNanos = WorkClock.nanos();
             try {
                 W worker = known == null ? join(more.get()) : known;
                 long startNanos = System.nanoTime();
@@ -159,7 +162,7 @@ public final class ScanPool implements AutoCloseable {
             } catch (RuntimeException | Error thrown) {
                 fail(thrown);
             } finally {
-                leave();
+                leave(WorkClock.nanos() - beganNanos);
             }
         }
 
@@ -179,7 +182,8 @@ public final class ScanPool implements AutoCloseable {
             return needed;
         }
 
-        private synchronized void leave() {
+        private synchronized void leave(long workNanos) {
+            helpedNanos += workNanos;
             busyHelpers--;
             notifyAll();
         }
@@ -195,6 +199,7 @@ public final class ScanPool implements AutoCloseable {
                     fail(SqlState.UNAVAILABLE.error("the node is stopping"));
                 }
             }
+            WorkClock.credit(helpedNanos);
             if (interrupted) {
                 Thread.currentThread().interrupt();
             }
