@@ -41,7 +41,8 @@ public enum JavaFunction {
                     Integer.parseInt(given[1]),
                     Integer.parseInt(given[2]),
                     Long.parseLong(given[3]))
-            .between(Long.parseLong(given[4]), Long.parseLong(given[5]), Long.parseLong(given[6]))),
+            .between(Long.parseLong(given[4]), Long.parseLong(given[5]), Long.parseLong(given[6]))
+            .toString()),
 
     /** The {@linkplain ZoneFunction#numberOf number} of a named time zone. */
     ZONE_NUMBER(given -> Integer.toString(ZoneFunction.numberOf(given[0]))),

@@ -5,7 +5,9 @@ import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
+import io.minitable.engine.function.CalendarSeries;
 import io.minitable.engine.function.Recipes;
+import io.minitable.engine.function.Regions;
 import io.minitable.sql.function.Arguments;
 import io.minitable.sql.function.CompareKeys;
 import io.minitable.sql.function.JavaBody;
@@ -14,11 +16,14 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.ValueOrder;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Arrays, and the functions that return sets, whose result is the list of their rows. */
@@ -75,6 +80,11 @@ final class ArrayBodies {
                         ? null
                         : series(row, Long.signum(row.whole(2)), last -> LongMath.saturatedAdd(last, row.whole(2))));
         registrar.implement("generate_series(timestamp, timestamp, interval)", ArrayBodies::timeSeries);
+        registrar.implement(
+                "calendar generate_series(timestamptz, timestamptz, interval, text)", ArrayBodies::calendarSeries);
+        registrar.specialize(
+                "generate_series(numeric, numeric, numeric)",
+                call -> call.type().isFloating() ? null : ArrayBodies::numericSeries);
     }
 
     /** For the arrays that start at 1, and whose elements are compared as they are. */
@@ -122,11 +132,41 @@ final class ArrayBodies {
         boolean rises = step.months() > 0 || step.days() > 0 || step.micros() > 0;
         boolean falls = step.months() < 0 || step.days() < 0 || step.micros() < 0;
         List<Long> micros = series(row, Boolean.compare(rises, falls), last -> TimeBodies.moved(last, step));
-        return micros == null
-                ? null
-                : micros.stream()
-                        .map(time -> LocalDateTime.ofInstant(Micros.toInstant(time), ZoneOffset.UTC))
-                        .toList();
+        return micros == null ? null : timestamps(micros);
+    }
+
+    private static List<LocalDateTime> timestamps(List<Long> micros) {
+        return micros.stream()
+                .map(time -> LocalDateTime.ofInstant(Micros.toInstant(time), ZoneOffset.UTC))
+                .toList();
+    }
+
+    private static @Nullable List<LocalDateTime> calendarSeries(Arguments row) {
+        if (row.isNull(0) || row.isNull(1) || row.isNull(2)) {
+            return null;
+        }
+        Interval step = row.interval(2);
+        JavaBody.Declined.unless(Math.abs(((double) row.whole(1) - row.whole(0))
+                        / step.lengthMicros().doubleValue())
+                < MAX_SERIES_ROWS / 2.0);
+        return timestamps(new CalendarSeries(Regions.named(row.text(3)), step.months(), step.days(), step.micros())
+                .between(row.whole(0), row.whole(1), MAX_SERIES_ROWS));
+    }
+
+    private static @Nullable List<BigDecimal> numericSeries(Arguments row) {
+        if (row.isNull(0) || row.isNull(1) || row.isNull(2)) {
+            return null;
+        }
+        BigDecimal step = row.decimal(2);
+        JavaBody.Declined.unless(step.signum() != 0);
+        double steps = row.decimal(1)
+                .subtract(row.decimal(0))
+                .divide(step, 0, RoundingMode.FLOOR)
+                .doubleValue();
+        JavaBody.Declined.unless(Math.abs(steps) < MAX_SERIES_ROWS);
+        return Stream.iterate(row.decimal(0), step::add)
+                .limit((long) Math.max(steps + 1, 0))
+                .toList();
     }
 
     private static @Nullable List<Long> series(Arguments row, int direction, LongUnaryOperator next) {

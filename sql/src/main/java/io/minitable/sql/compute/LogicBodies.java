@@ -39,6 +39,7 @@ public final class LogicBodies {
                 registrar,
                 "greatest,least(element...)",
                 (call, order) -> extreme(order, call.name().equals("least") ? -1 : 1));
+        registrar.implement("minitable_low,minitable_high(any)", row -> row.orNull(0));
         registrar.implement("num_nulls(any...)", LogicBodies::nullCount);
         registrar.implement("num_nonnulls(any...)", row -> row.count() - nullCount(row));
     }

@@ -1,5 +1,6 @@
 package io.minitable.sql.compute;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
@@ -13,12 +14,16 @@ import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +50,8 @@ public final class PlanBodies {
                             .error(row.text(0).substring(7));
                 };
             case BUCKET_GAP -> PlanBodies::bucketGap;
+            case OUTER_EDGE -> PlanBodies::outerEdge;
+            case FINGERPRINT -> fingerprint(call.arguments());
             case VALUE_BUCKET -> row -> ValueCounts.code(row.real(0)) >> row.whole(1);
             case LIMB ->
                 row -> new BigDecimal(row.decimal(0)
@@ -114,6 +121,28 @@ public final class PlanBodies {
         return count > 0 && span != 0
                 ? Math.abs(past - span / count * Math.clamp(Math.rint(past * count / span), 0, count))
                 : Double.POSITIVE_INFINITY;
+    }
+
+    /** The exponent is taken out first, so that a power of two is its own edge. */
+    private static double outerEdge(Arguments row) {
+        double size = Math.abs(row.real(0));
+        int exponent = Math.getExponent(size);
+        double octaves = exponent + Math.log(Math.scalb(size, -exponent)) / Math.log(2);
+        return size == 0 ? 0 : Math.signum(row.real(0)) * Math.pow(2, Math.ceil(row.real(1) * octaves) / row.real(1));
+    }
+
+    /** Only for a key whose text is plainly the same in DuckDB. */
+    private static @Nullable JavaBody fingerprint(List<Scalar> key) {
+        return key.size() == 1 && key.getFirst().type().isInteger()
+                ? row -> lastHalfOfMd5(row.text(0)) ^ Long.MIN_VALUE
+                : null;
+    }
+
+    /** DuckDB's {@code md5_number_lower}. */
+    public static long lastHalfOfMd5(String text) {
+        return ByteBuffer.wrap(TextBodies.md5(text.getBytes(UTF_8)).asBytes())
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .getLong(Long.BYTES);
     }
 
     private static @Nullable JavaBody ofNumber(SqlType type) {

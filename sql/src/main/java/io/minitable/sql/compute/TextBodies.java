@@ -3,6 +3,8 @@ package io.minitable.sql.compute;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.Arguments;
 import io.minitable.sql.function.JavaBody;
@@ -45,6 +47,17 @@ final class TextBodies {
             requireShort((long) row.text(0).length() * (row.text(2).length() - 1));
             return sought.isEmpty() ? row.text(0) : row.text(0).replace(sought, row.text(2));
         });
+        registrar.implement(
+                "md5(T) T=text|bytea",
+                row -> md5(row.value(0) instanceof byte[] bytes
+                                ? bytes
+                                : row.text(0).getBytes(UTF_8))
+                        .toString());
+        registrar.implement("in width(text, int4)", row -> {
+            requireShort(Math.abs(row.whole(1)));
+            String spaces = " ".repeat((int) Math.max(Math.abs(row.whole(1)) - length(row.text(0)), 0));
+            return row.whole(1) < 0 ? row.text(0) + spaces : spaces + row.text(0);
+        });
         pieces(registrar);
     }
 
@@ -69,6 +82,11 @@ final class TextBodies {
         registrar.implement("btrim(text, text)", row -> trimmed(row, true, true));
         registrar.implement("lpad(text, int4, text)", row -> padding(row) + slice(row.text(0), 0, row.whole(1)));
         registrar.implement("rpad(text, int4, text)", row -> slice(row.text(0), 0, row.whole(1)) + padding(row));
+    }
+
+    @SuppressWarnings("deprecation") // It is the function that SQL asks for.
+    static HashCode md5(byte[] bytes) {
+        return Hashing.md5().hashBytes(bytes);
     }
 
     static void requireShort(long characters) {

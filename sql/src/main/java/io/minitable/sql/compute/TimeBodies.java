@@ -1,5 +1,6 @@
 package io.minitable.sql.compute;
 
+import com.google.common.math.LongMath;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.engine.function.Regions;
@@ -9,6 +10,7 @@ import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.value.Interval;
+import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -48,6 +50,11 @@ final class TimeBodies {
             return (long) micros + POSTGRES_EPOCH_SECONDS * Micros.PER_SECOND;
         });
         registrar.implement("make_date(int4, int4, int4)", TimeBodies::date);
+        registrar.implement("make_time(int4, int4, float8)", row -> clock(row, 0));
+        registrar.implement(
+                "make_timestamp(int4, int4, int4, int4, int4, float8)",
+                row -> Math.addExact(clock(row, 3), Math.multiplyExact(date(row).toEpochDay(), DAY)));
+        registrar.specialize("round seconds(T, int4) T=timestamp|timestamptz", TimeBodies::rounded);
         registrar.specialize("to local(timestamptz, text)", call -> inZone(call, ZoneFunction.TO_LOCAL));
         registrar.specialize("to instant(timestamp, text)", call -> inZone(call, ZoneFunction.TO_INSTANT));
         registrar.implement("offset text(int8)", row -> offsetText(row.whole(0)));
@@ -76,6 +83,24 @@ final class TimeBodies {
         long width = stride.lengthMicros().longValue();
         return row ->
                 Math.subtractExact(row.whole(1), Math.floorMod(Math.subtractExact(row.whole(1), row.whole(2)), width));
+    }
+
+    private static @Nullable JavaBody rounded(Call call) {
+        if (!(call.arguments().getLast() instanceof Constant(Integer digits, var _)) || digits < 0) {
+            return null;
+        }
+        long unit = LongMath.pow(10, Math.max(6 - digits, 0));
+        long epoch = POSTGRES_EPOCH_SECONDS * Micros.PER_SECOND;
+        return row -> LongMath.divide(row.whole(0) - epoch, unit, RoundingMode.HALF_UP) * unit + epoch;
+    }
+
+    /** The microseconds of an hour, a minute and a second, which are the arguments from some position on. */
+    private static long clock(Arguments row, int first) {
+        long hour = row.whole(first);
+        long minute = row.whole(first + 1);
+        double micros = Math.rint(row.real(first + 2) * Micros.PER_SECOND);
+        JavaBody.Declined.unless(hour >= 0 && hour < 24 && minute >= 0 && minute < 60 && micros >= 0 && micros < 60e6);
+        return (hour * 60 + minute) * 60 * Micros.PER_SECOND + (long) micros;
     }
 
     /** There is no year 0. */

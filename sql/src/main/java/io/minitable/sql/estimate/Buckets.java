@@ -2,7 +2,7 @@ package io.minitable.sql.estimate;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.hash.Hashing;
+import io.minitable.sql.compute.PlanBodies;
 import io.minitable.sql.function.Arguments;
 import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.Invocation;
@@ -15,9 +15,6 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +71,7 @@ public final class Buckets {
                         text.append(row.isNull(i) ? "" : written(row, i, kinds.get(i)))
                                 .append('|');
                     }
-                    return Long.remainderUnsigned(lastHalfOfMd5(text), COUNT);
+                    return Long.remainderUnsigned(PlanBodies.lastHalfOfMd5(text.toString()), COUNT);
                 };
     }
 
@@ -86,11 +83,5 @@ public final class Buckets {
             case NUMERIC, FLOAT4, FLOAT8 -> Double.doubleToLongBits(row.real(key) + 0.0);
             default -> row.value(key);
         };
-    }
-
-    @SuppressWarnings("deprecation") // It keeps no secret, and the engine has it.
-    private static long lastHalfOfMd5(CharSequence text) {
-        byte[] digest = Hashing.md5().hashString(text, StandardCharsets.UTF_8).asBytes();
-        return ByteBuffer.wrap(digest).order(ByteOrder.LITTLE_ENDIAN).getLong(Long.BYTES);
     }
 }

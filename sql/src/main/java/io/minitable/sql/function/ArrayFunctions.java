@@ -197,14 +197,7 @@ public final class ArrayFunctions {
         registry.add(
                 "generate_series(numeric, numeric, numeric) numeric",
                 ArrayFunctions::numericSeriesType,
-                new Builtin.Emitted(
-                        false,
-                        call -> series(
-                                call,
-                                "{1} - {0}",
-                                "{2}",
-                                "list_transform(generate_series(0, CAST(floor(" + Casts.settled("\"/\"({1} - {0}, {2})")
-                                        + ") AS BIGINT)), lambda step: {0} + step * {2})")));
+                new Builtin.Emitted(false, call -> series(call, "{1} - {0}", "{2}", numericSeries(call))));
         registry.defineLenient(
                 "generate_series(timestamp, timestamp, interval) timestamp",
                 call -> timeSeries(call, "generate_series({0}, {1}, {2})"));
@@ -213,6 +206,15 @@ public final class ArrayFunctions {
                 ArrayFunctions::calendarSeries);
         registry.expand(
                 "generate_series(timestamptz, timestamptz, interval) timestamptz", ArrayFunctions::instantSeries);
+    }
+
+    /** The steps are counted in doubles, which may make one too many of them. */
+    private static String numericSeries(Invocation call) {
+        String list = "list_transform(generate_series(0, CAST(floor(" + Casts.settled("\"/\"({1} - {0}, {2})")
+                + ") AS BIGINT)), lambda step: {0} + step * {2})";
+        return call.type().isFloatingNumeric()
+                ? list
+                : "list_filter(" + list + ", lambda term: term = {1} OR (term < {1}) = ({2} > 0))";
     }
 
     private static long maxRows(Invocation call) {

@@ -1,11 +1,14 @@
 package io.minitable.sql.function;
 
 import com.google.common.base.Strings;
+import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
+import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
@@ -15,8 +18,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +96,8 @@ final class TimeLayout {
                 "to_char(T, text) text T=time|interval",
                 call -> format(call, field -> field.matches("HH24|MI|SS|MS|US|DD")));
         registry.define("layout to_timestamp(text, text) timestamp", TimeLayout::read);
+        registry.specialize("layout to_timestamp(text, text)", TimeLayout::readInJava);
+        registry.specialize("to_char(T, text) T=time|interval", TimeLayout::spanInJava);
         registry.expand(
                 "to_date(text, text) date",
                 (typing, arguments) -> typing.convert(typing.call("layout to_timestamp", arguments), SqlType.DATE));
@@ -194,15 +201,62 @@ final class TimeLayout {
 
     /** Null for a layout that is refused when it is written as SQL. */
     private static @Nullable JavaBody inJava(Call call) {
+        return joined(call, part -> inJava(part.group("field"), part.group("fill") == null, part.group("ordinal")));
+    }
+
+    /** Of a time of day or an interval. */
+    private static @Nullable JavaBody spanInJava(Call call) {
+        boolean isTime = call.arguments().getFirst().type().is(PgType.TIME);
+        ToLongFunction<Arguments> seconds =
+                row -> (isTime ? row.whole(0) : row.interval(0).micros()) / Micros.PER_SECOND;
+        return joined(call, part -> {
+            ToLongFunction<Arguments> number = switch (part.group().toUpperCase(Locale.ROOT)) {
+                case "DD" -> isTime ? null : row -> row.interval(0).days();
+                case "HH24" -> row -> seconds.applyAsLong(row) / 3600;
+                case "MI" -> row -> seconds.applyAsLong(row) / 60 % 60;
+                case "SS" -> row -> seconds.applyAsLong(row) % 60;
+                default -> null;
+            };
+            return number == null
+                    ? null
+                    : row -> {
+                        JavaBody.Declined.unless(number.applyAsLong(row) >= 0);
+                        return Strings.padStart(Long.toString(number.applyAsLong(row)), 2, '0');
+                    };
+        });
+    }
+
+    /** Only for a text that is just like a layout of plain numbers, as those are that tools write into their queries. */
+    private static @Nullable JavaBody readInJava(Call call) {
+        if (!(call.arguments().getLast() instanceof Constant(String layout, var _))
+                || !layout.matches("YYYY(-MM(-DD( HH24(:MI(:SS(\\.[MU]S)?)?)?)?)?)?")) {
+            return null;
+        }
+        Pattern form = Pattern.compile(layout.replace("HH24", "HH")
+                .replace("MS", "SSS")
+                .replace("US", "SSSSSS")
+                .replace(".", "\\.")
+                .replaceAll("[A-Z]", "[0-9]"));
+        String defaults = "0000-01-01 00:00:00.000000";
+        return row -> {
+            String text = row.text(0);
+            JavaBody.Declined.unless(form.matcher(text).matches());
+            try {
+                return LocalDateTime.parse((text + defaults.substring(text.length())).replace(' ', 'T'));
+            } catch (DateTimeException _) {
+                throw new JavaBody.Declined();
+            }
+        };
+    }
+
+    private static @Nullable JavaBody joined(Call call, Function<Matcher, @Nullable JavaBody> fields) {
         if (!(call.arguments().get(1) instanceof Constant(String layout, var _)) || layout.isEmpty()) {
             return null;
         }
         List<JavaBody> pieces = new ArrayList<>();
         for (Matcher part = PART.matcher(layout); part.find(); ) {
             String text = plainText(part);
-            JavaBody piece = part.group("field") == null
-                    ? _ -> text
-                    : inJava(part.group("field"), part.group("fill") == null, part.group("ordinal"));
+            JavaBody piece = part.group("field") == null ? _ -> text : fields.apply(part);
             if (piece == null) {
                 return null;
             }

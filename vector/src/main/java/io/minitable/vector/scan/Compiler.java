@@ -19,6 +19,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import io.minitable.vector.scan.CommonExpressions.Form;
+import io.minitable.vector.scan.CpuShares.Share;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,7 @@ final class Compiler {
     private final @Nullable PageBatch page;
     private final @Nullable CommonExpressions common;
     private final Map<Scalar, LimbFields> limbs = new HashMap<>();
+    private final HeldObjects held = new HeldObjects();
     private int nodes;
     private int derived;
 
@@ -78,7 +80,11 @@ final class Compiler {
 
     /** About the memory of its expressions' buffers. */
     long sizeBytes() {
-        return (long) NODE_BYTES * nodes;
+        return (long) NODE_BYTES * nodes + held.sizeBytes();
+    }
+
+    HeldObjects.Share newShare() {
+        return held.new Share();
     }
 
     void countNode() {
@@ -207,14 +213,14 @@ final class Compiler {
             return hasLocalBody(scalar)
                     ? new Speculation.OfExpression(
                             RowFunction.DECLINED,
-                            new RowFunction(scalar, requireNonNull(Bodies.of(scalar)), this, _ -> {}),
+                            new RowFunction(scalar, requireNonNull(Bodies.of(scalar)), this),
                             read)
                     : read.get();
         }
         PageBatch rows = page;
         return once(scalar, Form.WITHOUT_KERNEL, _ -> {
             JavaBody body = Bodies.of(scalar);
-            return body == null ? new PageValues(rows, scalar) : new RowFunction(scalar, body, this, rows::noteObject);
+            return body == null ? new PageValues(rows, scalar, newShare()) : new RowFunction(scalar, body, this);
         });
     }
 

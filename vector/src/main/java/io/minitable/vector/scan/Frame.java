@@ -149,6 +149,11 @@ final class Frame {
         return computed.values();
     }
 
+    /** Lets the query be cancelled in the middle of its rows. */
+    void checkpoint() {
+        columnCounter.accept(0);
+    }
+
     /** Sets who counts the memory of the sink that is reading it, if one is. */
     void setAccountant(@Nullable Runnable counter) {
         accountant = counter;

@@ -73,6 +73,7 @@ final class LimbFields {
     }
 
     private void workOut(Selection batch) {
+        batch.frame().checkpoint();
         Vector values = first.evaluate(batch);
         Vector divisors = divisor == null ? values : divisor.evaluate(batch);
         for (Vector field : fields) {

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a page that a {@link Projection} or a {@link RowFilter} is at, which all its expressions share. */
 final class PageBatch {
-    /** What the texts and arrays that one batch makes may take together. */
-    private static final int MAX_OBJECT_BYTES = 16 << 20;
 
     /** Expressions over pages read {@link #inputs}, and never their selection's frame. */
     private static final Source NO_COLUMNS = new Source() {
@@ -37,7 +35,6 @@ final class PageBatch {
     private final Frame frame = new Frame(NO_COLUMNS, null, new long[0]);
     private final Map<Scalar, Column> columns = new HashMap<>();
     private Projection.@Nullable Inputs inputs;
-    private long objectBytes;
 
     /** Moves through the rows of a bitmap. The action is told where in the list of the bitmap's rows each batch starts. */
     void forEach(Projection.Inputs page, long[] bitmap, IntConsumer action) {
@@ -48,7 +45,7 @@ final class PageBatch {
                 page.throwIfCancelled();
                 rows.copy(all, from, all.batchEnd(from));
                 number++;
-                objectBytes = 0;
+
                 action.accept(done);
             }
         } finally {
@@ -59,12 +56,5 @@ final class PageBatch {
 
     Column column(Scalar scalar) {
         return columns.computeIfAbsent(scalar, requireNonNull(inputs)::column);
-    }
-
-    void noteObject(long bytes) {
-        objectBytes += bytes;
-        if (objectBytes > MAX_OBJECT_BYTES) {
-            throw new Unsupported("long results");
-        }
     }
 }

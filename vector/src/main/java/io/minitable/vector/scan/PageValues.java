@@ -1,5 +1,7 @@
 package io.minitable.vector.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.sql.compute.Bodies;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.vector.block.Bitmaps;
@@ -11,12 +13,14 @@ import io.minitable.vector.page.Column;
 final class PageValues implements Expression {
     private final PageBatch page;
     private final Scalar scalar;
+    private final HeldObjects.Share held;
     private final Vector out = new Vector();
 
     /** By the last bits of a code, a row of the batch that had it, or else any row. */
     private short[] earlier = {};
 
-    PageValues(PageBatch page, Scalar scalar) {
+    PageValues(PageBatch page, Scalar scalar, HeldObjects.Share held) {
+        this.held = held;
         this.page = page;
         this.scalar = scalar;
     }
@@ -53,6 +57,7 @@ final class PageValues implements Expression {
 
     private void decode(Dictionary dictionary) {
         out.box();
+        held.clear();
         earlier = earlier.length < out.count ? new short[out.values.length] : earlier;
         for (int i = 0; i < out.count; i++) {
             if (out.isNull(i)) {
@@ -63,8 +68,9 @@ final class PageValues implements Expression {
             if (row < i && out.values[row] == code && !out.isNull(row)) {
                 out.objects[i] = out.objects[row];
             } else {
-                page.noteObject(dictionary.length(code));
-                out.objects[i] = Bodies.boxed(Boxing.valueOf(dictionary.get(code), scalar.type()), scalar.type());
+
+                out.objects[i] = held.hold(requireNonNull(
+                        Bodies.boxed(Boxing.valueOf(dictionary.get(code), scalar.type()), scalar.type())));
                 earlier[code & (earlier.length - 1)] = (short) i;
             }
         }

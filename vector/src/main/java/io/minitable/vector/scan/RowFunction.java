@@ -17,14 +17,11 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a function's {@link JavaBody} to one row after another. It is how anything without a kernel is computed in place. */
 final class RowFunction implements Expression, Arguments {
     static final String DECLINED = "a rare value";
-
-    private static final int OBJECT_BYTES = 32;
 
     /** From so many rows on, it looks for an earlier row with the same argument. */
     private static final int MIN_REPEATING_ROWS = 64;
@@ -43,7 +40,7 @@ final class RowFunction implements Expression, Arguments {
     private final int[] positionMasks;
 
     private final int varyingCount;
-    private final LongConsumer memory;
+    private final HeldObjects.Share held;
     private final Vector out = new Vector();
     private int lastVarying;
     private int position;
@@ -51,11 +48,10 @@ final class RowFunction implements Expression, Arguments {
     /** By the hash of an argument, a row that had it, or else any row. */
     private short[] earlier = {};
 
-    /** The consumer is told of the bytes of the objects that it makes. */
-    RowFunction(Scalar call, JavaBody body, Compiler compiler, LongConsumer memory) {
+    RowFunction(Scalar call, JavaBody body, Compiler compiler) {
         List<Scalar> scalars = body.operandsOf(call);
         this.body = body;
-        this.memory = memory;
+        this.held = compiler.newShare();
         this.isStrict = !(call instanceof Call called) || called.function().isStrict();
         this.type = call.type();
         this.domain = Domain.of(type);
@@ -81,6 +77,8 @@ final class RowFunction implements Expression, Arguments {
 
     @Override
     public Vector evaluate(Selection batch) {
+        batch.frame().checkpoint();
+        held.clear();
         out.reset(batch.count()).fill(0).unbounded();
         if (!domain.isNumber()) {
             out.box();
@@ -116,14 +114,14 @@ final class RowFunction implements Expression, Arguments {
         return out;
     }
 
-    /** An earlier row with the argument of this one, or else this one. The rows with one code in a dictionary have one object. */
+    /** An earlier row with the argument of this one, or else this one. Rows that share an object mostly share a number too. */
     @SuppressWarnings("ReferenceEquality")
     private int firstAlike(Vector argument) {
         if (argument.isNull(position)) {
             return position;
         }
         earlier = earlier.length == 0 ? new short[Selection.BATCH_ROWS] : earlier;
-        long key = argument.isBoxed ? System.identityHashCode(argument.objects[position]) : argument.values[position];
+        long key = argument.values[position];
         int slot = (int) ((key * 0x9E3779B97F4A7C15L) >>> 48) % Selection.BATCH_ROWS;
         int row = earlier[slot];
         if (row < position
@@ -143,11 +141,8 @@ final class RowFunction implements Expression, Arguments {
         } else if (domain == Domain.FLOAT) {
             out.values[position] = Double.doubleToRawLongBits(((Number) result).doubleValue());
         } else if (domain != Domain.INTEGER) {
-            out.objects[position] = result;
-            memory.accept(
-                    result instanceof String text
-                            ? text.length()
-                            : result instanceof List<?> list ? (long) OBJECT_BYTES * list.size() : 0);
+            out.objects[position] = held.hold(result);
+            out.values[position] = position;
         } else if (result instanceof BigDecimal || type.scale() > 0) {
             storeDecimal(ValueOrder.exact((Number) result).setScale(type.scale(), RoundingMode.HALF_UP));
         } else {

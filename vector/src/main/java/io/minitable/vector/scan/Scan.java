@@ -112,7 +112,7 @@ final class Scan {
         private Worker(Compiler compiler, List<Scalar> filter, List<Step> steps, S sink) {
             this.compiler = compiler;
             this.sink = sink;
-            this.pipeline = new Pipeline(compiler, filter, steps, deriver, this, memory::add);
+            this.pipeline = new Pipeline(compiler, filter, steps, deriver, this, Scan.this::charge);
         }
 
         /** For a sink whose present memory is counted elsewhere. */

@@ -13,7 +13,10 @@ import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.Overload;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -28,6 +31,7 @@ import io.minitable.sql.value.ValueOrder;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.ColumnAppender;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -55,13 +59,22 @@ class ProjectionTest {
 
     /** The texts that a function takes only as constants. */
     private static final Map<String, String> WORDS = Map.of(
-            "extract", FIELDS,
-            "date_trunc", FIELDS,
-            "to local", "Europe/Berlin",
-            "to instant", "Europe/Berlin",
-            "to_char", "999|FM999,990.00|9,999.99|FM99.99|0000|S99D0|$999.9PR|FM999MI\" x\"|990.0%",
+            "extract",
+            FIELDS,
+            "date_trunc",
+            FIELDS,
+            "to local",
+            "Europe/Berlin",
+            "to instant",
+            "Europe/Berlin",
+            "calendar generate_series",
+            "Europe/Berlin",
+            "layout to_timestamp",
+            "YYYY-MM-DD|YYYY-MM-DD HH24:MI:SS.MS",
+            "to_char",
+            "HH24:MI:SS|DD hh24|999|FM999,990.00|9,999.99|FM99.99|0000|S99D0|$999.9PR|FM999MI\" x\"|990.0%",
             "zoned to_char",
-                    "YYYY-MM-DD HH24:MI:SS.MS|FMDay, FMDDth Month YY|dy MON DAY hh12 am US|IYYY-\"W\"IW ID D DDD WW W Q FF2 MMTH");
+            "YYYY-MM-DD HH24:MI:SS.MS|FMDay, FMDDth Month YY|dy MON DAY hh12 am US|IYYY-\"W\"IW ID D DDD WW W Q FF2 MMTH");
 
     private static Engine engine;
     private static EngineSession session;
@@ -151,9 +164,11 @@ class ProjectionTest {
             boolean isConstant = (!arguments.isEmpty() && random.nextInt(4) == 0)
                     || (function.isNamed("date_bin") && arguments.isEmpty());
             arguments.add(
-                    type.is(PgType.TEXT) && WORDS.containsKey(function.name())
+                    type.is(PgType.TEXT)
+                                    && WORDS.containsKey(function.name())
+                                    && !(function.name().startsWith("layout") && arguments.isEmpty())
                             ? Constant.text(TrickyValues.oneOf(WORDS.get(function.name()), random))
-                            : type.is(PgType.INT4) && function.name().matches("round|trunc")
+                            : type.is(PgType.INT4) && function.name().matches("round.*|trunc")
                                     ? Scalars.integer(random.nextInt(-1, 4))
                                     : isConstant && TrickyValues.TYPES.contains(type)
                                             ? TrickyValues.any(type, random)
@@ -186,6 +201,48 @@ class ProjectionTest {
                         () -> check(
                                 cast,
                                 Table.of(List.of(cast.children().getFirst().type()), ROWS, new Random(1)))));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> theFunctionsOfRewritesAgreeWithTheirSql() {
+        Table table = Table.of(
+                List.of(SqlType.numeric(10, 2), SqlType.SMALLINT, SqlType.BOOLEAN, SqlType.DOUBLE),
+                ROWS,
+                new Random(1));
+        Scalar price = table.variables.getFirst();
+        Scalar count = new Cast(table.variables.get(1), SqlType.BIGINT);
+        Scalar real = Reals.of(price);
+        return Stream.of(
+                        Numbers.scaled(Numbers.orZero(count), BigDecimal.TEN),
+                        Numbers.stored(Numbers.scaled(price, new BigDecimal("33.5")), price.type()),
+                        Numbers.onlyIf(table.variables.get(2), Reals.over(price, count)),
+                        Numbers.finiteUnless(table.variables.getLast(), count),
+                        Reals.minus(Reals.squared(price), Reals.times(count, price)),
+                        FinalFunction.AT_MOST.call(SqlType.BIGINT, count, Numbers.stored(price, SqlType.BIGINT)),
+                        FinalFunction.SAME.call(
+                                SqlType.BOOLEAN,
+                                Numbers.indicator(table.variables.get(2)),
+                                Numbers.stored(count, SqlType.INTEGER)),
+                        PlanFunction.SIZE_POWER.call(SqlType.DOUBLE, real, Numbers.real(0.5)),
+                        PlanFunction.OUTER_EDGE.call(SqlType.DOUBLE, real, Scalars.integer(4)),
+                        PlanFunction.FINGERPRINT.call(SqlType.BIGINT, count),
+                        PlanFunction.POWER.call(SqlType.DOUBLE, real, Numbers.real(3)),
+                        PlanFunction.ROUNDING_GAP.call(SqlType.DOUBLE, real, Scalars.integer(1)),
+                        PlanFunction.BUCKET_GAP.call(
+                                SqlType.DOUBLE, real, Reals.ZERO, Numbers.real(8), Numbers.real(4)))
+                .map(call -> DynamicTest.dynamicTest(call.toString(), () -> check(call, table)));
+    }
+
+    @Test
+    void aTextThatDoublesAtEachLevelIsLeftToDuckDb() {
+        Table table = new Table(List.of(new Variable(0, "v", SqlType.TEXT)), List.of(List.of(Constant.text("a"))));
+        Scalar text = Stream.<Scalar>iterate(table.variables.getFirst(), half -> Scalars.call("||", half, half))
+                .skip(40)
+                .findFirst()
+                .orElseThrow();
+
+        assertThatThrownBy(() -> Projection.of(List.of(text)).evaluate(table.inputs(), Bitmaps.all(1)))
+                .isInstanceOf(Unsupported.class);
     }
 
     /** Later expressions reuse earlier ones, in branches too, and a few rows of the second batch outgrow a long. */
