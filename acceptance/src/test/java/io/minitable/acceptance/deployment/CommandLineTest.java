@@ -250,9 +250,9 @@ class CommandLineTest {
     @Test
     void theDemoComparesAndLeavesNothingBehind() throws Exception {
         assertThat(run(0, "demo --seconds 1 --base-port " + ports.first()))
-                .containsPattern("lang +exact +10% sample +1% sample +0.1% sample")
-                .containsPattern("eng( +[\\d,]+){4}")
-                .containsPattern("age +-( +\\d+ ms){3}")
+                .containsPattern("lang +exact +10% sample +1% sample +0.1% sample +auto: \\S+")
+                .containsPattern("eng( +[\\d,]+){5}")
+                .containsPattern("age +-( +\\d+ ms){4}")
                 .contains("psql -h");
         try (Stream<Path> left = Files.list(folder)) {
             assertThat(left).noneMatch(path -> path.toString().contains("minitable-demo"));

@@ -14,7 +14,7 @@ import java.util.function.Function;
 /** The demo's table: one query, unchanged, on the source and on each sample. */
 final class Comparison {
     private static final String QUERY = "SELECT lang, count(*) FROM docs GROUP BY lang ORDER BY 2 DESC";
-    private static final List<String> SAMPLE_SETTINGS = List.of("off", "10%", "1%", "0.1%");
+    private static final List<String> SAMPLE_SETTINGS = List.of("off", "10%", "1%", "0.1%", "auto");
     private static final int LANGUAGES_SHOWN = 6;
 
     private record Answer(String heading, Map<String, Long> counts, long millis, String age) {}
@@ -51,7 +51,8 @@ final class Comparison {
                 return new Answer("exact", counts, millis, "-");
             }
             String age = statement.getWarnings().toString().replaceFirst("(?s).*age_ms=(\\d+).*", "$1 ms");
-            return new Answer(setting + " sample", counts, millis, age);
+            String rate = statement.getWarnings().toString().replaceFirst("(?s).*sample=(\\S+).*", "$1");
+            return new Answer(setting.equals("auto") ? "auto: " + rate : rate + " sample", counts, millis, age);
         }
     }
 

@@ -89,7 +89,7 @@ public final class DemoCommand implements Callable<Integer> {
 
                     Watch it at %s, or try it yourself%s:
                       %s
-                      SET minitable.sample = '1%%';  -- or connect to the database minitable@1pct
+                      SET minitable.sample = 'auto';  -- or a rate such as '1%%', or connect to the database minitable@auto
                       SELECT lang, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 5;
                     """,
                     cluster.consoleUrl(), seconds == null ? " (Ctrl-C here ends the demo)" : "", cluster.psqlCommand());

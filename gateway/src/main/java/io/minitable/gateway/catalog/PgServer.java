@@ -111,7 +111,8 @@ final class PgServer {
         for (Catalog.Table each : view.catalog().tables()) {
             each.descriptor()
                     .getSampleRatesList()
-                    .forEach(rate -> names.add(StartupSettings.DATABASE + "@" + rate.replace("%", "pct")));
+                    .forEach(rate -> names.addAll(List.of(
+                            StartupSettings.AUTO_DATABASE, StartupSettings.DATABASE + "@" + rate.replace("%", "pct"))));
         }
         AtomicLong oids = new AtomicLong(FIRST_DATABASE_OID);
         return Rows.map(names, name -> row(oids.getAndIncrement(), name));

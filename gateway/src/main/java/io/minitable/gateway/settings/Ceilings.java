@@ -5,6 +5,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.SqlRole;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The limits that an admin has set on a user's role. A session may tighten them, and never lift them.
@@ -15,6 +16,11 @@ record Ceilings(Map<String, String> byName) {
     /** An admin has none. */
     static Ceilings of(SqlRole role) {
         return new Ceilings(role.getKind() == SqlRole.Kind.ADMIN ? Map.of() : role.getSettingsMap());
+    }
+
+    /** The largest rate that the user may read, if there is one. */
+    Optional<Rate> onSample() {
+        return Optional.ofNullable(byName.get(KnownSettings.SAMPLE)).flatMap(KnownSettings::rateOf);
     }
 
     /** The value, or its ceiling if that was lowered after it was chosen. */
@@ -39,8 +45,11 @@ record Ceilings(Map<String, String> byName) {
                 isLonger(Durations.parse(value), Durations.parse(ceiling));
             case KnownSettings.ALLOW_LARGE_SCANS -> ceiling.equals("off") && value.equals("on");
             case KnownSettings.SAMPLE ->
-                !ceiling.equals("off")
-                        && (value.equals("off") || Rate.parse(value).compareTo(Rate.parse(ceiling)) > 0);
+                !value.equals(KnownSettings.AUTO)
+                        && KnownSettings.rateOf(ceiling)
+                                .filter(most ->
+                                        value.equals("off") || Rate.parse(value).compareTo(most) > 0)
+                                .isPresent();
             default -> false;
         };
     }

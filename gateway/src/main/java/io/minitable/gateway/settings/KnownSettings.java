@@ -3,7 +3,9 @@ package io.minitable.gateway.settings;
 import io.minitable.core.Rate;
 import io.minitable.sql.value.TimeZones;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ public final class KnownSettings {
     public static final String BUFFERED = "buffered";
     public static final String DUPLICATE_KEYS = "minitable.duplicate_keys";
     public static final String REPLACE = "replace";
+    static final String AUTO = "auto";
+    static final String MAX_ERROR = "minitable.max_error";
     static final String MAX_STALENESS = "minitable.max_staleness";
     static final String ON_STALE = "minitable.on_stale";
     static final String MIN_WATERMARK = "minitable.min_watermark";
@@ -71,12 +75,8 @@ public final class KnownSettings {
             Setting.anyText("application_name", ""));
 
     private static final List<Setting> UNREPORTED = List.of(
-            new Setting(
-                    SAMPLE,
-                    "off",
-                    value -> value.equalsIgnoreCase("off")
-                            ? "off"
-                            : Rate.parse(value).toString()),
+            new Setting(SAMPLE, "off", KnownSettings::sample),
+            new Setting(MAX_ERROR, "5%", KnownSettings::maxError),
             Setting.duration(MAX_STALENESS, "10s"),
             Setting.oneOf(ON_STALE, "refuse", "mark"),
             Setting.timestamp(MIN_WATERMARK),
@@ -143,6 +143,23 @@ public final class KnownSettings {
 
     static @Nullable Setting find(String name) {
         return BY_NAME.get(name);
+    }
+
+    private static String sample(String value) {
+        String word = value.toLowerCase(Locale.ROOT);
+        return rateOf(word).map(Rate::toString).orElse(word);
+    }
+
+    /** Empty for the values of {@code minitable.sample} that are words. */
+    static Optional<Rate> rateOf(String sample) {
+        return sample.equals("off") || sample.equals(AUTO) ? Optional.empty() : Optional.of(Rate.parse(sample));
+    }
+
+    private static String maxError(String value) {
+        if (!value.strip().matches("(?=.*[1-9])(100(\\.0{0,3})?|\\d{0,2}(\\.\\d{0,3})?) ?%")) {
+            throw Setting.allowed("Write a percentage from 0.001% to 100% with its sign, such as '5%'.");
+        }
+        return Rate.parse(value).toString();
     }
 
     private static String timeZone(String name) {

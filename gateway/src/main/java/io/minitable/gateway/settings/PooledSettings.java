@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * ride in the report of {@code DateStyle}, of which drivers read only the start: {@code ISO, MDY|1%||||||||}.
  *
  * <p>PgBouncer drops a value of more than 125 bytes. So they go by position, each {@linkplain KnownSettings#SWITCHES switch} takes one
- * character, and numbers that only a gateway reads are in base 36. The last two places hold what the server keeps for a client: its last
+ * character, and numbers that only a gateway reads are in base 36. A {@code max_error} follows the rate, as in {@code auto~2%}.
+ * The last two places hold what the server keeps for a client: its last
  * watermark, followed by the lead of its highest if that has one, and its receipt.
  *
  * @param values those that the client has set
@@ -28,6 +29,7 @@ record PooledSettings(
     static final String CARRIER = "DateStyle";
 
     private static final String SEPARATOR = "|";
+    private static final String BEFORE_MAX_ERROR = "~";
     private static final int RADIX = Character.MAX_RADIX;
 
     /** How a timestamp that was set to nothing is told from one that was not set. */
@@ -45,7 +47,8 @@ record PooledSettings(
             KnownSettings.ALLOW_LARGE_SCANS);
 
     static final List<String> CARRIED = Stream.concat(
-                    SPELLED.stream(), KnownSettings.SWITCHES.stream().map(KnownSettings.Switch::name))
+                    Stream.concat(SPELLED.stream(), Stream.of(KnownSettings.MAX_ERROR)),
+                    KnownSettings.SWITCHES.stream().map(KnownSettings.Switch::name))
             .toList();
 
     private static final String LAST_PLACES = "(?:([0-9]{1,18})(?:[+]([0-9a-z]{1,11}))?)?[|]([0-9a-z]{1,11})?";
@@ -69,6 +72,9 @@ record PooledSettings(
         List<String> parts = new ArrayList<>();
         SPELLED.forEach(
                 carried -> parts.add("".equals(session.get(carried)) ? NONE : session.getOrDefault(carried, "")));
+        if (session.containsKey(KnownSettings.MAX_ERROR)) {
+            parts.set(0, parts.getFirst() + BEFORE_MAX_ERROR + session.get(KnownSettings.MAX_ERROR));
+        }
         parts.add(switches(session));
         parts.add(watermarks(settings));
         parts.add(settings.receipt() == 0 ? "" : Long.toString(settings.receipt(), RADIX));
@@ -100,8 +106,13 @@ record PooledSettings(
         if (!parts.matches()) {
             return Optional.empty();
         }
-        List<String> spelled = Splitter.on(SEPARATOR).splitToList(parts.group(1));
+        List<String> spelled = new ArrayList<>(Splitter.on(SEPARATOR).splitToList(parts.group(1)));
         Map<String, String> values = new LinkedHashMap<>();
+        List<String> rateAndError = Splitter.on(BEFORE_MAX_ERROR).limit(2).splitToList(spelled.get(1));
+        spelled.set(1, rateAndError.getFirst());
+        if (rateAndError.size() > 1) {
+            values.put(KnownSettings.MAX_ERROR, rateAndError.getLast());
+        }
         for (int i = 0; i < SPELLED.size(); i++) {
             if (!spelled.get(i + 1).isEmpty()) {
                 values.put(SPELLED.get(i), spelled.get(i + 1));

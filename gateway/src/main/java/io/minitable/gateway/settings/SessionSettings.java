@@ -272,13 +272,21 @@ public final class SessionSettings {
     private Parsed parsed() {
         if (parsed == null) {
             String sample = get(KnownSettings.SAMPLE);
+            boolean isAuto = sample.equals(KnownSettings.AUTO);
             ReadSettings reads = new ReadSettings(
-                    sample.equals("off") ? null : Rate.parse(sample),
+                    isAuto
+                            ? ReadSettings.Auto.STAND_IN
+                            : KnownSettings.rateOf(sample).orElse(null),
                     Durations.parse(get(KnownSettings.MAX_STALENESS)),
                     get(KnownSettings.ON_STALE).equals("mark"),
                     timestamp(KnownSettings.MIN_WATERMARK),
                     timestamp(KnownSettings.READ_AT),
-                    get(KnownSettings.ALLOW_LARGE_SCANS).equals("on"));
+                    get(KnownSettings.ALLOW_LARGE_SCANS).equals("on"),
+                    isAuto
+                            ? new ReadSettings.Auto(
+                                    Rate.parse(get(KnownSettings.MAX_ERROR)),
+                                    ceilings.onSample().orElse(null))
+                            : null);
             parsed = new Parsed(
                     TimeZones.parse(get(KnownSettings.TIME_ZONE)),
                     reads,

@@ -12,7 +12,9 @@ import java.util.regex.Pattern;
 public final class StartupSettings {
     public static final String DATABASE = "minitable";
 
-    private static final Pattern DATABASE_NAME = Pattern.compile(DATABASE + "(?:@([0-9.]{1,30})pct)?");
+    public static final String AUTO_DATABASE = DATABASE + "@" + KnownSettings.AUTO;
+
+    private static final Pattern DATABASE_NAME = Pattern.compile(DATABASE + "(?:@([0-9.]{1,30})pct|@auto)?");
     private static final Pattern WORD = Pattern.compile("(?:\\\\.|[^\\s\\\\])++");
     private static final Pattern OPTION = Pattern.compile("(?s)(?:-c|--)([^=]+)=(.*)");
     private static final Set<String> NOT_SETTINGS = Set.of("user", "database", "options");
@@ -26,10 +28,12 @@ public final class StartupSettings {
             throw new SqlState("3D000")
                     .error(
                             "database \"" + database + "\" does not exist",
-                            "Connect to minitable, or to a name such as minitable@0.1pct for estimates from a sample.");
+                            "Connect to minitable, or to minitable@auto or a name such as minitable@0.1pct for estimates from a sample.");
         }
         if (name.group(1) != null) {
             settings.setInitial(KnownSettings.SAMPLE, name.group(1) + "%");
+        } else if (database.equals(AUTO_DATABASE)) {
+            settings.setInitial(KnownSettings.SAMPLE, KnownSettings.AUTO);
         }
         readOptions(parameters.getOrDefault("options", ""), settings);
         parameters.forEach((setting, value) -> {

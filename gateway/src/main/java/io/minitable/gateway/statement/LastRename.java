@@ -9,7 +9,6 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.util.Map;
-import java.util.OptionalLong;
 
 /**
  * The latest time at which a table or a column that a query uses got its name. Rows from before then would show a state that
@@ -45,15 +44,7 @@ record LastRename(long micros) {
                     "a table or a column of this query was renamed or replaced after minitable.read_at, at " + micros,
                     "Read at a later timestamp.");
         }
-        return micros <= reads.minWatermark().orElse(0)
-                ? reads
-                : new ReadSettings(
-                        reads.sample(),
-                        reads.maxStaleness(),
-                        reads.markStale(),
-                        OptionalLong.of(micros),
-                        reads.readAt(),
-                        reads.allowLargeScans());
+        return micros <= reads.minWatermark().orElse(0) ? reads : reads.withMinWatermark(micros);
     }
 
     /** Names the true cause of a failure to reach that watermark, which the session did not ask for. */

@@ -33,7 +33,9 @@ function ratesOf(names) {
 
 async function answer(sql, mayReadSource) {
   const names = await request("/api/tables", { sql, sample: "off" });
-  const settings = [...ratesOf(names), ...(mayReadSource || names.length === 0 ? ["off"] : [])];
+  const rates = ratesOf(names);
+  // The automatic rate may read the source, so it needs the same leave.
+  const settings = [...(mayReadSource && rates.length > 0 ? ["auto"] : []), ...rates, ...(mayReadSource || names.length === 0 ? ["off"] : [])];
   if (settings.length === 0) {
     throw new Error(`No ready sample can answer for ${names.join(", ")}. Tick "Also read the whole source", or create a sample.`);
   }

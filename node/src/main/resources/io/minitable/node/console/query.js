@@ -47,7 +47,7 @@ function present(sql, runs) {
 /** Runs the query under each value of minitable.sample, and gives the elements that show what came of it. */
 export async function runAtEachRate(sql, settings, titleOfOff) {
   const runs = settings.map(async (sample) => {
-    const title = sample === "off" ? titleOfOff : `${sample} sample`;
+    const title = sample === "off" ? titleOfOff : sample === "auto" ? "Automatic rate" : `${sample} sample`;
     try {
       return { title, result: await request("/api/query", { sql, sample }) };
     } catch (error) {

@@ -3,6 +3,7 @@ package io.minitable.query.execute;
 import io.minitable.query.evaluate.Rows;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.sql.emit.EngineValues;
+import io.minitable.sql.estimate.Caveat;
 import io.minitable.sql.estimate.KeySurvey.Verdict;
 import io.minitable.sql.estimate.LoneGroups;
 import io.minitable.sql.estimate.Refusal;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,7 @@ final class Answer implements QueryResult {
     /** With fewer sampled rows than this, even a count is uncertain by more than a third. */
     private static final long FEW_ROWS = 30;
 
-    private static final long UNKNOWN_ROWS = Long.MAX_VALUE;
+    static final long UNKNOWN_ROWS = Long.MAX_VALUE;
 
     private final Execution execution;
     private final Rows rows;
@@ -110,7 +112,7 @@ final class Answer implements QueryResult {
         Freshness freshness = answerAge.whenComputed();
         age = answerAge;
         isMarkedStale = freshness.isStale();
-        notices.addFirst(freshness.notice(query.origins().largestRate()));
+        notices.addFirst(freshness.notice(query.origins()));
         watermark = OptionalLong.of(freshness.watermark());
         noteWeakRows();
         query.estimates().caveats().forEach(caveat -> notices.add(new Notice(false, caveat.notice())));
@@ -121,6 +123,17 @@ final class Answer implements QueryResult {
     private LongStream supportsOf(@Nullable Object[] row) {
         return Arrays.stream(row, query.columns().size(), row.length)
                 .mapToLong(rows -> rows instanceof Number number ? number.longValue() : UNKNOWN_ROWS);
+    }
+
+    /** For each of the first rows, the fewest sampled rows that one of its figures rests on; {@link #UNKNOWN_ROWS} if it has none. */
+    long[] supports() {
+        return ahead.stream()
+                .mapToLong(row -> supportsOf(row).min().orElse(UNKNOWN_ROWS))
+                .toArray();
+    }
+
+    Set<Caveat> caveats() {
+        return query.estimates().caveats();
     }
 
     void noteWeakRows() {
@@ -174,7 +187,7 @@ final class Answer implements QueryResult {
         Freshness freshness = age.whenSent();
         ageColumns = age.columnsAt(freshness);
         age = null;
-        notices.set(0, freshness.notice(query.origins().largestRate()));
+        notices.set(0, freshness.notice(query.origins()));
         return Optional.of(notices.getFirst()).filter(_ -> freshness.isStale() && !isMarkedStale);
     }
 

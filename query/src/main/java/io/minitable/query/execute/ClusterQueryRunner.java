@@ -3,6 +3,7 @@ package io.minitable.query.execute;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.cache.Cache;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.client.MinitableClient;
 import io.minitable.core.Rate;
@@ -24,6 +25,7 @@ import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.estimate.KeySurvey.Verdict;
+import io.minitable.sql.estimate.Unsettled;
 import io.minitable.sql.fragment.ConstantFolder;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.plan.JoinedPlan;
@@ -32,9 +34,11 @@ import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs queries on a cluster. A gateway has one. */
 public final class ClusterQueryRunner implements QueryRunner {
+
+    /** The source reads so many rows in about the time that a panel is allowed. */
+    private static final long NARROW_ROWS = 50_000;
 
     private final Cluster cluster;
     private final Engines engines;
@@ -54,6 +61,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final TailFetcher tailFetcher;
     private final Admission admission;
     private final PlanCache planCache;
+    private final Cache<AutomaticRate.Key, AutomaticRate.Choice> choices = AutomaticRate.newChoices();
     private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
     private final QueryRun.Meters runMeters;
@@ -88,8 +96,102 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public QueryResult open(BoundQuery bound, QueryContext context) {
-        try (var run = new QueryRun(new Steps(bound, context), runMeters, context)) {
-            return run.answer();
+        Supplier<QueryShape.Instance> shape = shapeOf(bound);
+        return automatic(bound, shape, context)
+                .map(AutomaticRate::answer)
+                .orElseGet(() -> new Steps(bound, shape, withoutAuto(context), false).run());
+    }
+
+    private static Supplier<QueryShape.Instance> shapeOf(BoundQuery bound) {
+        return Suppliers.memoize(() -> QueryShape.of(bound.relation()));
+    }
+
+    /** A query that leaves an automatic rate no choice runs as the user's ceiling has it, or else on the source. */
+    private static QueryContext withoutAuto(QueryContext context) {
+        ReadSettings.Auto auto = context.settings().auto();
+        return auto == null ? context : context.at(auto.ceiling());
+    }
+
+    /** Empty unless the rate is automatic, and there is something to choose. */
+    private Optional<AutomaticRate> automatic(
+            BoundQuery bound, Supplier<QueryShape.Instance> shape, QueryContext context) {
+        ReadSettings.Auto auto = context.settings().auto();
+        if (auto == null) {
+            return Optional.empty();
+        }
+        List<Relation.Scan> scans = shape.get().shape().scans();
+        List<Table.Stored> tables = Origins.storedTables(scans);
+        Catalog known = cluster.catalog();
+        Catalog catalog = tables.stream().allMatch(table -> Origins.hasSample(table, known))
+                ? known
+                : context.cancellation().await(cluster.refreshCatalog());
+        List<Catalog.Table> sampled = tables.stream()
+                .filter(table -> Origins.hasSample(table, catalog))
+                .map(table -> catalog.table(table.id()).orElseThrow())
+                .toList();
+        if (tables.isEmpty()
+                || (sampled.isEmpty() && auto.ceiling() != null)
+                || scans.stream().anyMatch(scan -> scan.samplePercent() != null)) {
+            return Optional.empty();
+        }
+        return Optional.of(new AutomaticRate(
+                new AutoReads(bound, shape, sampled, context),
+                choices,
+                bound,
+                shape.get().shape(),
+                AutomaticRate.ratesOf(sampled, auto.ceiling()),
+                context));
+    }
+
+    private final class AutoReads implements AutomaticRate.Reads {
+        private final BoundQuery bound;
+        private final Supplier<QueryShape.Instance> shape;
+        private final List<Long> sampledIds;
+        private final QueryContext context;
+
+        AutoReads(
+                BoundQuery bound,
+                Supplier<QueryShape.Instance> shape,
+                List<Catalog.Table> sampled,
+                QueryContext context) {
+            this.bound = bound;
+            this.shape = shape;
+            this.sampledIds = sampled.stream().map(Catalog.Table::id).toList();
+            this.context = context;
+        }
+
+        @Override
+        public List<Rate> ready(List<Rate> rates) {
+            WatermarkReading reading = context.cancellation()
+                    .await(watermarks.read(sampledIds, WatermarkChoice.patienceOf(context.settings())));
+            return rates.stream()
+                    .filter(rate -> sampledIds.stream().allMatch(id -> reading.isReady(id, rate)))
+                    .toList();
+        }
+
+        @Override
+        public Answer sample(BoundQuery query, QueryContext fixed) {
+            return new Steps(query, query.equals(bound) ? shape : shapeOf(query), fixed, false).run();
+        }
+
+        /** A table without a sample is read at the source in any case. */
+        @Override
+        public boolean isNarrow() {
+            return new Steps(bound, shape, context.at(null), true)
+                    .prepare(false).plan(0L).reads().stream()
+                            .filter(read -> switch (read) {
+                                case Read.Rows rows ->
+                                    sampledIds.contains(rows.table().id());
+                                case Read.Partial partial ->
+                                    sampledIds.contains(partial.table().id());
+                                case Read.Virtual _ -> false;
+                            })
+                            .allMatch(read -> source.isNarrow(read, NARROW_ROWS, context.cancellation()));
+        }
+
+        @Override
+        public Answer source() {
+            return new Steps(bound, shape, context.at(null), true).run();
         }
     }
 
@@ -98,10 +200,20 @@ public final class ClusterQueryRunner implements QueryRunner {
         private final QueryContext context;
         private final Supplier<QueryShape.Instance> shape;
 
-        Steps(BoundQuery bound, QueryContext context) {
+        /** Whether an exact answer is to have a watermark. */
+        private final boolean isDated;
+
+        Steps(BoundQuery bound, Supplier<QueryShape.Instance> shape, QueryContext context, boolean isDated) {
             this.bound = bound;
             this.context = context;
-            this.shape = Suppliers.memoize(() -> QueryShape.of(bound.relation()));
+            this.shape = shape;
+            this.isDated = isDated;
+        }
+
+        Answer run() {
+            try (var run = new QueryRun(this, runMeters, context)) {
+                return run.answer();
+            }
         }
 
         @Override
@@ -127,7 +239,14 @@ public final class ClusterQueryRunner implements QueryRunner {
         }
 
         @Override
-        public Answer readSource(PreparedQuery query) {
+        public Answer readSource(PreparedQuery query, long allowanceMillis) {
+            if (isDated) {
+                return new DatedSourceRead(source, watermarks, cluster.catalog(), bound.relation(), context)
+                        .run((view, pinned) -> engines.start(
+                                        pinned.cancellation(),
+                                        execution -> ofSamples(query, view, allowanceMillis, execution, pinned))
+                                .answer());
+            }
             return engines.start(context.cancellation(), execution -> ofSource(query, execution, context));
         }
 
@@ -277,6 +396,21 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public List<String> explain(BoundQuery bound, QueryContext context) {
+        AutomaticRate automatic = automatic(bound, shapeOf(bound), context).orElse(null);
+        if (automatic == null) {
+            return explainFixed(bound, withoutAuto(context));
+        }
+        List<String> lines = new ArrayList<>(
+                List.of("Automatic rate: this is the last choice, or else the smallest sample. The rows decide."));
+        try {
+            lines.addAll(explainFixed(bound, context.at(automatic.first().orElse(null))));
+        } catch (Unsettled _) {
+            lines.addAll(explainFixed(bound, withoutAuto(context)));
+        }
+        return lines;
+    }
+
+    private List<String> explainFixed(BoundQuery bound, QueryContext context) {
         PreparedQuery query = inLatestCatalog(
                 catalog -> PreparedQuery.of(bound, context.settings(), catalog, dimensions(context), false), context);
         Map<Table.Stored, Rate> rates = query.origins().rates();

@@ -1,7 +1,6 @@
 package io.minitable.query.execute;
 
 import io.minitable.core.MinitableException;
-import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.rpc.cluster.WatermarkReading;
@@ -45,7 +44,7 @@ record Freshness(
     /** A query has taken so long that its answer would be stale, though the sample was not behind. */
     @SuppressWarnings("serial")
     static final class Outlasted extends MinitableException {
-        private Outlasted(long tookMillis, Duration limit) {
+        Outlasted(long tookMillis, Duration limit) {
             super(
                     SqlState.OVERLOADED,
                     "the query has run for %d ms, so its answer would be older than minitable.max_staleness, %d ms"
@@ -85,8 +84,10 @@ record Freshness(
         return new Freshness(watermark, ageMillis + millis, isAgeKnown, isBeforeBreak, isStale, limit);
     }
 
-    Notice notice(Rate rate) {
+    Notice notice(Origins origins) {
         return new Notice(
-                isStale, "sample=" + rate + " watermark=" + watermark + " age_ms=" + ageMillis + " stale=" + isStale);
+                isStale,
+                "sample=" + (origins.rates().isEmpty() ? "off" : origins.largestRate()) + " watermark=" + watermark
+                        + " age_ms=" + ageMillis + " stale=" + isStale);
     }
 }

@@ -57,6 +57,15 @@ record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
         return setting.isWhole() ? new Origin.Source() : new Origin.SmallTable();
     }
 
+    static List<Table.Stored> storedTables(List<Scan> scans) {
+        return scans.stream()
+                .map(Scan::table)
+                .filter(Table.Stored.class::isInstance)
+                .map(Table.Stored.class::cast)
+                .distinct()
+                .toList();
+    }
+
     static boolean hasSample(Table.Stored table, Catalog catalog) {
         return catalog.table(table.id())
                 .filter(known -> known.descriptor().getSampleRatesCount() > 0)

@@ -95,16 +95,11 @@ final class PlanCache {
             ReadSettings settings,
             Catalog catalog,
             Dimensions dimensions) {
-        List<Table> tables = query.shape().scans().stream()
-                .map(Relation.Scan::table)
-                .distinct()
-                .toList();
-        if (!tables.stream().allMatch(Table.Stored.class::isInstance)) {
+        if (query.shape().scans().stream().anyMatch(scan -> scan.table() instanceof Table.Virtual)) {
             // A virtual table belongs to its session.
             return PreparedQuery.of(bound, settings, catalog, dimensions, false);
         }
-        List<Table.Stored> sampled = tables.stream()
-                .map(Table.Stored.class::cast)
+        List<Table.Stored> sampled = Origins.storedTables(query.shape().scans()).stream()
                 .filter(table -> Origins.hasSample(table, catalog))
                 .toList();
         List<Table.Stored> small = sampled.stream()

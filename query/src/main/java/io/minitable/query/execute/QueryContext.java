@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import io.minitable.core.Rate;
 import io.minitable.engine.query.Requester;
 import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.query.fetch.Cancellation;
@@ -34,6 +35,29 @@ public record QueryContext(
     /** The watermark that {@code read_at} or the block's first read has fixed. */
     OptionalLong fixedWatermark() {
         return settings.readAt().isPresent() || pin == null ? settings.readAt() : pin.watermark();
+    }
+
+    /** With a fixed rate, or none. */
+    QueryContext at(@Nullable Rate rate) {
+        return new QueryContext(settings.withSample(rate), pin, snapshot, seen, requester, cancellation, trace);
+    }
+
+    /** For a query that must not be the one to fix its block's watermark. */
+    QueryContext withoutOpenPin() {
+        return pin == null || pin.watermark().isPresent()
+                ? this
+                : new QueryContext(settings, null, snapshot, seen, requester, cancellation, trace);
+    }
+
+    /** Makes this the watermark of the block, if there is one. */
+    void pinAt(long watermark) {
+        if (pin != null && settings.readAt().isEmpty()) {
+            pin.set(watermark);
+        }
+    }
+
+    QueryContext cancelledBy(Cancellation other) {
+        return new QueryContext(settings, pin, snapshot, seen, requester, other, trace);
     }
 
     QueryContext readingFrom(BlockSnapshot source) {

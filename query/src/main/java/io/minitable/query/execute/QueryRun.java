@@ -48,7 +48,7 @@ final class QueryRun implements AutoCloseable {
         /** Waits for whatever must come before a watermark starts to age. */
         Samples await(PreparedQuery query);
 
-        Answer readSource(PreparedQuery query);
+        Answer readSource(PreparedQuery query, long allowanceMillis);
 
         Answered readSamples(SampleRead read);
 
@@ -137,7 +137,7 @@ final class QueryRun implements AutoCloseable {
     private Outcome attempt() {
         try {
             if (query.origins().rates().isEmpty()) {
-                return new Exact(steps.readSource(query));
+                return new Exact(steps.readSource(query, allowanceMillis));
             }
             Samples awaited = samples == null ? steps.await(query) : samples;
             samples = awaited;
@@ -226,9 +226,7 @@ final class QueryRun implements AutoCloseable {
                             query.origins().rates().keySet().stream()
                                     .map(Table.Stored::id)
                                     .toList());
-            if (context.pin() != null) {
-                context.pin().set(watermark);
-            }
+            context.pinAt(watermark);
             meters.answerAge.record(answered.freshness.ageMillis(), TimeUnit.MILLISECONDS);
         }
         return answered.answer;

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param sample {@code minitable.sample}; null for {@code off}
  * @param markStale whether {@code minitable.on_stale} is {@code mark}
  * @param allowLargeScans {@code minitable.allow_large_scans}: whether an exact query may read any amount of the source
+ * @param auto null unless {@code minitable.sample} is {@code auto}. Then {@code sample} is only a stand-in below 100%, so that whatever
+ *     a session with a sample may not do stays forbidden
  */
 public record ReadSettings(
         @Nullable Rate sample,
@@ -18,11 +20,28 @@ public record ReadSettings(
         boolean markStale,
         OptionalLong minWatermark,
         OptionalLong readAt,
-        boolean allowLargeScans) {
-    public static final ReadSettings DEFAULTS =
-            new ReadSettings(null, Duration.ofSeconds(10), false, OptionalLong.empty(), OptionalLong.empty(), false);
+        boolean allowLargeScans,
+        @Nullable Auto auto) {
+    public static final ReadSettings DEFAULTS = new ReadSettings(
+            null, Duration.ofSeconds(10), false, OptionalLong.empty(), OptionalLong.empty(), false, null);
 
+    /**
+     * What an automatic rate must meet.
+     *
+     * @param maxError {@code minitable.max_error}, which is a percentage as a rate is
+     * @param ceiling the user's limit on {@code minitable.sample}, if any. With one, a table that has a sample is never read at the source
+     */
+    public record Auto(Rate maxError, @Nullable Rate ceiling) {
+        public static final Rate STAND_IN = Rate.parse("1%");
+    }
+
+    /** These settings with a fixed rate, or none. */
     public ReadSettings withSample(@Nullable Rate rate) {
-        return new ReadSettings(rate, maxStaleness, markStale, minWatermark, readAt, allowLargeScans);
+        return new ReadSettings(rate, maxStaleness, markStale, minWatermark, readAt, allowLargeScans, null);
+    }
+
+    public ReadSettings withMinWatermark(long minimum) {
+        return new ReadSettings(
+                sample, maxStaleness, markStale, OptionalLong.of(minimum), readAt, allowLargeScans, auto);
     }
 }

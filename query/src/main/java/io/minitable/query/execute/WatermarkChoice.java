@@ -2,6 +2,7 @@ package io.minitable.query.execute;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Comparators;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
@@ -16,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the watermark for each attempt at one query. */
@@ -59,9 +59,12 @@ final class WatermarkChoice {
         this.context = context;
         this.settings = context.settings();
         // A tenth is kept back, so that the error arrives within the limit.
-        long patienceMillis =
-                Math.clamp(settings.maxStaleness().toMillis(), LEAST_PATIENCE.toMillis(), MOST_PATIENCE.toMillis());
-        this.patienceNanos = TimeUnit.MILLISECONDS.toNanos(patienceMillis * 9 / 10);
+        this.patienceNanos = patienceOf(settings).toNanos() * 9 / 10;
+    }
+
+    /** How long a query waits for servers that do not answer. */
+    static Duration patienceOf(ReadSettings settings) {
+        return Comparators.min(Comparators.max(settings.maxStaleness(), LEAST_PATIENCE), MOST_PATIENCE);
     }
 
     private long giveUpNanos() {

@@ -46,6 +46,11 @@ public final class BlockSnapshot implements AutoCloseable {
         return parts.getFirst().pieces(tableId, ranges);
     }
 
+    /** It must have begun. */
+    public long timestamp() {
+        return parts.getFirst().timestamp();
+    }
+
     public boolean hasBegun() {
         return !parts.isEmpty();
     }

@@ -31,6 +31,13 @@ public final class Cancellation {
         var _ = reason.thenRun(action);
     }
 
+    /** One that is cancelled with this, and can also be by itself. */
+    public Cancellation child() {
+        var child = new Cancellation();
+        var _ = reason.thenAccept(child::cancel);
+        return child;
+    }
+
     /** Throws the reason if the statement was cancelled. */
     public void check() {
         if (reason.isDone()) {

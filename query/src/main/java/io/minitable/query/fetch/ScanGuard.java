@@ -65,9 +65,7 @@ final class ScanGuard {
     /** It blocks for a moment if the tablets are too many, since they may hold next to nothing. */
     void check(Stored table, int tablets, boolean allowLargeScans) {
         if (tablets > maxTablets && !allowLargeScans && !Futures.await(lightByTable.getUnchecked(table.id()))) {
-            throw SqlState.LIMIT_EXCEEDED.error(
-                    "this query would scan more than " + maxTablets + " tablets of \"" + table.name() + "\"",
-                    "Restrict the primary key, SET minitable.sample = '1%', or SET minitable.allow_large_scans = on.");
+            throw new ScanTooLarge(table.name(), maxTablets);
         }
     }
 

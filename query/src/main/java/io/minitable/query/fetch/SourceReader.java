@@ -8,6 +8,8 @@ import io.minitable.protocol.TabletVersion;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.sql.fragment.Columns;
+import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.KeySelection;
@@ -177,7 +179,7 @@ public final class SourceReader {
                 block.begin(
                         snapshots,
                         all.stream().map(Snapshots.Wanted::table).toList(),
-                        this::modestTables,
+                        () -> modestTables(cancellation),
                         cancellation);
                 return block.of(snapshots, keys, cancellation);
             }
@@ -187,20 +189,58 @@ public final class SourceReader {
             return own;
         }
 
-        /** The tables that a query may scan whole. */
-        private List<Table> modestTables() {
-            return cluster.catalog().tables().stream()
-                    .map(client::table)
-                    .filter(table ->
-                            new Cuts(table, List.of(KeyRange.ALL), cancellation).tabletCount() <= guard.maxTablets())
-                    .toList();
-        }
-
         @Override
         public void close() {
             if (own != null) {
                 own.close();
             }
+        }
+    }
+
+    /** The tables that a query may scan whole. */
+    private List<Table> modestTables(Cancellation cancellation) {
+        return cluster.catalog().tables().stream()
+                .map(client::table)
+                .filter(table ->
+                        new Cuts(table, List.of(KeyRange.ALL), cancellation).tabletCount() <= guard.maxTablets())
+                .toList();
+    }
+
+    /** Gives a block its timestamp, as its first read of these tables would. */
+    public void begin(BlockSnapshot block, List<Stored> tables, Cancellation cancellation) {
+        block.begin(
+                snapshots,
+                tables.stream().map(table -> open(client, table)).toList(),
+                () -> modestTables(cancellation),
+                cancellation);
+    }
+
+    /** Whether a read is narrowed by its keys to at most so many rows. Unless it names each key, this reads up to that many to find out. */
+    public boolean isNarrow(Read read, long maxRows, Cancellation cancellation) {
+        Keys keys = Keys.of(read).orElse(null);
+        if (keys == null || (read instanceof Read.Rows whole && whole.isPoints())) {
+            return keys == null || keys.ranges.size() <= maxRows;
+        } else if (keys.ranges.contains(KeyRange.ALL)) {
+            return false;
+        }
+        var listing = new Fragment(
+                List.of(), List.of(), List.of(Columns.COMMIT_TIMESTAMP), false, List.of(), List.of(), null);
+        var probe = new Read.Partial(
+                "probe",
+                keys.table,
+                null,
+                keys.ranges,
+                listing,
+                new Read.Enough(maxRows + 1, Read.Enough.Which.ANY),
+                null);
+        try (var reading = new Reading(
+                        List.of(probe), new Options(OptionalLong.empty(), null, false, Trace.NONE), cancellation);
+                Feed feed = reading.fetch(probe)) {
+            long count = 0;
+            for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = count > maxRows ? null : feed.next()) {
+                count += chunk.rowCount();
+            }
+            return count <= maxRows;
         }
     }
 

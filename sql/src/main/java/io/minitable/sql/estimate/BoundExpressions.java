@@ -56,7 +56,7 @@ public final class BoundExpressions {
     }
 
     /** The call as the binder makes it. */
-    static Scalar call(Side side, Scalar value) {
+    public static Scalar call(Side side, Scalar value) {
         return new Call(side == Side.LOW ? "minitable_low" : "minitable_high", List.of(value), value.type());
     }
 

@@ -1,0 +1,175 @@
+package io.minitable.acceptance.queries;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.minitable.acceptance.TestCluster;
+import io.minitable.node.RoleName;
+import io.minitable.node.local.LocalNode;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The table has samples of about 2,000 and 20,000 rows. Its three tablets are too many to scan without leave. */
+class AutomaticRateTest {
+    private static final int ROWS = 200_000;
+    private static final String AUTO = "SET minitable.sample = 'auto'";
+    private static final String ALLOW = "SET minitable.allow_large_scans = on";
+    private static final String TOTAL = "SELECT count(*) FROM numbers";
+    private static final String BY_KIND = "SELECT kind, count(*) FROM numbers GROUP BY 1 ORDER BY 1";
+    private static final String RARE = "SELECT count(*) FROM numbers WHERE weight < 5";
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start() throws SQLException {
+        cluster = TestCluster.start(3, 2, Map.of("gateway.max_scan_tablets", "2", "gateway.free_scan_bytes", "0"));
+        Analyst.createNumbers(cluster, "numbers", ROWS);
+    }
+
+    private static String rateOf(Analyst analyst, String sql) throws SQLException {
+        analyst.run(sql);
+        return analyst.notices()
+                .getFirst()
+                .replaceFirst(".*sample=(\\S+) watermark=\\d+ age_ms=\\d+ stale=false", "$1");
+    }
+
+    private static long watermarkOf(Analyst analyst, String filter) throws SQLException {
+        long watermark = analyst.number("SELECT minitable_watermark(), count(*) FROM numbers WHERE " + filter);
+        assertThat(analyst.number("SHOW minitable.last_watermark")).isEqualTo(watermark);
+        return watermark;
+    }
+
+    @Test
+    void theSmallestSampleThatMeetsTheErrorIsRead() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
+            assertThat(rateOf(analyst, TOTAL)).isEqualTo("1%");
+            assertThat(analyst.number(TOTAL)).isEqualTo(100L * Analyst.sampledIds(ROWS, "1%").length);
+            assertThat(rateOf(analyst, BY_KIND)).isEqualTo("10%");
+            assertThat(rateOf(analyst, "SELECT id FROM numbers LIMIT 5")).isEqualTo("1%");
+            assertThat(rateOf(analyst, "SELECT id FROM numbers WHERE weight = 1 LIMIT 8"))
+                    .isEqualTo("10%");
+
+            analyst.run("SET minitable.max_error = '20%'");
+            assertThat(rateOf(analyst, BY_KIND)).isEqualTo("1%");
+            analyst.run("SET minitable.max_error = '0.5%'");
+            assertThat(rateOf(analyst, TOTAL)).isEqualTo("off");
+            analyst.assertFails("SET minitable.max_error = '0%'", "22023", "minitable.max_error");
+        }
+    }
+
+    @Test
+    void theSpreadOfTheValuesCountsAndNotOnlyTheirNumber() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
+            String byKind = "SELECT kind, %s FROM numbers GROUP BY 1 ORDER BY 1 LIMIT 5";
+
+            assertThat(rateOf(analyst, byKind.formatted("round(avg(weight + 5000), 1)")))
+                    .isEqualTo("1%");
+            assertThat(rateOf(analyst, byKind.formatted("avg(weight)"))).isEqualTo("10%");
+            assertThat(rateOf(analyst, byKind.formatted("sum(power(weight::float8, 20))")))
+                    .isEqualTo("off");
+        }
+    }
+
+    @Test
+    void whatNoSampleSettlesIsExactOrRefusedWithTheErrorThatCouldBeHad() throws SQLException {
+        String distinctSum = "SELECT sum(DISTINCT weight) FROM numbers";
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            for (int repeat = 0; repeat < 2; repeat++) {
+                analyst.assertFails(RARE, "0A000", "no sample meets minitable.max_error, 5%: the least error is ");
+                analyst.assertFails(distinctSum, "0A000", "distinct values");
+                assertThat(rateOf(analyst, "SELECT max(id + 1) FROM numbers")).isEqualTo("10%");
+            }
+
+            analyst.run(ALLOW);
+            assertThat(analyst.number(RARE)).isEqualTo(ROWS / 200);
+            assertThat(analyst.number(distinctSum)).isEqualTo(499_500);
+            assertThat(analyst.number("SELECT max(id + 1) FROM numbers")).isEqualTo(ROWS + 1);
+            assertThat(analyst.run("SELECT id FROM numbers WHERE weight = 7")).hasSize(ROWS / 1_000);
+        }
+    }
+
+    @Test
+    void aFewKeysAreReadAtTheSourceThoughASampleWouldDo() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            assertThat(analyst.number("SELECT kind FROM numbers WHERE id = 10")).isEqualTo(3);
+            assertThat(rateOf(analyst, TOTAL + " WHERE id BETWEEN 50001 AND 90000"))
+                    .isEqualTo("off");
+            assertThat(analyst.number(TOTAL + " WHERE id BETWEEN 50001 AND 90000"))
+                    .isEqualTo(40_000);
+            assertThat(rateOf(analyst, TOTAL + " WHERE id < 90000")).isEqualTo("10%");
+        }
+    }
+
+    @Test
+    void noReadOnAnyGatewayIsOlderThanAnEarlierOneOfTheSource() throws SQLException {
+        try (Analyst one = new Analyst(cluster, 0, AUTO);
+                Analyst other = new Analyst(cluster, 1, AUTO)) {
+            List<Long> watermarks = new ArrayList<>();
+            for (int i = 0; i < 10; i++) {
+                watermarks.add(watermarkOf(one, "id < 100"));
+                watermarks.add(watermarkOf(other, "kind >= 0"));
+            }
+            assertThat(watermarks).isSorted();
+        }
+    }
+
+    @Test
+    void aBlockHasOneWatermarkWhicheverItReadsFirst() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            for (List<String> filters : List.of(List.of("id < 100", "kind >= 0"), List.of("kind >= 0", "id < 100"))) {
+                analyst.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+                long first = watermarkOf(analyst, filters.getFirst());
+                assertThat(watermarkOf(analyst, filters.getLast())).isEqualTo(first);
+                assertThat(watermarkOf(analyst, filters.getFirst())).isEqualTo(first);
+                analyst.run("COMMIT");
+            }
+        }
+    }
+
+    @Test
+    void aPanelKeepsItsChoiceUntilItsRowsThinOutAndDoesNotFlapBack() throws SQLException {
+        Analyst.createNumbers(cluster, "changing", 30_000);
+        String panel = "SELECT count(*) FROM changing WHERE kind >= 0";
+        LocalNode gateway = cluster.nodes(RoleName.GATEWAY).getFirst();
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, "SET minitable.max_error = '14%'")) {
+            assertThat(rateOf(analyst, panel)).isEqualTo("1%");
+            double plans = TestCluster.metric(gateway, "minitable_gateway_sample_plans");
+            assertThat(rateOf(analyst, panel)).isEqualTo("1%");
+            assertThat(TestCluster.metric(gateway, "minitable_gateway_sample_plans"))
+                    .isEqualTo(plans + 1);
+
+            cluster.execute("UPDATE changing SET kind = -1 WHERE id <= 15000");
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> rateOf(analyst, panel).equals("10%"));
+
+            cluster.execute("UPDATE changing SET kind = 1 WHERE id <= 15000");
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> analyst.number(panel) == 10L * Analyst.sampledIds(30_000, "10%").length);
+            assertThat(rateOf(analyst, panel)).isEqualTo("10%");
+        }
+    }
+
+    @Test
+    void aUsersCeilingBindsItAndWritesAreGuardedAsOnAnySample() throws SQLException {
+        cluster.execute("CREATE ROLE capped LOGIN PASSWORD 'secret'", "ALTER ROLE capped SET minitable.sample = '1%'");
+        try (Connection capped = DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:" + cluster.sqlPort() + "/minitable@auto", "capped", "secret");
+                Analyst admin = new Analyst(cluster, 0, AUTO)) {
+            assertThat(TestCluster.query(capped, TOTAL))
+                    .containsExactly(List.of(Long.toString(100L * Analyst.sampledIds(ROWS, "1%").length)));
+            for (String sql : List.of(BY_KIND, TOTAL + " WHERE id < 5000")) {
+                assertThatThrownBy(() -> TestCluster.query(capped, sql)).hasMessageContaining(", at 1%");
+            }
+            admin.assertFails("DELETE FROM numbers WHERE kind = 1", "0A000", "minitable.sample is set");
+        }
+    }
+}

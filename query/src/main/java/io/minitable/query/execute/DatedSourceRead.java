@@ -1,0 +1,170 @@
+package io.minitable.query.execute;
+
+import com.google.common.collect.Comparators;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.query.fetch.BlockSnapshot;
+import io.minitable.query.fetch.Cancellation;
+import io.minitable.query.fetch.SampleView;
+import io.minitable.query.fetch.ShardWork;
+import io.minitable.query.fetch.SourceReader;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.WatermarkReader;
+import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * An exact query that stands in for a sample's. The timestamp of its snapshot is its watermark, and keeps every promise of one.
+ *
+ * <p>The source is ahead of the samples. So the answer is held back until their watermarks have reached its timestamp, or the next read of
+ * a sample, on any gateway, could be older than this one.
+ */
+final class DatedSourceRead {
+    private static final Duration PAUSE = Duration.ofMillis(10);
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
+
+    private final SourceReader source;
+    private final WatermarkReader watermarks;
+    private final Relation query;
+    private final List<Table.Stored> tables;
+    private final List<Long> sampledIds;
+    private final QueryContext context;
+    private final ReadSettings settings;
+    private final Duration patience;
+
+    DatedSourceRead(
+            SourceReader source, WatermarkReader watermarks, Catalog catalog, Relation query, QueryContext context) {
+        this.source = source;
+        this.watermarks = watermarks;
+        this.query = query;
+        this.tables = Origins.storedTables(Trees.scans(query));
+        this.sampledIds = tables.stream()
+                .filter(table -> Origins.hasSample(table, catalog))
+                .map(Table.Stored::id)
+                .toList();
+        this.context = context;
+        this.settings = context.settings();
+        this.patience = WatermarkChoice.patienceOf(settings);
+    }
+
+    /** {@code reader} runs the query from the context's snapshot, and gives it the view's watermark. */
+    Answer run(BiFunction<SampleView, QueryContext, Answer> reader) {
+        BlockSnapshot block = context.snapshot();
+        OptionalLong fixed = context.fixedWatermark();
+        if (block != null
+                && settings.readAt().isEmpty()
+                && (fixed.isEmpty() || (block.hasBegun() && block.timestamp() == fixed.getAsLong()))) {
+            if (!block.hasBegun()) {
+                // A block gets only one snapshot, so this waits until the tablets' time is late enough.
+                pinLateEnough().close();
+                source.begin(block, tables, context.cancellation());
+            }
+            return read(block, reader);
+        }
+        try (BlockSnapshot own =
+                fixed.isPresent() ? source.pin(query, fixed, context.cancellation()) : pinLateEnough()) {
+            return read(own, reader);
+        }
+    }
+
+    /** Other tablets' time, from which the connection may have had a watermark, can be a little ahead of these. */
+    private BlockSnapshot pinLateEnough() {
+        long least = Math.max(settings.minWatermark().orElse(0), context.seen().highest());
+        long startNanos = System.nanoTime();
+        for (Duration pause = PAUSE; ; pause = Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE)) {
+            BlockSnapshot snapshot = source.pin(query, OptionalLong.empty(), context.cancellation());
+            long timestamp = snapshot.timestamp();
+            if (timestamp >= least) {
+                return snapshot;
+            }
+            snapshot.close();
+            if (System.nanoTime() - startNanos > patience.toNanos()) {
+                throw tooEarly(timestamp, least);
+            }
+            context.cancellation().pause(pause);
+        }
+    }
+
+    private static MinitableException tooEarly(long timestamp, long least) {
+        return SqlState.TOO_STALE.error(
+                "the source's timestamp %d is below %d, which is minitable.min_watermark or an earlier read's"
+                        .formatted(timestamp, least),
+                "Timestamps are microseconds since 1970.");
+    }
+
+    private Answer read(BlockSnapshot snapshot, BiFunction<SampleView, QueryContext, Answer> reader) {
+        long timestamp = snapshot.timestamp();
+        if (timestamp < settings.minWatermark().orElse(0)) {
+            throw tooEarly(timestamp, settings.minWatermark().getAsLong());
+        }
+        WatermarkReading reading = context.cancellation().await(watermarks.read(sampledIds, patience));
+        Freshness first = Freshness.now(reading, timestamp, settings).requireAccepted(settings);
+        SampleView view = new WatermarkChoice(watermarks, Map.of(), context)
+                .viewAt(
+                        new WatermarkChoice.Chosen(reading, timestamp),
+                        new ShardWork(new ShardWork.Terms(false, Duration.ZERO, Duration.ZERO), new AtomicBoolean()));
+        Answer answer = whileFresh(
+                first, scan -> reader.apply(view, context.readingFrom(snapshot).cancelledBy(scan)));
+        try {
+            if (settings.readAt().isEmpty()) {
+                awaitSamples(reading, timestamp);
+                context.seen()
+                        .note(timestamp, tables.stream().map(Table.Stored::id).toList());
+                context.pinAt(timestamp);
+            }
+            return answer;
+        } catch (RuntimeException failure) {
+            answer.close();
+            throw failure;
+        }
+    }
+
+    /** Stops a scan as soon as its first rows would be refused as stale. */
+    private Answer whileFresh(Freshness first, Function<Cancellation, Answer> work) {
+        Cancellation scan = context.cancellation().child();
+        var isInTime = new CompletableFuture<Boolean>();
+        if (!settings.markStale()) {
+            long leftMillis = settings.maxStaleness().toMillis() - first.ageMillis();
+            var _ = isInTime.completeOnTimeout(false, leftMillis, TimeUnit.MILLISECONDS)
+                    .thenAccept(inTime -> {
+                        if (!inTime) {
+                            scan.cancel(new Freshness.Outlasted(leftMillis, settings.maxStaleness()));
+                        }
+                    });
+        }
+        try {
+            return work.apply(scan);
+        } finally {
+            isInTime.complete(true);
+        }
+    }
+
+    private void awaitSamples(WatermarkReading first, long timestamp) {
+        List<Long> ready = sampledIds.stream()
+                .filter(id -> first.catalog().table(id).stream()
+                        .flatMap(table -> table.sampleRates().stream())
+                        .anyMatch(rate -> first.isReady(id, rate)))
+                .toList();
+        Predicate<WatermarkReading> hasReached =
+                reading -> ready.stream().allMatch(id -> reading.hasReached(id, timestamp));
+        if (!hasReached.test(first)
+                && !hasReached.test(context.cancellation().await(watermarks.readAtLeast(ready, timestamp, patience)))) {
+            throw SqlState.TOO_STALE.error(
+                    "the table's watermark has not reached %d, at which its source was read, so a later read could be older"
+                            .formatted(timestamp),
+                    "minitable.samples says what holds it back. SET minitable.sample = 'off' to read the source without a watermark.");
+        }
+    }
+}
