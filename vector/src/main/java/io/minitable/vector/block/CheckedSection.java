@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  * chunks and then checks the copies. The chunks' checksums are taken in the pass that checks the column's own.
  */
 final class CheckedSection {
-    private static final int CHUNK_BYTES = 1024;
+    static final int CHUNK_BYTES = 1024;
     private static final int RECENT_CHUNKS = 32;
     private static final AtomicLong NEXT_CHUNK_ID = new AtomicLong(1);
     private static final ThreadLocal<Recent> RECENT = ThreadLocal.withInitial(Recent::new);
@@ -73,7 +73,23 @@ final class CheckedSection {
         return Bytes.longAt(recent.copies, startIn(recent, offset / CHUNK_BYTES) + within);
     }
 
-    void get(int offset, byte[] out, int outOffset, int length) {
+    /** Puts the unsigned values of some rows of a column of numbers, which starts at an offset, at the start of {@code out}. */
+void gather(int start, int width, int[] rows, int from, int count, long[] out) {
+ for (int done = 0; done < count; done += Long.SIZE) {
+  long missing = 0;
+  for (int i = done; i < Math.min(count, done + Long.SIZE); i++) {
+    missing |= (CheckedNumbers.find(firstChunkId, start + rows[from + i] * width, out, i) ? 0L : 1L) << i;
+  }
+  for (; missing != 0; missing &= missing - 1) {
+    int i = done + Long.numberOfTrailingZeros(missing);
+    int offset = start + rows[from + i] * width;
+    out[i] = number(offset, width) & (-1L >>> (Long.SIZE - width * Byte.SIZE));
+    CheckedNumbers.remember(firstChunkId, offset, out[i]);
+  }
+ }
+}
+
+void get(int offset, byte[] out, int outOffset, int length) {
         Objects.checkFromIndexSize(offset, length, size());
         for (int done = 0; done < length; ) {
             int chunk = (offset + done) / CHUNK_BYTES;

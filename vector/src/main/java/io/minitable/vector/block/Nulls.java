@@ -1,11 +1,12 @@
 package io.minitable.vector.block;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 
 /** The rows of a column that are NULL. */
 public final class Nulls {
     private final Bytes words;
-    private final int count;
+    private final int count; private volatile long @Nullable [] bitmap;
 
     Nulls(Bytes words, int count) {
         this.words = words;
@@ -26,8 +27,18 @@ public final class Nulls {
 
     /** A word of their bitmap. */
     public long word(int index) {
-        return count == 0 ? 0 : words.getLong(index * Long.BYTES);
-    }
+        return count == 0 ? 0 : bitmap()[index]; }
+
+/** Their bitmap, which must not be changed, if there are {@link #any}. It is copied to the heap at its first use. */
+public long[] bitmap() {
+ long[] known = bitmap;
+ if (known == null) {
+  known = new long[words.size() / Long.BYTES];
+  Unpacker.read(words, Long.BYTES, 0, 0, known.length, known);
+  bitmap = known;
+ }
+ return known;
+}
 
     /** Writes 1 for each of {@code count} of some rows, from position {@code from}, that is NULL, and 0 for the others. */
     public void flags(int[] rows, int from, int count, byte[] out) {
@@ -35,25 +46,10 @@ public final class Nulls {
             Arrays.fill(out, 0, count, (byte) 0);
             return;
         }
-        byte[] stored = words.array();
-        int start = words.start();
-        if (stored == null && count * Long.SIZE < words.size()) {
-            for (int i = 0; i < count; i++) {
-                out[i] = (byte) (word(rows[from + i] >>> 6) >>> rows[from + i] & 1);
-            }
-            return;
-        }
-        stored = stored == null ? words.window(0, words.size()) : stored;
-        for (int i = 0; i < count; i++) {
-            int row = rows[from + i];
-            out[i] = (byte) (stored[start + (row >>> 3)] >> (row & 7) & 1);
-        }
+        long[] stored = bitmap(); for (int i = 0; i < count; i++) { out[i] = (byte) (stored[rows[from + i] >>> 6] >>> rows[from + i] & 1); }
     }
 
     /** Takes them out of a bitmap of the block's rows. */
-    public void removeFrom(long[] bitmap) {
-        for (int index = 0; count > 0 && index < bitmap.length; index++) {
-            bitmap[index] &= ~words.getLong(index * Long.BYTES);
-        }
+    public void removeFrom(long[] rows) { for (int index = 0; count > 0 && index < rows.length; index++) { rows[index] &= ~word(index); }
     }
 }

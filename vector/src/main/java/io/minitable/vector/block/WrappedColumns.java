@@ -21,7 +21,7 @@ public final class WrappedColumns {
 
     private static ColumnLayout layout(Bytes memory, int rowCount, int width, long min, long max, long[] nulls) {
         int nullCount = Bitmaps.count(nulls);
-        Bytes words = memory.from(Bitmaps.words(rowCount) * Long.SIZE * width);
+        Bytes words = memory.slice(Bitmaps.words(rowCount) * Long.SIZE * width, Bitmaps.words(rowCount) * Long.BYTES);
         for (int i = 0; nullCount > 0 && i < nulls.length; i++) {
             words.setLong(i * Long.BYTES, nulls[i]);
         }

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.simd.Ranges;
 import io.minitable.vector.block.BlockColumn;
 import java.util.Arrays;
 
@@ -9,25 +10,26 @@ sealed class Counts implements Accumulator {
 
     /** Counts only the rows whose argument is 0. */
     static final class OfZeros extends Counts {
-        /** Without the sign of a float. */
-        private final long bits;
+        private final boolean floats;
 
         OfZeros(boolean floats) {
-            this.bits = floats ? Long.MAX_VALUE : -1;
+            this.floats = floats;
         }
 
         @Override
         void add(Updates rows, Arguments arguments, long sign) {
             long[] values = arguments.x();
-            for (int i = 0; i < rows.count(); i++) {
-                if ((values[i] & bits) == 0) {
-                    super.counts[rows.groups()[i]] += sign;
-                }
-            }
+            for (int from = 0; from < rows.count(); from += Long.SIZE) {
+ long zeros = Ranges.zeros(values, from, Math.min(rows.count(), from + Long.SIZE), floats ? Long.MAX_VALUE : -1);
+ for (; zeros != 0; zeros &= zeros - 1) { all()[rows.groups()[from + Long.numberOfTrailingZeros(zeros)]] += sign; }
+}
         }
     }
 
-    long get(int group) {
+    /** By group, until they next grow. */
+long[] all() { return counts; }
+
+long get(int group) {
         return counts[group];
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.simd.LongLoops;
 import com.google.common.math.LongMath;
 import io.minitable.sql.function.Quotient;
 import java.math.RoundingMode;
@@ -42,7 +43,7 @@ record Division(
                 case HALF_UP -> divisor / 2;
                 default -> 0;
             };
-            floor(vector.values, vector.count, bias - low * divisor, low);
+            floor(vector.values, vector.count, bias - low * divisor, low, high - low < LongLoops.EXACT_IN_DOUBLES / 2 / divisor);
         } else {
             for (int i = 0; i < vector.count; i++) {
                 vector.values[i] = LongMath.divide(vector.values[i], divisor, rounding);
@@ -82,11 +83,10 @@ record Division(
     }
 
     /** {@code shift} makes every value positive. The reciprocal is rounded down, so a quotient is at most one short. */
-    private void floor(long[] values, int count, long shift, long base) {
+    private void floor(long[] values, int count, long shift, long base, boolean isSmall) {
         long by = divisor;
         long reciprocal = Long.divideUnsigned(-1, by);
-        for (int i = 0; i < count; i++) {
-            long value = values[i] + shift;
+        for (int i = isSmall ? LongLoops.divide(values, count, shift, by, base) : 0; i < count; i++) { long value = values[i] + shift;
             long quotient = Math.unsignedMultiplyHigh(value, reciprocal);
             values[i] = base + quotient + ((by - 1 - (value - quotient * by)) >>> 63);
         }

@@ -12,6 +12,9 @@ import java.util.Arrays;
 final class Extremes implements Accumulator {
     private static final int PLACES = 4;
 
+/** A value that so many rows have needs no runner-up. */
+private static final int MANY_HOLDERS = 16;
+
     private final boolean floats;
 
     /** All ones for a minimum, which is kept as the maximum of the complements. */
@@ -54,26 +57,35 @@ final class Extremes implements Accumulator {
         if (count == 0 || (rows.only() != Updates.SEVERAL && best(values, count) < floors[rows.only()])) {
             return;
         }
-        long[] least = floors;
         int[] groups = rows.groups();
-        if (rank(values[0]) < rank(values[count - 1])) {
-            for (int i = count - 1; i >= 0; i--) {
-                long rank = rank(values[i]);
-                if (rank >= least[groups[i]]) {
-                    place(groups[i], rank, 1);
-                }
-            }
-            return;
-        }
-        for (int i = 0; i < count; i++) {
-            long rank = rank(values[i]);
-            if (rank >= least[groups[i]]) {
-                place(groups[i], rank, 1);
-            }
-        }
-    }
+        boolean improves = rank(values[0]) < rank(values[count - 1]);
+for (int done = 0; done < count; done += Long.SIZE) {
+ int from = improves ? Math.max(0, count - done - Long.SIZE) : done;
+ long reaching = reaching(values, groups, from, improves ? count - done : Math.min(count, done + Long.SIZE));
+ while (reaching != 0) {
+  long next = improves ? Long.highestOneBit(reaching) : Long.lowestOneBit(reaching);
+  int i = from + Long.numberOfTrailingZeros(next);
+  reaching ^= next;
+  if (rank(values[i]) >= floors[groups[i]]) { place(groups[i], rank(values[i]), 1); }
+ }
+} }
 
-    private long best(long[] values, int count) {
+/** A bit for each of some rows that may reach its group's floor. It compares halves, which needs no branch. */
+private long reaching(long[] values, int[] groups, int from, int to) {
+ long[] least = floors;
+ long below = 0;
+ for (int i = to - 1; i >= from; i--) { below = 2 * below + (((rank(values[i]) >> 1) - (least[groups[i]] >> 1)) >>> 63); }
+ return ~below & (-1L >>> (from - to));
+}
+
+/** Whether a whole number between two bounds could have a place in one of the first so many groups. */
+boolean mayTake(long min, long max, int groupCount) {
+ long best = Math.max(rank(min), rank(max));
+ for (int group = 0; group < groupCount; group++) { if (best >= floors[group]) { return true; } }
+ return false;
+}
+
+private long best(long[] values, int count) {
         long best = Long.MIN_VALUE;
         for (int i = 0; i < count; i++) {
             best = Math.max(best, rank(values[i]));
@@ -97,7 +109,7 @@ final class Extremes implements Accumulator {
         }
         ranks[at] = rank;
         holders[at] += rows;
-        if (holders[last] > 0) {
+        if (holders[at] >= MANY_HOLDERS && floors[group] < rank) { Arrays.fill(holders, at + 1, last + 1, 0); floors[group] = rank; } else if (holders[last] > 0) {
             floors[group] = ranks[last];
         }
     }
@@ -148,7 +160,7 @@ final class Extremes implements Accumulator {
         }
     }
 
-    /** The other has lost no rows, so if it has left any out, it fills all the places here too. */
+    /** The other has lost no rows, so if it has left any out, its values raise the floor here as far. */
     @Override
     public void merge(Accumulator other, int[] into) {
         var more = (Extremes) other;

@@ -33,7 +33,7 @@ final class GroupIndex {
             if (number.min < Long.MIN_VALUE / 2 || number.max > Long.MAX_VALUE / 2) {
                 return false;
             }
-            if (number.min <= origins[i] || number.max >= origins[i] + extents[i]) {
+            if (!covers(i, number)) {
                 grow(i, number.min, number.max);
                 grown = true;
             }
@@ -54,7 +54,10 @@ final class GroupIndex {
         return true;
     }
 
-    /** Growing is dear, so it leaves room on the side that grew. */
+    /** Whether there are cells for all that lies within the bounds of the number at a position. */
+boolean covers(int position, Vector number) { return number.min > origins[position] && number.max < origins[position] + extents[position]; }
+
+/** Growing is dear, so it leaves room on the side that grew. */
     private void grow(int number, long min, long max) {
         long low = min;
         long high = max;

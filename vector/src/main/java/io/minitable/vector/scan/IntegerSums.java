@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.math.LongMath;
 import io.minitable.sql.function.Arguments;
 import io.minitable.vector.block.BlockColumn;
@@ -14,6 +15,9 @@ final class IntegerSums implements Accumulator {
     private long[] sums = {};
     private long[] carries = {};
 
+/** No sum is further from 0 than this. It is the greatest {@code long} if that is not known. */
+private long reach;
+
     IntegerSums(boolean inHalves) {
         this.inHalves = inHalves;
     }
@@ -24,15 +28,21 @@ final class IntegerSums implements Accumulator {
         carries = Arrays.copyOf(carries, groupCount);
     }
 
-    @Override
+    /** The sums by group, to which the caller will add a vector; or null if one of them could overflow. */
+long @Nullable [] withRoomFor(Vector vector) {
+ if (inHalves || reach == Long.MAX_VALUE) { return null; }
+ if (vector.min < Integer.MIN_VALUE || vector.max > 1L << Integer.SIZE) { vector.tighten(); }
+ long farthest = Math.max(LongMath.saturatedSubtract(0, vector.min), vector.max);
+ reach = LongMath.saturatedAdd(reach, LongMath.saturatedMultiply(farthest, vector.count));
+ return reach == Long.MAX_VALUE ? null : sums;
+}
+
+@Override
     public void add(Updates rows, Arguments arguments) {
         long[] values = arguments.x();
         int count = rows.count();
         if (rows.only() == Updates.SEVERAL || !addSmall(rows.only(), values, count)) {
-            int[] groups = rows.groups();
-            for (int i = 0; i < count; i++) {
-                add(groups[i], values[i]);
-            }
+            int[] groups = rows.groups(); long magnitudes = 0; for (int i = 0; i < count; i++) { magnitudes |= addUnnoted(groups[i], values[i]); } note(magnitudes);
         }
         addHighHalves(rows, arguments.y(), 1);
     }
@@ -68,14 +78,16 @@ final class IntegerSums implements Accumulator {
         return true;
     }
 
-    private void add(int group, long value) {
-        long before = sums[group];
-        long after = before + value;
-        sums[group] = after;
-        if (((before ^ after) & (value ^ after)) < 0) {
-            carries[group] += Long.signum(value);
-        }
-    }
+    private void add(int group, long value) { note(addUnnoted(group, value)); }
+
+private void note(long magnitude) { reach = Math.max(reach, LongMath.saturatedAdd(magnitude, 1)); }
+
+/** Gives the new sum's distance from 0, or one less. */
+private long addUnnoted(int group, long value) {
+ long before = sums[group]; long after = before + value; sums[group] = after;
+ if (((before ^ after) & (value ^ after)) < 0) { carries[group] += Long.signum(value); }
+ return after ^ (after >> 63);
+}
 
     @Override
     public void remove(Updates rows, Arguments arguments) {

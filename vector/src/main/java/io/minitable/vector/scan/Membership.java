@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.simd.Ranges;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Bitmaps;
@@ -16,8 +17,7 @@ final class Membership extends BatchCondition {
     private static final int MAX_TABLE_BITS = 1 << 23;
     private static final int MAX_LISTED_BASE = 1 << 18;
 
-    /** If fewer than one narrow value in this many is left, reading those out is quicker than testing all. */
-    private static final int SPARSE = 16;
+    
 
     private final Expression operand;
     private final boolean floats;
@@ -62,7 +62,7 @@ final class Membership extends BatchCondition {
             rows.keepNulls(column.nulls(), false);
             return true;
         }
-        if (rows.count() * SPARSE < rows.span() * Math.max(1, widthOf(column) / 2)) {
+        if (StoredWords.areScattered(rows, widthOf(column))) {
             return false;
         }
         rows.keepNulls(column.nulls(), false);
@@ -112,21 +112,21 @@ final class Membership extends BatchCondition {
                     Float.floatToIntBits((float) low) + ((float) low < low ? 1L : 0L),
                     Float.floatToIntBits((float) high) - ((float) high > high ? 1L : 0L));
         }
-        RangeScan.keep(numbers.values(), numbers.width(), 0, inside, true, rows);
+        StoredWords.keep(numbers.values(), numbers.width(), 0, inside, true, rows);
         return true;
     }
 
     private boolean scan(Bytes stored, int width, long base, ValueSet inside, ValueSet outside, Selection rows) {
         ValueSet tested = inside.runs() <= outside.runs() ? inside : outside;
-        if (tested.runs() > RangeScan.maxRuns(width) || tested.last(0) - tested.first(0) < 0) {
+        if (tested.runs() > StoredWords.maxRuns(width) || tested.last(0) - tested.first(0) < 0) {
             boolean listed =
                     width <= Character.BYTES && rows.count() * 4 >= rows.span() && base >= 0 && base <= MAX_LISTED_BASE;
             if (listed) {
-                RangeScan.keep(stored, width, listUpTo((int) base + (1 << (Byte.SIZE * width))), (int) base, rows);
+                StoredWords.keep(stored, width, listUpTo((int) base + (1 << (Byte.SIZE * width))), (int) base, rows);
             }
             return listed;
         }
-        RangeScan.keep(stored, width, base, tested, tested == inside, rows);
+        StoredWords.keep(stored, width, base, tested, tested == inside, rows);
         return true;
     }
 
@@ -149,22 +149,13 @@ final class Membership extends BatchCondition {
             int from = word * Long.SIZE;
             int to = Math.min(from + Long.SIZE, vector.count);
             long kept = set.runs() == 1
-                    ? inRun(vector.values, from, to)
+                    ? Ranges.of(vector.values, from, to, set.first(0), set.last(0) - set.first(0))
                     : tabled ? inTable(vector.values, from, to) : inRuns(vector.values, from, to);
             mask[word] = kept & ~vector.nulls[word];
         }
     }
 
-    private long inRun(long[] values, int from, int to) {
-        long low = set.first(0);
-        long span = set.last(0) - low;
-        long outside = 0;
-        for (int i = from; i < to; i++) {
-            long above = values[i] - low;
-            outside |= ((~span & above) | (~(span ^ above) & (span - above))) >>> 63 << i;
-        }
-        return ~outside;
-    }
+    
 
     private long inTable(long[] values, int from, int to) {
         long first = tableStart;

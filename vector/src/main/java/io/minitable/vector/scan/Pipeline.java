@@ -69,7 +69,7 @@ final class Pipeline {
         Selection rows = selections.getFirst();
         frame.attach(rows);
         only.keep(rows);
-        demand.keep(rows);
+        demand.keep(rows); rows.compact();
         held = false;
         feed(0, frame);
         if (!held) {

@@ -62,7 +62,7 @@ final class Selection {
     }
 
     void copy(Selection other) {
-        copy(other, 0, other.size);
+        copy(other, 0, other.size); count = other.count;
     }
 
     void copy(Selection other, int from, int to) {

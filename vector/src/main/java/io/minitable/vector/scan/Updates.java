@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.simd.Packing;
 import java.util.Arrays;
 
 /** The group of each row of a batch. That all are in one group is common, and lets an aggregate stay in registers. */
@@ -33,11 +34,7 @@ final class Updates {
         }
         int[] out = several(rowCount);
         for (int i = 0, next = 0; i < Selection.MASK_WORDS; i++) {
-            long word = mask[i];
-            for (int end = next + Long.bitCount(word); next < end; next++) {
-                out[next] = all.groups[i * Long.SIZE + Long.numberOfTrailingZeros(word)];
-                word &= word - 1;
-            }
+            Packing.pack(all.groups, i * Long.SIZE, mask[i], out, next); next += Long.bitCount(mask[i]);
         }
     }
 

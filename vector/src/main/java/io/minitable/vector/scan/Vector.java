@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.simd.LongLoops;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Nulls;
 import io.minitable.vector.page.Halves;
@@ -182,9 +183,7 @@ final class Vector {
     /** Gives the NULLs a value, without regard to the bounds. */
     void replaceNulls(long value) {
         for (int i = 0; hasNulls && i < Selection.MASK_WORDS; i++) {
-            for (long word = nulls[i]; word != 0; word &= word - 1) {
-                values[i * Long.SIZE + Long.numberOfTrailingZeros(word)] = value;
-            }
+            LongLoops.fill(values, i * Long.SIZE, nulls[i], value);
         }
     }
 
@@ -198,7 +197,8 @@ final class Vector {
             nulls[i] = (nulls[i] & ~mask[i])
                     | (part.hasNulls ? Long.expand(Selection.bitsAt(part.nulls, next), mask[i]) : 0);
             hasNulls |= nulls[i] != 0;
-            for (long word = mask[i]; word != 0; word &= word - 1) {
+            if (part.min == part.max) { LongLoops.fill(values, i * Long.SIZE, mask[i], part.min); next += Long.bitCount(mask[i]); continue; }
+for (long word = mask[i]; word != 0; word &= word - 1) {
                 values[i * Long.SIZE + Long.numberOfTrailingZeros(word)] = part.values[next++];
             }
         }
