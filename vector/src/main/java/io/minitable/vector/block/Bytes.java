@@ -71,12 +71,14 @@ public final class Bytes {
     }
 
     /** As {@link CheckedSection#gather}, if they are checked. Otherwise it does nothing and gives false. */
-boolean gatherChecked(int width, int[] rows, int from, int count, long[] out) {
- if (section != null) { section.gather(start, width, rows, from, count, out); }
- return section != null;
-}
+    boolean gatherChecked(int width, int[] rows, int from, int count, long[] out) {
+        if (section != null) {
+            section.gather(start, width, rows, from, count, out);
+        }
+        return section != null;
+    }
 
-int start() {
+    int start() {
         return array == null ? 0 : start;
     }
 

@@ -1,6 +1,7 @@
 package io.minitable.vector.block;
 
 import java.util.concurrent.ThreadLocalRandom;
+
 /**
  * Remembers numbers that were read one by one from {@linkplain CheckedSection checked} chunks. Every kept panel reads the same
  * few replaced rows of each block, and checking a chunk for one of them costs thirty times a look-up here.
@@ -29,8 +30,10 @@ final class CheckedNumbers {
     }
 
     private static int placeOf(long section, int offset) {
-        int first = (int) (section * 0x9E37_79B9_7F4A_7C15L >>> Integer.SIZE);
-        return 2 * ((first + (offset * 0x9E37_79B1 >>> Integer.numberOfLeadingZeros(PLACES_A_SECTION - 1))) & (PLACES - 1));
+        int first = (int) ((section * 0x9E37_79B9_7F4A_7C15L) >>> Integer.SIZE);
+        return 2
+                * ((first + ((offset * 0x9E37_79B1) >>> Integer.numberOfLeadingZeros(PLACES_A_SECTION - 1)))
+                        & (PLACES - 1));
     }
 
     /** Puts the number at an offset in {@code out}, and says whether it is the right one. */

@@ -74,22 +74,22 @@ final class CheckedSection {
     }
 
     /** Puts the unsigned values of some rows of a column of numbers, which starts at an offset, at the start of {@code out}. */
-void gather(int start, int width, int[] rows, int from, int count, long[] out) {
- for (int done = 0; done < count; done += Long.SIZE) {
-  long missing = 0;
-  for (int i = done; i < Math.min(count, done + Long.SIZE); i++) {
-    missing |= (CheckedNumbers.find(firstChunkId, start + rows[from + i] * width, out, i) ? 0L : 1L) << i;
-  }
-  for (; missing != 0; missing &= missing - 1) {
-    int i = done + Long.numberOfTrailingZeros(missing);
-    int offset = start + rows[from + i] * width;
-    out[i] = number(offset, width) & (-1L >>> (Long.SIZE - width * Byte.SIZE));
-    CheckedNumbers.remember(firstChunkId, offset, out[i]);
-  }
- }
-}
+    void gather(int start, int width, int[] rows, int from, int count, long[] out) {
+        for (int done = 0; done < count; done += Long.SIZE) {
+            long missing = 0;
+            for (int i = done; i < Math.min(count, done + Long.SIZE); i++) {
+                missing |= (CheckedNumbers.find(firstChunkId, start + rows[from + i] * width, out, i) ? 0L : 1L) << i;
+            }
+            for (; missing != 0; missing &= missing - 1) {
+                int i = done + Long.numberOfTrailingZeros(missing);
+                int offset = start + rows[from + i] * width;
+                out[i] = number(offset, width) & (-1L >>> (Long.SIZE - width * Byte.SIZE));
+                CheckedNumbers.remember(firstChunkId, offset, out[i]);
+            }
+        }
+    }
 
-void get(int offset, byte[] out, int outOffset, int length) {
+    void get(int offset, byte[] out, int outOffset, int length) {
         Objects.checkFromIndexSize(offset, length, size());
         for (int done = 0; done < length; ) {
             int chunk = (offset + done) / CHUNK_BYTES;

@@ -115,8 +115,13 @@ final class Unpacker {
 
     /** Each row is a cache miss, and the loop is short so that many overlap. It reads the eight bytes that end with a value. */
     private static void scattered(Bytes values, int width, long base, int[] rows, int from, int count, long[] out) {
-        if (values.gatherChecked(width, rows, from, count, out)) { for (int i = 0; i < count; i++) { out[i] += base; } return; }
-int spareBits = Long.SIZE - width * Byte.SIZE;
+        if (values.gatherChecked(width, rows, from, count, out)) {
+            for (int i = 0; i < count; i++) {
+                out[i] += base;
+            }
+            return;
+        }
+        int spareBits = Long.SIZE - width * Byte.SIZE;
         for (int i = 0; i < count; i++) {
             int offset = (rows[from + i] + 1) * width - Long.BYTES;
             out[i] = base + (offset >= 0 ? values.getLong(offset) >>> spareBits : at(values, width, rows[from + i]));

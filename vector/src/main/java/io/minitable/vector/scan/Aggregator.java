@@ -1,10 +1,10 @@
 package io.minitable.vector.scan;
 
 import io.minitable.sql.fragment.PartialAggregate;
-import io.minitable.vector.block.IntegerColumn;
-import io.minitable.vector.simd.Packing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.simd.Packing;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,7 +19,8 @@ final class Aggregator implements Sink {
     private final Updates filtered = new Updates();
     private final Updates present = new Updates();
     private final long[] mask = Selection.newMask();
-    private final SmallSums smallSums = new SmallSums(); private Condition wanted = Condition.ALWAYS;
+    private final SmallSums smallSums = new SmallSums();
+    private Condition wanted = Condition.ALWAYS;
     private boolean removing;
 
     private record Lane(Condition filter, Counts rows, List<Input> inputs) {}
@@ -110,7 +111,10 @@ final class Aggregator implements Sink {
     }
 
     private void update(Lane lane, Selection rows, Updates updates) {
-        for (Input input : lane.inputs) { if (isOutOfReach(input, rows)) { continue; }
+        for (Input input : lane.inputs) {
+            if (isOutOfReach(input, rows)) {
+                continue;
+            }
             Expression first = input.arguments.getFirst();
             Vector x = first.evaluate(rows);
             Vector y =
@@ -124,17 +128,33 @@ final class Aggregator implements Sink {
             for (Accumulator state : input.states) {
                 if (removing) {
                     state.remove(counted, arguments);
-                } else if (x.hasNulls || updates.only() != Updates.SEVERAL || !smallSums.takes(state, x)) { state.add(counted, arguments); } } }
-if (removing) { lane.rows.add(updates, -1); } else { smallSums.add(updates, lane.rows); } }
+                } else if (x.hasNulls || updates.only() != Updates.SEVERAL || !smallSums.takes(state, x)) {
+                    state.add(counted, arguments);
+                }
+            }
+        }
+        if (removing) {
+            lane.rows.add(updates, -1);
+        } else {
+            smallSums.add(updates, lane.rows);
+        }
+    }
 
-/** Whether a column feeds only extremes, and its block's bounds show that it changes none. It is then not read. */
-private boolean isOutOfReach(Input input, Selection rows) {
- if (groups.size() > Stripes.MAX_GROUPS || !(input.arguments.getFirst() instanceof ColumnValues values)) { return false; }
- for (Accumulator state : input.states) {
-  if (!(state instanceof Extremes extremes && values.column().in(rows) instanceof IntegerColumn numbers && !numbers.nulls().any() && !extremes.mayTake(numbers.min(), numbers.max(), groups.size()))) { return false; }
- }
- return true;
-}
+    /** Whether a column feeds only extremes, and its block's bounds show that it changes none. It is then not read. */
+    private boolean isOutOfReach(Input input, Selection rows) {
+        if (groups.size() > Stripes.MAX_GROUPS || !(input.arguments.getFirst() instanceof ColumnValues values)) {
+            return false;
+        }
+        for (Accumulator state : input.states) {
+            if (!(state instanceof Extremes extremes
+                    && values.column().in(rows) instanceof IntegerColumn numbers
+                    && !numbers.nulls().any()
+                    && !extremes.mayTake(numbers.min(), numbers.max(), groups.size()))) {
+                return false;
+            }
+        }
+        return true;
+    }
 
     /** Counts the rows where {@code x} is NULL, and closes the gaps that they leave. */
     private Updates withoutNulls(Input input, Updates updates, Vector x, Vector y) {
@@ -156,7 +176,8 @@ private boolean isOutOfReach(Input input, Selection rows) {
 
     private void pack(long[] values) {
         for (int i = 0, next = 0; i < Selection.MASK_WORDS; i++) {
-            Packing.pack(values, i * Long.SIZE, mask[i], next); next += Long.bitCount(mask[i]);
+            Packing.pack(values, i * Long.SIZE, mask[i], next);
+            next += Long.bitCount(mask[i]);
         }
     }
 

@@ -36,13 +36,19 @@ final class ColumnValues implements Expression {
         switch (column) {
             case IntegerColumn numbers when numbers.width() == 0 -> out.fill(numbers.base());
             case IntegerColumn numbers -> {
-                if (!StoredWords.areScattered(batch, numbers.width())) { StoredWords.read(numbers.values(), numbers.width(), numbers.base(), batch, out.values);
+                if (!StoredWords.areScattered(batch, numbers.width())) {
+                    StoredWords.read(numbers.values(), numbers.width(), numbers.base(), batch, out.values);
                 } else {
                     numbers.gather(batch.rows(), 0, count, out.values);
                 }
                 out.bounded(numbers.min(), numbers.max()).replaceNulls(numbers.min());
             }
-            case FloatColumn numbers -> { if (StoredWords.areScattered(batch, numbers.width())) { numbers.gather(batch.rows(), 0, count, out.values); } else { StoredWords.read(numbers.values(), numbers.width(), 0, batch, out.values); }
+            case FloatColumn numbers -> {
+                if (StoredWords.areScattered(batch, numbers.width())) {
+                    numbers.gather(batch.rows(), 0, count, out.values);
+                } else {
+                    StoredWords.read(numbers.values(), numbers.width(), 0, batch, out.values);
+                }
                 if (numbers.width() == Float.BYTES) {
                     widenReals(out.values, count);
                 }

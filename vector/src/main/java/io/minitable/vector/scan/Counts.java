@@ -1,7 +1,7 @@
 package io.minitable.vector.scan;
 
-import io.minitable.vector.simd.Ranges;
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.simd.Ranges;
 import java.util.Arrays;
 
 /** How many rows each group has. */
@@ -20,16 +20,23 @@ sealed class Counts implements Accumulator {
         void add(Updates rows, Arguments arguments, long sign) {
             long[] values = arguments.x();
             for (int from = 0; from < rows.count(); from += Long.SIZE) {
- long zeros = Ranges.zeros(values, from, Math.min(rows.count(), from + Long.SIZE), floats ? Long.MAX_VALUE : -1);
- for (; zeros != 0; zeros &= zeros - 1) { all()[rows.groups()[from + Long.numberOfTrailingZeros(zeros)]] += sign; }
-}
+                int to = Math.min(rows.count(), from + Long.SIZE);
+                long zeros = Ranges.zeros(values, from, to, floats ? Long.MAX_VALUE : -1);
+                // The second arguments are the first again, or their high halves.
+                zeros &= floats || zeros == 0 ? -1 : Ranges.zeros(arguments.y(), from, to, -1);
+                for (; zeros != 0; zeros &= zeros - 1) {
+                    all()[rows.groups()[from + Long.numberOfTrailingZeros(zeros)]] += sign;
+                }
+            }
         }
     }
 
     /** By group, until they next grow. */
-long[] all() { return counts; }
+    long[] all() {
+        return counts;
+    }
 
-long get(int group) {
+    long get(int group) {
         return counts[group];
     }
 

@@ -1,8 +1,8 @@
 package io.minitable.vector.scan;
 
-import io.minitable.vector.simd.LongLoops;
 import com.google.common.math.LongMath;
 import io.minitable.sql.function.Quotient;
+import io.minitable.vector.simd.LongLoops;
 import java.math.RoundingMode;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,12 @@ record Division(
                 case HALF_UP -> divisor / 2;
                 default -> 0;
             };
-            floor(vector.values, vector.count, bias - low * divisor, low, high - low < LongLoops.EXACT_IN_DOUBLES / 2 / divisor);
+            floor(
+                    vector.values,
+                    vector.count,
+                    bias - low * divisor,
+                    low,
+                    high - low < LongLoops.EXACT_IN_DOUBLES / 2 / divisor);
         } else {
             for (int i = 0; i < vector.count; i++) {
                 vector.values[i] = LongMath.divide(vector.values[i], divisor, rounding);
@@ -86,7 +91,8 @@ record Division(
     private void floor(long[] values, int count, long shift, long base, boolean isSmall) {
         long by = divisor;
         long reciprocal = Long.divideUnsigned(-1, by);
-        for (int i = isSmall ? LongLoops.divide(values, count, shift, by, base) : 0; i < count; i++) { long value = values[i] + shift;
+        for (int i = isSmall ? LongLoops.divide(values, count, shift, by, base) : 0; i < count; i++) {
+            long value = values[i] + shift;
             long quotient = Math.unsignedMultiplyHigh(value, reciprocal);
             values[i] = base + quotient + ((by - 1 - (value - quotient * by)) >>> 63);
         }

@@ -3,18 +3,8 @@ package io.minitable.vector.scan;
 import io.minitable.vector.block.BlockColumn;
 import java.util.Arrays;
 
-/**
- * The least or the greatest number of each group. A group keeps its few best values and how many rows have each, so that
- * it knows its next extreme when the last row of one is removed. With 9, 9, 7, 4, 3, 1 added, a maximum keeps 9 twice, 7, 4 and 3.
- *
- * <p>Invariant: a group's places have exactly those of its values that reach its floor, best first. Empty places come last.
- */
-final class Extremes implements Accumulator {
-    private static final int PLACES = 4;
-
-/** A value that so many rows have needs no runner-up. */
-private static final int MANY_HOLDERS = 16;
-
+/** The least or the greatest number of each group. */
+final class Extremes extends RunnersUp {
     private final boolean floats;
 
     /** All ones for a minimum, which is kept as the maximum of the complements. */
@@ -23,8 +13,7 @@ private static final int MANY_HOLDERS = 16;
     private long[] floors = {};
     private long[] ranks = {};
 
-    /** 0 in an empty place. */
-    private long[] holders = {};
+    private long candidate;
 
     Extremes(boolean least, boolean floats) {
         this.floats = floats;
@@ -42,10 +31,10 @@ private static final int MANY_HOLDERS = 16;
 
     @Override
     public void grow(int groupCount) {
+        super.grow(groupCount);
         int before = floors.length;
         floors = Arrays.copyOf(floors, groupCount);
-        ranks = Arrays.copyOf(ranks, Math.multiplyExact(PLACES, groupCount));
-        holders = Arrays.copyOf(holders, ranks.length);
+        ranks = Arrays.copyOf(ranks, holders.length);
         Arrays.fill(floors, before, groupCount, Long.MIN_VALUE);
     }
 
@@ -59,33 +48,41 @@ private static final int MANY_HOLDERS = 16;
         }
         int[] groups = rows.groups();
         boolean improves = rank(values[0]) < rank(values[count - 1]);
-for (int done = 0; done < count; done += Long.SIZE) {
- int from = improves ? Math.max(0, count - done - Long.SIZE) : done;
- long reaching = reaching(values, groups, from, improves ? count - done : Math.min(count, done + Long.SIZE));
- while (reaching != 0) {
-  long next = improves ? Long.highestOneBit(reaching) : Long.lowestOneBit(reaching);
-  int i = from + Long.numberOfTrailingZeros(next);
-  reaching ^= next;
-  if (rank(values[i]) >= floors[groups[i]]) { place(groups[i], rank(values[i]), 1); }
- }
-} }
+        for (int done = 0; done < count; done += Long.SIZE) {
+            int from = improves ? Math.max(0, count - done - Long.SIZE) : done;
+            long reaching = reaching(values, groups, from, improves ? count - done : Math.min(count, done + Long.SIZE));
+            while (reaching != 0) {
+                long next = improves ? Long.highestOneBit(reaching) : Long.lowestOneBit(reaching);
+                int i = from + Long.numberOfTrailingZeros(next);
+                reaching ^= next;
+                candidate = rank(values[i]);
+                offer(groups[i], 1);
+            }
+        }
+    }
 
-/** A bit for each of some rows that may reach its group's floor. It compares halves, which needs no branch. */
-private long reaching(long[] values, int[] groups, int from, int to) {
- long[] least = floors;
- long below = 0;
- for (int i = to - 1; i >= from; i--) { below = 2 * below + (((rank(values[i]) >> 1) - (least[groups[i]] >> 1)) >>> 63); }
- return ~below & (-1L >>> (from - to));
-}
+    /** A bit for each of some rows that may reach its group's floor. It compares halves, which needs no branch. */
+    private long reaching(long[] values, int[] groups, int from, int to) {
+        long[] least = floors;
+        long below = 0;
+        for (int i = to - 1; i >= from; i--) {
+            below = 2 * below + (((rank(values[i]) >> 1) - (least[groups[i]] >> 1)) >>> 63);
+        }
+        return ~below & (-1L >>> (from - to));
+    }
 
-/** Whether a whole number between two bounds could have a place in one of the first so many groups. */
-boolean mayTake(long min, long max, int groupCount) {
- long best = Math.max(rank(min), rank(max));
- for (int group = 0; group < groupCount; group++) { if (best >= floors[group]) { return true; } }
- return false;
-}
+    /** Whether a whole number between two bounds could have a place in one of the first so many groups. */
+    boolean mayTake(long min, long max, int groupCount) {
+        long best = Math.max(rank(min), rank(max));
+        for (int group = 0; group < groupCount; group++) {
+            if (best >= floors[group]) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-private long best(long[] values, int count) {
+    private long best(long[] values, int count) {
         long best = Long.MIN_VALUE;
         for (int i = 0; i < count; i++) {
             best = Math.max(best, rank(values[i]));
@@ -93,58 +90,44 @@ private long best(long[] values, int count) {
         return best;
     }
 
-    /** The rank reaches the floor, which is the last place's rank whenever all are taken. */
-    private void place(int group, long rank, long rows) {
-        int at = group * PLACES;
-        int last = at + PLACES - 1;
-        while (holders[at] > 0 && ranks[at] > rank) {
-            at++;
-        }
-        if (holders[at] > 0 && ranks[at] < rank) {
-            for (int to = last; to > at; to--) {
-                ranks[to] = ranks[to - 1];
-                holders[to] = holders[to - 1];
-            }
-            holders[at] = 0;
-        }
-        ranks[at] = rank;
-        holders[at] += rows;
-        if (holders[at] >= MANY_HOLDERS && floors[group] < rank) { Arrays.fill(holders, at + 1, last + 1, 0); floors[group] = rank; } else if (holders[last] > 0) {
-            floors[group] = ranks[last];
-        }
+    @Override
+    void load(Arguments arguments, int row) {
+        candidate = rank(arguments.x()[row]);
     }
 
     @Override
-    public void remove(Updates rows, Arguments arguments) {
-        int[] groups = rows.groups();
-        for (int i = 0; i < rows.count(); i++) {
-            long rank = rank(arguments.x()[i]);
-            int last = (groups[i] + 1) * PLACES - 1;
-            for (int at = groups[i] * PLACES; rank >= floors[groups[i]] && at <= last; at++) {
-                if (ranks[at] == rank && holders[at] > 0 && --holders[at] == 0) {
-                    System.arraycopy(ranks, at + 1, ranks, at, last - at);
-                    System.arraycopy(holders, at + 1, holders, at, last - at);
-                    holders[last] = 0;
-                }
-            }
-        }
+    void load(RunnersUp other, int place) {
+        candidate = ((Extremes) other).ranks[place];
     }
 
     @Override
-    public boolean settle(int group, long remainingRows) {
-        int first = group * PLACES;
-        if (remainingRows == 0) {
-            floors[group] = Long.MIN_VALUE;
-            Arrays.fill(holders, first, first + PLACES, 0);
-        }
-        return remainingRows == 0 || holders[first] > 0;
+    int compareTo(int place) {
+        return Long.compare(candidate, ranks[place]);
     }
 
     @Override
-    public void markPartial(int group) {
-        for (int at = group * PLACES; at < (group + 1) * PLACES && holders[at] > 0; at++) {
-            floors[group] = ranks[at];
-        }
+    boolean reachesFloor(int group) {
+        return candidate >= floors[group];
+    }
+
+    @Override
+    void store(int place) {
+        ranks[place] = candidate;
+    }
+
+    @Override
+    void move(int from, int to) {
+        ranks[to] = ranks[from];
+    }
+
+    @Override
+    void setFloor(int group, int place) {
+        floors[group] = ranks[place];
+    }
+
+    @Override
+    void removeFloor(int group) {
+        floors[group] = Long.MIN_VALUE;
     }
 
     /** A float that is shifted need not be the one that its row now gives. */
@@ -157,19 +140,6 @@ private long best(long[] values, int count) {
         floors[group] = floors[group] == Long.MIN_VALUE ? Long.MIN_VALUE : Math.addExact(floors[group], rise);
         for (int at = group * PLACES; at < (group + 1) * PLACES && holders[at] > 0; at++) {
             ranks[at] = Math.addExact(ranks[at], rise);
-        }
-    }
-
-    /** The other has lost no rows, so if it has left any out, its values raise the floor here as far. */
-    @Override
-    public void merge(Accumulator other, int[] into) {
-        var more = (Extremes) other;
-        for (int group = 0; group < into.length; group++) {
-            for (int at = group * PLACES; at < (group + 1) * PLACES && more.holders[at] > 0; at++) {
-                if (more.ranks[at] >= floors[into[group]]) {
-                    place(into[group], more.ranks[at], more.holders[at]);
-                }
-            }
         }
     }
 

@@ -55,9 +55,11 @@ final class GroupIndex {
     }
 
     /** Whether there are cells for all that lies within the bounds of the number at a position. */
-boolean covers(int position, Vector number) { return number.min > origins[position] && number.max < origins[position] + extents[position]; }
+    boolean covers(int position, Vector number) {
+        return number.min > origins[position] && number.max < origins[position] + extents[position];
+    }
 
-/** Growing is dear, so it leaves room on the side that grew. */
+    /** Growing is dear, so it leaves room on the side that grew. */
     private void grow(int number, long min, long max) {
         long low = min;
         long high = max;

@@ -195,7 +195,7 @@ final class GroupLayout {
             for (Input input : lane.filter.equals(filter) ? lane.inputs : List.<Input>of()) {
                 if (input.arguments.equals(List.of(argument))) {
                     return new Result(lane.rows, input.nulls, NONE, NONE);
-                } else if (nonZero != null && input.arguments.equals(List.of(nonZero)) && !input.isInHalves()) {
+                } else if (nonZero != null && input.arguments.equals(List.of(nonZero))) {
                     return new Result(lane.rows, input.nulls, state(PartialAggregate.Function.COUNT, input), NONE);
                 }
             }

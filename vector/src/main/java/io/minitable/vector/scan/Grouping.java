@@ -100,7 +100,9 @@ final class Grouping {
         boolean alike = true;
         for (int key = 0; key < vectors.length; key++) {
             Vector vector = way.numbers.get(key).evaluate(batch);
-            if (vector.values[0] == vector.values[vector.count - 1] || !cells.covers(key, vector)) { vector.tighten(); }
+            if (vector.values[0] == vector.values[vector.count - 1] || !cells.covers(key, vector)) {
+                vector.tighten();
+            }
             alike &= vector.min == vector.max && !vector.hasNulls;
             vectors[key] = vector;
         }

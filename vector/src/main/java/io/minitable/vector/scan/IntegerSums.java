@@ -1,10 +1,10 @@
 package io.minitable.vector.scan;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.math.LongMath;
 import io.minitable.sql.function.Arguments;
 import io.minitable.vector.block.BlockColumn;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Exact sums of whole numbers. A sum is a signed {@code long} plus a carry times 2 to the 64th. */
 final class IntegerSums implements Accumulator {
@@ -15,8 +15,8 @@ final class IntegerSums implements Accumulator {
     private long[] sums = {};
     private long[] carries = {};
 
-/** No sum is further from 0 than this. It is the greatest {@code long} if that is not known. */
-private long reach;
+    /** No sum is further from 0 than this. It is the greatest {@code long} if that is not known. */
+    private long reach;
 
     IntegerSums(boolean inHalves) {
         this.inHalves = inHalves;
@@ -29,20 +29,29 @@ private long reach;
     }
 
     /** The sums by group, to which the caller will add a vector; or null if one of them could overflow. */
-long @Nullable [] withRoomFor(Vector vector) {
- if (inHalves || reach == Long.MAX_VALUE) { return null; }
- if (vector.min < Integer.MIN_VALUE || vector.max > 1L << Integer.SIZE) { vector.tighten(); }
- long farthest = Math.max(LongMath.saturatedSubtract(0, vector.min), vector.max);
- reach = LongMath.saturatedAdd(reach, LongMath.saturatedMultiply(farthest, vector.count));
- return reach == Long.MAX_VALUE ? null : sums;
-}
+    long @Nullable [] withRoomFor(Vector vector) {
+        if (vector.isWide || reach == Long.MAX_VALUE) {
+            return null;
+        }
+        if (vector.min < Integer.MIN_VALUE || vector.max > 1L << Integer.SIZE) {
+            vector.tighten();
+        }
+        long farthest = Math.max(LongMath.saturatedSubtract(0, vector.min), vector.max);
+        reach = LongMath.saturatedAdd(reach, LongMath.saturatedMultiply(farthest, vector.count));
+        return reach == Long.MAX_VALUE ? null : sums;
+    }
 
-@Override
+    @Override
     public void add(Updates rows, Arguments arguments) {
         long[] values = arguments.x();
         int count = rows.count();
         if (rows.only() == Updates.SEVERAL || !addSmall(rows.only(), values, count)) {
-            int[] groups = rows.groups(); long magnitudes = 0; for (int i = 0; i < count; i++) { magnitudes |= addUnnoted(groups[i], values[i]); } note(magnitudes);
+            int[] groups = rows.groups();
+            long magnitudes = 0;
+            for (int i = 0; i < count; i++) {
+                magnitudes |= addUnnoted(groups[i], values[i]);
+            }
+            note(magnitudes);
         }
         addHighHalves(rows, arguments.y(), 1);
     }
@@ -78,16 +87,24 @@ long @Nullable [] withRoomFor(Vector vector) {
         return true;
     }
 
-    private void add(int group, long value) { note(addUnnoted(group, value)); }
+    private void add(int group, long value) {
+        note(addUnnoted(group, value));
+    }
 
-private void note(long magnitude) { reach = Math.max(reach, LongMath.saturatedAdd(magnitude, 1)); }
+    private void note(long magnitude) {
+        reach = Math.max(reach, LongMath.saturatedAdd(magnitude, 1));
+    }
 
-/** Gives the new sum's distance from 0, or one less. */
-private long addUnnoted(int group, long value) {
- long before = sums[group]; long after = before + value; sums[group] = after;
- if (((before ^ after) & (value ^ after)) < 0) { carries[group] += Long.signum(value); }
- return after ^ (after >> 63);
-}
+    /** Gives the new sum's distance from 0, or one less. */
+    private long addUnnoted(int group, long value) {
+        long before = sums[group];
+        long after = before + value;
+        sums[group] = after;
+        if (((before ^ after) & (value ^ after)) < 0) {
+            carries[group] += Long.signum(value);
+        }
+        return after ^ (after >> 63);
+    }
 
     @Override
     public void remove(Updates rows, Arguments arguments) {

@@ -1,6 +1,5 @@
 package io.minitable.vector.scan;
 
-import io.minitable.vector.simd.Ranges;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Bitmaps;
@@ -10,14 +9,13 @@ import io.minitable.vector.block.Bytes;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.FloatColumn;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.simd.Ranges;
 import java.util.Arrays;
 
 /** Keeps the rows whose number is in a set: a comparison with a constant, a range, or a list. Floats go by their order. */
 final class Membership extends BatchCondition {
     private static final int MAX_TABLE_BITS = 1 << 23;
     private static final int MAX_LISTED_BASE = 1 << 18;
-
-    
 
     private final Expression operand;
     private final boolean floats;
@@ -154,8 +152,6 @@ final class Membership extends BatchCondition {
             mask[word] = kept & ~vector.nulls[word];
         }
     }
-
-    
 
     private long inTable(long[] values, int from, int to) {
         long first = tableStart;

@@ -69,7 +69,8 @@ final class Pipeline {
         Selection rows = selections.getFirst();
         frame.attach(rows);
         only.keep(rows);
-        demand.keep(rows); rows.compact();
+        demand.keep(rows);
+        rows.compact();
         held = false;
         feed(0, frame);
         if (!held) {

@@ -62,7 +62,8 @@ final class Selection {
     }
 
     void copy(Selection other) {
-        copy(other, 0, other.size); count = other.count;
+        copy(other, 0, other.size);
+        count = other.count;
     }
 
     void copy(Selection other, int from, int to) {

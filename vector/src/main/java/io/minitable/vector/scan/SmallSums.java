@@ -1,7 +1,5 @@
 package io.minitable.vector.scan;
 
-import static java.util.Objects.requireNonNull;
-
 /**
  * Adds a batch to a count and to some sums in one loop. Rows of one group wait for each other's additions, and in one loop the
  * states wait side by side. It takes only sums that cannot overflow, so it checks nothing.

@@ -3,7 +3,6 @@ package io.minitable.vector.scan;
 import io.minitable.vector.block.Bytes;
 import io.minitable.vector.simd.Packing;
 import io.minitable.vector.simd.Ranges;
-import static java.util.Objects.requireNonNull;
 
 /** Works on the stored values of some rows at their own width, 64 rows at a time, on copies that stay in the first cache. */
 final class StoredWords {
@@ -50,7 +49,8 @@ final class StoredWords {
             public void visit(byte[] window, int origin, int from, int to) {
                 int at = done;
                 for (int i = from; i < to; i++) {
-                    Packing.unpack(window, origin + batch.words[i] * Long.SIZE * width, width, base, batch.bits[i], out, at);
+                    Packing.unpack(
+                            window, origin + batch.words[i] * Long.SIZE * width, width, base, batch.bits[i], out, at);
                     at += Long.bitCount(batch.bits[i]);
                 }
                 done = at;
@@ -70,7 +70,8 @@ final class StoredWords {
                 int offset = origin + rows.words[i] * Long.SIZE * width;
                 long found = 0;
                 for (int run = 0; run < set.runs(); run++) {
-                    found |= Ranges.ofStored(window, offset, width, set.first(run) - base, set.last(run) - set.first(run));
+                    found |= Ranges.ofStored(
+                            window, offset, width, set.first(run) - base, set.last(run) - set.first(run));
                 }
                 rows.bits[i] &= inside ? found : ~found;
             }
@@ -83,7 +84,9 @@ final class StoredWords {
         forEachWindow(stored, width, rows, (window, origin, from, to) -> {
             for (int i = from; i < to; i++) {
                 int offset = origin + rows.words[i] * Long.SIZE * width;
-                rows.bits[i] &= width == 1 ? listedBytes(window, offset, table, start) : listedChars(window, offset, table, start);
+                rows.bits[i] &= width == 1
+                        ? listedBytes(window, offset, table, start)
+                        : listedChars(window, offset, table, start);
             }
         });
         rows.changed();
@@ -101,7 +104,8 @@ final class StoredWords {
         long found = 0;
         for (int at = offset + 62 * Character.BYTES; at >= offset; at -= 2 * Character.BYTES) {
             found = 4 * found
-                    + (table[start + Bytes.charAt(stored, at)] + 2L * table[start + Bytes.charAt(stored, at + Character.BYTES)]);
+                    + (table[start + Bytes.charAt(stored, at)]
+                            + 2L * table[start + Bytes.charAt(stored, at + Character.BYTES)]);
         }
         return found;
     }

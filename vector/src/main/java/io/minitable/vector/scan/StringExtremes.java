@@ -9,13 +9,19 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** As {@link Extremes}, for strings. */
-final class StringExtremes implements Accumulator {
+final class StringExtremes extends RunnersUp {
     private static final int ARRAY_BYTES = 24;
 
     private final int direction;
-    private byte[] @Nullable [] best = new byte[0][];
-    private long[] holders = {};
+    private byte[] @Nullable [] strings = new byte[0][];
+    private byte[] @Nullable [] floors = new byte[0][];
     private long stringBytes;
+
+    /** The candidate lies in this, from one offset up to another. */
+    private byte[] bytes = {};
+
+    private int start;
+    private int end;
 
     StringExtremes(boolean least) {
         this.direction = least ? -1 : 1;
@@ -23,29 +29,65 @@ final class StringExtremes implements Accumulator {
 
     @Override
     public void grow(int groupCount) {
-        best = Arrays.copyOf(best, groupCount);
-        holders = Arrays.copyOf(holders, groupCount);
+        super.grow(groupCount);
+        strings = Arrays.copyOf(strings, holders.length);
+        floors = Arrays.copyOf(floors, groupCount);
     }
 
     @Override
-    public void add(Updates rows, Arguments arguments) {
-        int[] groups = rows.groups();
-        for (int i = 0; i < rows.count(); i++) {
-            BytesColumn.Reader cell =
-                    requireNonNull(arguments.strings()).at(arguments.x()[i]);
-            byte[] known = best[groups[i]];
-            int order = known == null ? 1 : direction * Strings.compare(cell, known);
-            if (order > 0) {
-                replace(groups[i], Strings.copy(cell));
-            }
-            holders[groups[i]] += order >= 0 ? 1 : 0;
-        }
+    void load(Arguments arguments, int row) {
+        BytesColumn.Reader cell =
+                requireNonNull(arguments.strings()).at(arguments.x()[row]);
+        bytes = cell.bytes();
+        start = cell.offset();
+        end = start + cell.length();
     }
 
-    private void replace(int group, byte @Nullable [] string) {
-        stringBytes += sizeOf(string) - sizeOf(best[group]);
-        best[group] = string;
-        holders[group] = 0;
+    @Override
+    void load(RunnersUp other, int place) {
+        bytes = requireNonNull(((StringExtremes) other).strings[place]);
+        start = 0;
+        end = bytes.length;
+    }
+
+    private int compareTo(byte[] string) {
+        return direction * Integer.signum(Arrays.compareUnsigned(bytes, start, end, string, 0, string.length));
+    }
+
+    @Override
+    int compareTo(int place) {
+        return compareTo(requireNonNull(strings[place]));
+    }
+
+    @Override
+    boolean reachesFloor(int group) {
+        byte[] floor = floors[group];
+        return floor == null || compareTo(floor) >= 0;
+    }
+
+    @Override
+    void store(int place) {
+        put(strings, place, Arrays.copyOfRange(bytes, start, end));
+    }
+
+    @Override
+    void move(int from, int to) {
+        put(strings, to, strings[from]);
+    }
+
+    @Override
+    void setFloor(int group, int place) {
+        put(floors, group, strings[place]);
+    }
+
+    @Override
+    void removeFloor(int group) {
+        put(floors, group, null);
+    }
+
+    private void put(byte[] @Nullable [] into, int at, byte @Nullable [] string) {
+        stringBytes += sizeOf(string) - sizeOf(into[at]);
+        into[at] = string;
     }
 
     private static int sizeOf(byte @Nullable [] string) {
@@ -53,54 +95,27 @@ final class StringExtremes implements Accumulator {
     }
 
     @Override
-    public void remove(Updates rows, Arguments arguments) {
-        int[] groups = rows.groups();
-        for (int i = 0; i < rows.count(); i++) {
-            BytesColumn.Reader cell =
-                    requireNonNull(arguments.strings()).at(arguments.x()[i]);
-            holders[groups[i]] -= Strings.compare(cell, requireNonNull(best[groups[i]])) == 0 ? 1 : 0;
-        }
-    }
-
-    @Override
-    public boolean settle(int group, long remainingRows) {
-        if (remainingRows == 0) {
-            replace(group, null);
-        }
-        return remainingRows == 0 || holders[group] > 0;
-    }
-
-    @Override
-    public void merge(Accumulator other, int[] into) {
-        var more = (StringExtremes) other;
-        for (int group = 0; group < into.length; group++) {
-            byte[] string = more.best[group];
-            byte[] known = best[into[group]];
-            int order = string == null ? -1 : known == null ? 1 : direction * Arrays.compareUnsigned(string, known);
-            if (order > 0) {
-                replace(into[group], string);
-            }
-            holders[into[group]] += order >= 0 ? more.holders[group] : 0;
-        }
-    }
-
-    @Override
     public BlockColumn column(int[] groups, long[] nulls) {
-        return ResultColumns.strings(groups, nulls, group -> requireNonNull(best[group]));
+        return ResultColumns.strings(groups, nulls, group -> requireNonNull(strings[group * PLACES]));
     }
 
     /** The strings are copied into pages, and those into the column. */
     @Override
     public long columnBytes(int[] groups, long[] nulls) {
-        long bytes = 0;
+        long total = 0;
         for (int i = 0; i < groups.length; i++) {
-            bytes += Bitmaps.get(nulls, i) ? 0 : sizeOf(best[groups[i]]);
+            total += Bitmaps.get(nulls, i) ? 0 : sizeOf(strings[groups[i] * PLACES]);
         }
-        return 2 * bytes;
+        return 2 * total;
+    }
+
+    @Override
+    public void trim() {
+        bytes = new byte[0];
     }
 
     @Override
     public long sizeBytes() {
-        return 2L * Long.BYTES * best.length + stringBytes;
+        return 2L * Long.BYTES * holders.length + stringBytes;
     }
 }

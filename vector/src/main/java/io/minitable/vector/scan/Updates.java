@@ -34,7 +34,8 @@ final class Updates {
         }
         int[] out = several(rowCount);
         for (int i = 0, next = 0; i < Selection.MASK_WORDS; i++) {
-            Packing.pack(all.groups, i * Long.SIZE, mask[i], out, next); next += Long.bitCount(mask[i]);
+            Packing.pack(all.groups, i * Long.SIZE, mask[i], out, next);
+            next += Long.bitCount(mask[i]);
         }
     }
 

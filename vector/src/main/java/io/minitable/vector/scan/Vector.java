@@ -1,9 +1,9 @@
 package io.minitable.vector.scan;
 
-import io.minitable.vector.simd.LongLoops;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Nulls;
 import io.minitable.vector.page.Halves;
+import io.minitable.vector.simd.LongLoops;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -197,8 +197,12 @@ final class Vector {
             nulls[i] = (nulls[i] & ~mask[i])
                     | (part.hasNulls ? Long.expand(Selection.bitsAt(part.nulls, next), mask[i]) : 0);
             hasNulls |= nulls[i] != 0;
-            if (part.min == part.max) { LongLoops.fill(values, i * Long.SIZE, mask[i], part.min); next += Long.bitCount(mask[i]); continue; }
-for (long word = mask[i]; word != 0; word &= word - 1) {
+            if (part.min == part.max) {
+                LongLoops.fill(values, i * Long.SIZE, mask[i], part.min);
+                next += Long.bitCount(mask[i]);
+                continue;
+            }
+            for (long word = mask[i]; word != 0; word &= word - 1) {
                 values[i * Long.SIZE + Long.numberOfTrailingZeros(word)] = part.values[next++];
             }
         }

@@ -1,11 +1,12 @@
 package io.minitable.vector.simd;
 
+import static io.minitable.vector.simd.Species.COMPRESSES;
+import static io.minitable.vector.simd.Species.LONGS;
+
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
-import static io.minitable.vector.simd.Species.COMPRESSES;
-import static io.minitable.vector.simd.Species.LONGS;
 
 /** Loops over numbers that the JIT compiler does not vectorize by itself. */
 public final class LongLoops {
@@ -26,9 +27,14 @@ public final class LongLoops {
         double reciprocal = 1 / by;
         int end = LONGS.loopBound(count);
         for (int i = 0; i < end; i += LONGS.length()) {
-            DoubleVector dividend = LongVector.fromArray(LONGS, values, i).add(shift + EXACT_BITS).reinterpretAsDoubles().sub(0x1p52);
+            DoubleVector dividend = LongVector.fromArray(LONGS, values, i)
+                    .add(shift + EXACT_BITS)
+                    .reinterpretAsDoubles()
+                    .sub(0x1p52);
             DoubleVector nearest = dividend.mul(reciprocal).add(0x1p52);
-            LongVector over = dividend.sub(nearest.sub(0x1p52).mul(by)).reinterpretAsLongs().lanewise(VectorOperators.LSHR, 63);
+            LongVector over = dividend.sub(nearest.sub(0x1p52).mul(by))
+                    .reinterpretAsLongs()
+                    .lanewise(VectorOperators.LSHR, 63);
             nearest.reinterpretAsLongs().sub(over).add(base - EXACT_BITS).intoArray(values, i);
         }
         return end;
@@ -38,7 +44,9 @@ public final class LongLoops {
     public static void fill(long[] values, int from, long word, long value) {
         if (COMPRESSES && Long.bitCount(word) > 4 && from + Long.SIZE <= values.length) {
             for (int i = 0; i < Long.SIZE; i += LONGS.length()) {
-                LongVector.fromArray(LONGS, values, from + i).blend(value, VectorMask.fromLong(LONGS, word >>> i)).intoArray(values, from + i);
+                LongVector.fromArray(LONGS, values, from + i)
+                        .blend(value, VectorMask.fromLong(LONGS, word >>> i))
+                        .intoArray(values, from + i);
             }
             return;
         }

@@ -1,5 +1,10 @@
 package io.minitable.vector.simd;
 
+import static io.minitable.vector.simd.Species.BYTES;
+import static io.minitable.vector.simd.Species.COMPRESSES;
+import static io.minitable.vector.simd.Species.INTS;
+import static io.minitable.vector.simd.Species.LONGS;
+
 import io.minitable.vector.block.Bytes;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -7,10 +12,6 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
-import static io.minitable.vector.simd.Species.BYTES;
-import static io.minitable.vector.simd.Species.COMPRESSES;
-import static io.minitable.vector.simd.Species.INTS;
-import static io.minitable.vector.simd.Species.LONGS;
 
 /**
  * Takes those of 64 values that a word has the bits of, and writes them side by side from a place {@code at} on. It may
@@ -20,7 +21,8 @@ public final class Packing {
     /** Fewer values than this are quicker taken one by one. */
     private static final int FEW = 8;
 
-    private static final VectorSpecies<Byte> HALF_BYTES = LONGS.length() > 4 ? ByteVector.SPECIES_256 : ByteVector.SPECIES_128;
+    private static final VectorSpecies<Byte> HALF_BYTES =
+            LONGS.length() > 4 ? ByteVector.SPECIES_256 : ByteVector.SPECIES_128;
 
     private Packing() {}
 
@@ -53,28 +55,34 @@ public final class Packing {
 
     private static void bytes(byte[] stored, int offset, long base, long word, long[] out, int first) {
         for (int i = 0, at = first; i < Long.SIZE; at += taken(word >>> i), i += LONGS.length()) {
-            var values = (LongVector) ByteVector.fromArray(ByteVector.SPECIES_64, stored, offset + i).convertShape(VectorOperators.ZERO_EXTEND_B2L, LONGS, 0);
+            var values = (LongVector) ByteVector.fromArray(ByteVector.SPECIES_64, stored, offset + i)
+                    .convertShape(VectorOperators.ZERO_EXTEND_B2L, LONGS, 0);
             values.add(base).compress(VectorMask.fromLong(LONGS, word >>> i)).intoArray(out, at);
         }
     }
 
     private static void shorts(byte[] stored, int offset, long base, long word, long[] out, int first) {
         for (int i = 0, at = first; i < Long.SIZE; at += taken(word >>> i), i += LONGS.length()) {
-            var values = (LongVector) ByteVector.fromArray(ByteVector.SPECIES_128, stored, offset + i * Short.BYTES).reinterpretAsShorts().convertShape(VectorOperators.ZERO_EXTEND_S2L, LONGS, 0);
+            var values = (LongVector) ByteVector.fromArray(ByteVector.SPECIES_128, stored, offset + i * Short.BYTES)
+                    .reinterpretAsShorts()
+                    .convertShape(VectorOperators.ZERO_EXTEND_S2L, LONGS, 0);
             values.add(base).compress(VectorMask.fromLong(LONGS, word >>> i)).intoArray(out, at);
         }
     }
 
     private static void ints(byte[] stored, int offset, long base, long word, long[] out, int first) {
         for (int i = 0, at = first; i < Long.SIZE; at += taken(word >>> i), i += LONGS.length()) {
-            var values = (LongVector) ByteVector.fromArray(HALF_BYTES, stored, offset + i * Integer.BYTES).reinterpretAsInts().convertShape(VectorOperators.ZERO_EXTEND_I2L, LONGS, 0);
+            var values = (LongVector) ByteVector.fromArray(HALF_BYTES, stored, offset + i * Integer.BYTES)
+                    .reinterpretAsInts()
+                    .convertShape(VectorOperators.ZERO_EXTEND_I2L, LONGS, 0);
             values.add(base).compress(VectorMask.fromLong(LONGS, word >>> i)).intoArray(out, at);
         }
     }
 
     private static void longs(byte[] stored, int offset, long base, long word, long[] out, int first) {
         for (int i = 0, at = first; i < Long.SIZE; at += taken(word >>> i), i += LONGS.length()) {
-            LongVector values = ByteVector.fromArray(BYTES, stored, offset + i * Long.BYTES).reinterpretAsLongs();
+            LongVector values =
+                    ByteVector.fromArray(BYTES, stored, offset + i * Long.BYTES).reinterpretAsLongs();
             values.add(base).compress(VectorMask.fromLong(LONGS, word >>> i)).intoArray(out, at);
         }
     }
@@ -88,7 +96,9 @@ public final class Packing {
     public static void pack(long[] values, int from, long word, int first) {
         if (isWorthVectors(word, 0, values.length) && from + Long.SIZE <= values.length) {
             for (int i = 0, at = first; i < Long.SIZE; at += taken(word >>> i), i += LONGS.length()) {
-                LongVector.fromArray(LONGS, values, from + i).compress(VectorMask.fromLong(LONGS, word >>> i)).intoArray(values, at);
+                LongVector.fromArray(LONGS, values, from + i)
+                        .compress(VectorMask.fromLong(LONGS, word >>> i))
+                        .intoArray(values, at);
             }
             return;
         }
@@ -103,7 +113,9 @@ public final class Packing {
         int at = first;
         if (isWorthVectors(word, 0, out.length) && from + Long.SIZE <= values.length) {
             for (int i = 0; i < Long.SIZE; i += INTS.length()) {
-                IntVector.fromArray(INTS, values, from + i).compress(VectorMask.fromLong(INTS, word >>> i)).intoArray(out, at);
+                IntVector.fromArray(INTS, values, from + i)
+                        .compress(VectorMask.fromLong(INTS, word >>> i))
+                        .intoArray(out, at);
                 at += Long.bitCount((word >>> i) & ((1L << INTS.length()) - 1));
             }
             return;

@@ -1,12 +1,13 @@
 package io.minitable.vector.simd;
 
+import static io.minitable.vector.simd.Species.BYTES;
+import static io.minitable.vector.simd.Species.LONGS;
+import static jdk.incubator.vector.VectorOperators.ULE;
+
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
-import static io.minitable.vector.simd.Species.BYTES;
-import static io.minitable.vector.simd.Species.LONGS;
-import static jdk.incubator.vector.VectorOperators.ULE;
 
 /** Tests 64 values for {@code value - low <= span}, unsigned, and gives a bit for each. */
 public final class Ranges {
@@ -25,7 +26,11 @@ public final class Ranges {
     private static long bytes(byte[] stored, int offset, byte low, byte span) {
         long found = 0;
         for (int at = 0; at < Long.SIZE; at += BYTES.length()) {
-            found |= ByteVector.fromArray(BYTES, stored, offset + at).sub(low).compare(ULE, span).toLong() << at;
+            found |= ByteVector.fromArray(BYTES, stored, offset + at)
+                            .sub(low)
+                            .compare(ULE, span)
+                            .toLong()
+                    << at;
         }
         return found;
     }
@@ -33,7 +38,8 @@ public final class Ranges {
     private static long shorts(byte[] stored, int offset, short low, short span) {
         long found = 0;
         for (int at = 0; at < Long.SIZE; at += BYTES.length() / Short.BYTES) {
-            ShortVector values = ByteVector.fromArray(BYTES, stored, offset + at * Short.BYTES).reinterpretAsShorts();
+            ShortVector values = ByteVector.fromArray(BYTES, stored, offset + at * Short.BYTES)
+                    .reinterpretAsShorts();
             found |= values.sub(low).compare(ULE, span).toLong() << at;
         }
         return found;
@@ -42,7 +48,8 @@ public final class Ranges {
     private static long ints(byte[] stored, int offset, int low, int span) {
         long found = 0;
         for (int at = 0; at < Long.SIZE; at += BYTES.length() / Integer.BYTES) {
-            IntVector values = ByteVector.fromArray(BYTES, stored, offset + at * Integer.BYTES).reinterpretAsInts();
+            IntVector values = ByteVector.fromArray(BYTES, stored, offset + at * Integer.BYTES)
+                    .reinterpretAsInts();
             found |= values.sub(low).compare(ULE, span).toLong() << at;
         }
         return found;
@@ -51,27 +58,36 @@ public final class Ranges {
     private static long longs(byte[] stored, int offset, long low, long span) {
         long found = 0;
         for (int at = 0; at < Long.SIZE; at += BYTES.length() / Long.BYTES) {
-            LongVector values = ByteVector.fromArray(BYTES, stored, offset + at * Long.BYTES).reinterpretAsLongs();
+            LongVector values = ByteVector.fromArray(BYTES, stored, offset + at * Long.BYTES)
+                    .reinterpretAsLongs();
             found |= values.sub(low).compare(ULE, span).toLong() << at;
         }
         return found;
     }
 
     /** As {@link #of}, for the values that have none of some bits. */
-public static long zeros(long[] values, int from, int to, long bits) {
- long found = 0;
- int at = from;
- for (; at <= to - LONGS.length(); at += LONGS.length()) { found |= LongVector.fromArray(LONGS, values, at).and(bits).eq(0).toLong() << (at - from); }
- for (; at < to; at++) { found |= ((values[at] & bits) == 0 ? 1L : 0L) << (at - from); }
- return found;
-}
+    public static long zeros(long[] values, int from, int to, long bits) {
+        long found = 0;
+        int at = from;
+        for (; at <= to - LONGS.length(); at += LONGS.length()) {
+            found |= LongVector.fromArray(LONGS, values, at).and(bits).eq(0).toLong() << (at - from);
+        }
+        for (; at < to; at++) {
+            found |= ((values[at] & bits) == 0 ? 1L : 0L) << (at - from);
+        }
+        return found;
+    }
 
-/** Of those from one place up to another, which may be fewer. It reads no others. */
+    /** Of those from one place up to another, which may be fewer. It reads no others. */
     public static long of(long[] values, int from, int to, long low, long span) {
         long found = 0;
         int at = from;
         for (; at <= to - LONGS.length(); at += LONGS.length()) {
-            found |= LongVector.fromArray(LONGS, values, at).sub(low).compare(ULE, span).toLong() << (at - from);
+            found |= LongVector.fromArray(LONGS, values, at)
+                            .sub(low)
+                            .compare(ULE, span)
+                            .toLong()
+                    << (at - from);
         }
         for (; at < to; at++) {
             found |= (Long.compareUnsigned(values[at] - low, span) <= 0 ? 1L : 0L) << (at - from);

@@ -4,6 +4,7 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
+
 /** The processor's widest vectors. */
 final class Species {
     static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
@@ -14,7 +15,8 @@ final class Species {
      * Whether moving lanes together under a mask takes a few instructions, as with AVX2 and AVX-512. Elsewhere the JVM does it
      * with objects, far more slowly than a plain loop.
      */
-    static final boolean COMPRESSES = LONGS.length() >= 4 && System.getProperty("os.arch", "").matches("amd64|x86_64");
+    static final boolean COMPRESSES =
+            LONGS.length() >= 4 && System.getProperty("os.arch", "").matches("amd64|x86_64");
 
     private Species() {}
 }
