@@ -62,6 +62,9 @@ public interface ReplicatedGroup<R> {
     /** Asks the leader to hand over to another voter. It gives up after a second; watch the leader. */
     void transferLeadership(NodeRef target);
 
+    /** The other voters that are heard from, the best successor first. */
+    List<NodeRef> successors();
+
     /**
      * Asks the leader to move the group to one, two or three voters, a safe step at a time. New nodes
      * need no preparation. The wish ends with this leadership, which is handed over if this node is

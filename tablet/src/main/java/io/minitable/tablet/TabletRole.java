@@ -100,7 +100,7 @@ public final class TabletRole implements Role {
         merger.start();
         abandonments.start(cluster);
         host.useArbiters("control", () -> Maps.toMap(cluster.controllerAddresses(), Locality::ofAddress));
-        warmUp = new WarmUp(environment.loop());
+        warmUp = new WarmUp(environment.loop(), settings.tick(), !host.groups().isEmpty());
         bootId = environment.random().nextLong() | 1;
     }
 
@@ -202,8 +202,10 @@ public final class TabletRole implements Role {
     private void checkHealth() {
         Optional<String> fault = diskFault();
         trouble = fault.orElse(Role.super.trouble());
-        healthy = !stopping && fault.isEmpty() && host.laggingGroupIds().allMatch(this::isOutOfService);
-        warmUp.note(healthy);
+        boolean caughtUp =
+                !stopping && fault.isEmpty() && host.laggingGroupIds().allMatch(this::isOutOfService);
+        warmUp.note(caughtUp);
+        healthy = caughtUp && warmUp.hasKeptPace();
     }
 
     private Optional<String> diskFault() {
@@ -256,12 +258,10 @@ public final class TabletRole implements Role {
     private CompletableFuture<Void> handOver(int attempt) {
         boolean leads = false;
         for (Replica replica : replicas.leading()) {
-            List<NodeRef> others = replica.group().members().getVotersList().stream()
-                    .filter(voter -> voter.getId() != environment.self().getId())
-                    .toList();
+            List<NodeRef> others = replica.group().successors();
             if (!others.isEmpty()) {
                 leads = true;
-                long turn = replica.id() + HAND_OVER_POLL.multipliedBy(attempt).toSeconds();
+                long turn = HAND_OVER_POLL.multipliedBy(attempt).toSeconds();
                 replica.group().transferLeadership(others.get(Math.floorMod(turn, others.size())));
             }
         }

@@ -316,10 +316,7 @@ public final class ControlGroup {
             return Futures.done();
         }
         ReplicatedGroup<ControlResult> group = replica().orElseThrow();
-        return leadership.nodes(NodeRole.CONTROLLER).stream()
-                .filter(member -> member.server().up() && !member.node().equals(environment.self()))
-                .map(ControlContext.Member::node)
-                .filter(group.members().getVotersList()::contains)
+        return group.successors().stream()
                 .findFirst()
                 .map(successor -> {
                     group.transferLeadership(successor);

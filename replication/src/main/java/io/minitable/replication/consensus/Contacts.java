@@ -1,11 +1,15 @@
 package io.minitable.replication.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.protocol.GroupBeat;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.NodeRef;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -18,6 +22,9 @@ public final class Contacts {
     /** A generation that is less than this behind the latest is of the same process, and its batch is late. */
     private static final long LATE_GENERATIONS = 1L << 32;
 
+    /** About how long a busy process takes to compile its code. */
+    private static final int COLD_TICKS = 1_200;
+
     final long selfId;
     final Ticker ticker;
     final RandomGenerator random;
@@ -25,6 +32,7 @@ public final class Contacts {
     private final Map<Long, Session> sessions = new LinkedHashMap<>();
     private final Map<Long, Long> roundsToEcho = new LinkedHashMap<>();
     private final Set<Long> suspectIds = new LinkedHashSet<>();
+    private final long startTick;
     private long generation;
     private long firstRound;
     private long round;
@@ -34,6 +42,7 @@ public final class Contacts {
     public Contacts(long selfId, Ticker ticker, RandomGenerator random) {
         this.selfId = selfId;
         this.ticker = ticker;
+        this.startTick = ticker.now();
         this.random = random;
         beginRun();
     }
@@ -54,6 +63,7 @@ public final class Contacts {
                 .setGeneration(generation)
                 .setRound(round)
                 .addAllSuspectIds(suspectIds)
+                .setColdTicks((int) Math.max(0, COLD_TICKS - ticker.since(startTick)))
                 .setEcho(roundsToEcho.getOrDefault(peerId, 0L));
     }
 
@@ -79,6 +89,7 @@ public final class Contacts {
         session.diskSlow = beat.getDiskSlow();
         session.noRoom = beat.getNoRoom();
         session.stuck = beat.getStuck();
+        session.coldTicks = beat.getColdTicks();
         suspectIds.remove(sender.getId());
         changed |= !suspectIds.isEmpty()
                 && !session.suspectIds.equals(beat.getSuspectIdsList())
@@ -182,6 +193,14 @@ public final class Contacts {
     public boolean isHeard(long peerId) {
         Session session = sessions.get(peerId);
         return session != null && isLive(session);
+    }
+
+    /** The other voters that are heard from, with those last that have just started. Among equals they keep their order. */
+    public List<NodeRef> warmestFirst(List<NodeRef> voters) {
+        return voters.stream()
+                .filter(voter -> isHeard(voter.getId()))
+                .sorted(Comparator.comparingInt(voter -> requireNonNull(sessions.get(voter.getId())).coldTicks))
+                .toList();
     }
 
     /** Whether the peer last said that its log has no room. */

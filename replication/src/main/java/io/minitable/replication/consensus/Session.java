@@ -19,6 +19,7 @@ public final class Session {
     boolean diskSlow;
     boolean noRoom;
     boolean stuck;
+    int coldTicks;
 
     /** The nodes that the peer takes for stalled. */
     List<Long> suspectIds = List.of();

@@ -24,6 +24,8 @@ import io.minitable.replication.log.GroupLog;
 import io.minitable.replication.log.LogEnd;
 import io.minitable.replication.rejoin.Rejoin;
 import io.minitable.rpc.Futures;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -170,6 +172,15 @@ final class Replica<R> implements ReplicatedGroup<R> {
     public void transferLeadership(NodeRef target) {
         stages.duties().ifPresent(duties -> duties.transferTo(target));
         wake();
+    }
+
+    @Override
+    public List<NodeRef> successors() {
+        List<NodeRef> voters = new ArrayList<>(members().getVotersList());
+        voters.removeIf(voter -> voter.getId() == surroundings.selfId());
+        // So that a node's groups spread over their equally good successors.
+        Collections.rotate(voters, Long.hashCode(id()));
+        return surroundings.contacts().warmestFirst(voters);
     }
 
     @Override
