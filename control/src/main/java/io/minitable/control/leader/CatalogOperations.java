@@ -1,5 +1,8 @@
 package io.minitable.control.leader;
 
+import java.util.ArrayList;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.control.placement.ShardPlacer;
 import io.minitable.control.placement.Layout;
 import io.minitable.control.placement.Server;
 import io.minitable.control.placement.TablePlacer;
@@ -262,11 +265,10 @@ final class CatalogOperations {
             requireRoomForTablets(tabletCount);
         }
         int shardCount = SplitKeys.ranges(table.getShardSplitKeysList()).size();
-        for (List<Long> replicas : TablePlacer.place(shardLayout(), shardCount, SHARD_REPLICAS, Integer.MAX_VALUE)) {
-            command.addShardsBuilder().addAllNodes(nodes.refs(replicas));
-        }
+        
         return placement.placeNew(tabletCount).thenApply(placed -> {
             placed.forEach(replicas -> command.addTabletsBuilder().addAllNodes(replicas));
+placeShards(shardCount, placed).forEach(replicas -> command.addShardsBuilder().addAllNodes(nodes.refs(replicas)));
             return command;
         });
     }
@@ -284,17 +286,20 @@ final class CatalogOperations {
         }
     }
 
-    private Layout shardLayout() {
-        List<Tablet> shards = term.state().catalog().tables().stream()
-                .flatMap(table -> table.descriptor().getShardsList().stream())
-                .map(shard -> Tablet.empty(shard.getId(), NodeTracker.ids(shard.getReplicasList())))
-                .toList();
-        return new Layout(
-                usableServers(NodeRole.SAMPLE).stream()
-                        .filter(server -> !server.leaving())
-                        .toList(),
-                shards);
-    }
+    /** Only the feeders of a table with one shard are known without a walk over its tablets. */
+private List<List<Long>> placeShards(int count, List<List<NodeRef>> newTablets) {
+List<ShardPlacer.Shard> existing = new ArrayList<>();
+for (TableDescriptor table : term.state().catalog().state().getTablesList()) {
+Set<Long> feeders = table.getShardsCount() == 1 ? tablets.holdersOf(table.getId()) : Set.of();
+table.getShardsList().forEach(shard -> existing.add(new ShardPlacer.Shard(shard.getId(), NodeTracker.ids(shard.getReplicasList()), feeders)));
+}
+Set<Long> feeders = new HashSet<>();
+if (count == 1) {
+newTablets.forEach(replicas -> replicas.forEach(node -> feeders.add(node.getId())));
+}
+List<Server> servers = usableServers(NodeRole.SAMPLE).stream().filter(server -> !server.leaving()).toList();
+return ShardPlacer.place(servers, existing, feeders, count, SHARD_REPLICAS);
+}
 
     OperationResponse awaitGateways(long requestId, String notice) {
         OperationResponse response = waits.awaitGateways(requestId, false);

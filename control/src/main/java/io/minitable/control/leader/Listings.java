@@ -44,7 +44,9 @@ final class Listings {
 
     private static final int MAX_WAITING_FOR_ROUTES = 64;
 
-    private final Term term;
+    private static final String READY = "ready";
+
+private final Term term;
     private final Survey survey;
     private final Survey routeSurvey;
     private final Totals totals;
@@ -128,7 +130,8 @@ final class Listings {
     }
 
     private TabletRoute route(TableTablets table, TabletDescriptor tablet) {
-        return tablets.route(tablet).toBuilder().setKeys(table.rangeOf(tablet)).build();
+        TabletRoute route = tablets.route(tablet);
+return table.isTiled() ? route : route.toBuilder().setKeys(table.rangeOf(tablet)).build();
     }
 
     /** One page. */
@@ -161,18 +164,17 @@ final class Listings {
     private TabletListing describe(TableTablets table, TabletEntry entry, TabletDescriptor lastWithSurvivor) {
         TabletDescriptor tablet = entry.getTablet();
         TabletReport report = tablets.status(tablet.getTabletId()).report();
-        return TabletListing.newBuilder()
+        String state = state(table, entry);
+TabletListing.Builder listing = TabletListing.newBuilder()
                 .setTableName(table.name())
                 .setRoute(route(table, tablet))
                 .setBytes(report.getBytes())
                 .setWritesPerSecond(report.getWritesPerSecond())
-                .setState(state(table, entry))
-                .setDetail(Streams.concat(
-                                troubles(table, tablet).stream(),
-                                risks.describe(tablet).stream(),
-                                remedy(table, entry, lastWithSurvivor).stream())
-                        .collect(Collectors.joining("; ")))
-                .build();
+                .setState(state);
+// One that is ready has no trouble and needs no remedy, and finding that out again would be most of the work.
+Stream<String> details = state.equals(READY) ? risks.describe(tablet).stream() : Streams.concat(
+troubles(table, tablet).stream(), risks.describe(tablet).stream(), remedy(table, entry, lastWithSurvivor).stream());
+return listing.setDetail(details.collect(Collectors.joining("; "))).build();
     }
 
     String state(TableTablets table, TabletEntry entry) {
@@ -191,7 +193,7 @@ final class Listings {
         }
         boolean whole = tablet.getVotersCount() >= term.settings().tabletReplicas()
                 && troubles(table, tablet).isEmpty();
-        return whole ? "ready" : "degraded";
+        return whole ? READY : "degraded";
     }
 
     /** A full disk is shown to people, but must not hold up the moves that would relieve it. */

@@ -128,7 +128,12 @@ final class TabletTracker {
         return holders.keySet();
     }
 
-    boolean holds(long nodeId, long tableId) {
+    /** The servers that have reported a replica of the table, in no order. */
+Set<Long> holdersOf(long tableId) {
+return holders.getOrDefault(tableId, HashMultiset.create()).elementSet();
+}
+
+boolean holds(long nodeId, long tableId) {
         return holders.containsKey(tableId) && holders.get(tableId).contains(nodeId);
     }
 
@@ -263,29 +268,36 @@ final class TabletTracker {
                 && (reported.getVersion() < tablet.getVersion()
                         || term.directory()
                                 .table(tablet.getTableId())
-                                .filter(table -> !table.coveredBy(reported).isEmpty())
+                                .filter(table -> !(table.isTiled() && isListedWithItsKeys(reported)))
+.filter(table -> !table.coveredBy(reported).isEmpty())
                                 .isPresent());
     }
 
-    /**
+    private boolean isListedWithItsKeys(TabletDescriptor reported) {
+return term.directory().tablet(reported.getTabletId()).filter(listed -> listed.getTablet().getKeys().equals(reported.getKeys())).isPresent();
+}
+
+/**
      * The last leader to report, unless it or most voters are silent, it has since said that it knows no leader, or it
      * {@link #hasGoneBack}.
      */
     Optional<NodeRef> leader(TabletDescriptor tablet) {
         long nodeId = status(tablet.getTabletId()).reporterId();
-        long votersUp = tablet.getVotersList().stream()
-                .filter(voter -> nodes.isUp(voter.getId()))
-                .count();
+        int votersUp = 0;
+NodeRef reporter = null;
+for (NodeRef voter : tablet.getVotersList()) {
+if (nodes.isUp(voter.getId())) {
+votersUp++;
+reporter = voter.getId() == nodeId ? voter : reporter;
+}
+}
         boolean leads = !hasGoneBack(tablet)
                 && !isGivenUp(tablet)
-                && nodes.isUp(nodeId)
                 && Members.mayBeMajority(votersUp, tablet.getVotersCount())
                 && replica(nodeId, tablet.getTabletId())
                         .filter(replica -> replica.getCondition() == ReplicaCondition.REPLICA_HEALTHY)
                         .isPresent();
-        return tablet.getVotersList().stream()
-                .filter(voter -> leads && voter.getId() == nodeId)
-                .findFirst();
+        return Optional.ofNullable(leads ? reporter : null);
     }
 
     /** Whether it has no leader, or one that {@link #isBehind}. */

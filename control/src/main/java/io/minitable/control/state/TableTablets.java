@@ -42,6 +42,10 @@ public final class TableTablets {
     private final NavigableMap<Long, TabletEntry> shuffled = new TreeMap<>();
     private final NavigableMap<Key, TabletEntry> unstarted = new TreeMap<>();
     private final Set<Key> startsBeforeGaps = new HashSet<>();
+
+/** Of the tablets that do not end just where the next one starts. */
+private final Set<Key> startsOfMisfits = new HashSet<>();
+
     private final Multiset<Long> plannedChildIds = HashMultiset.create();
     private int startedAndUnsealed;
 
@@ -93,7 +97,12 @@ public final class TableTablets {
         return abandoned.getOrDefault(tabletId, 0L);
     }
 
-    /** Whether a split may have made a tablet of this id that nobody has reported. */
+    /** Whether every tablet ends where the next one starts. Then none covers another, and its keys are its {@link #rangeOf range}. */
+public boolean isTiled() {
+return startsOfMisfits.isEmpty();
+}
+
+/** Whether a split may have made a tablet of this id that nobody has reported. */
     public boolean mayHaveUnreported(long tabletId) {
         return !startsBeforeGaps.isEmpty() || plannedChildIds.contains(tabletId);
     }
@@ -264,6 +273,7 @@ public final class TableTablets {
             startedAndUnsealed--;
         }
         startsBeforeGaps.remove(start);
+startsOfMisfits.remove(start);
         checkForGap(byStart.lowerEntry(start));
         return Optional.of(entry);
     }
@@ -272,7 +282,14 @@ public final class TableTablets {
         if (listed == null) {
             return;
         }
-        if (isFollowedByGap(listed.getValue().getTablet())) {
+        TabletDescriptor tablet = listed.getValue().getTablet();
+boolean fits = tablet.getKeys().equals(rangeOf(tablet));
+if (fits) {
+startsOfMisfits.remove(listed.getKey());
+} else {
+startsOfMisfits.add(listed.getKey());
+}
+if (!fits && isFollowedByGap(tablet)) {
             startsBeforeGaps.add(listed.getKey());
         } else {
             startsBeforeGaps.remove(listed.getKey());

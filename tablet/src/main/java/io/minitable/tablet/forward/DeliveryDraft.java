@@ -103,7 +103,5 @@ final class DeliveryDraft {
         entries.forEach(entry -> answer.accept(entry.feed, entry.sent, gaps.getOrDefault(entry.place, List.of())));
     }
 
-    void failed() {
-        entries.forEach(entry -> entry.feed.forget());
-    }
+    
 }

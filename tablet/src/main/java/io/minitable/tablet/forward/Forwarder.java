@@ -125,7 +125,6 @@ public final class Forwarder {
     }
 
     private void plan() {
-        links.values().forEach(link -> link.live.wakeAll());
         for (LocalTablet tablet : plannedTablets) {
             cluster.catalog()
                     .table(tablet.tableId())
@@ -133,7 +132,7 @@ public final class Forwarder {
                             !table.descriptor().getAbandonedTabletIdsList().contains(tablet.id()))
                     .ifPresent(table -> plan(tablet, table.descriptor()));
         }
-        links.values().forEach(link -> link.peer.adoptPlan());
+        links.values().forEach(link -> link.live.adoptPlan());
         links.values().removeIf(link -> link.peer.hasNoFeeds());
     }
 

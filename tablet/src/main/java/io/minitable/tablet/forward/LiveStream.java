@@ -18,13 +18,17 @@ import java.util.Optional;
 final class LiveStream {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    private final ForwardContext context;
+    /** How often a feed that waits for its snapshot asks again what the replica has. Thousands may wait in a backfill. */
+private static final long REASK_NANOS = Duration.ofSeconds(1).toNanos();
+
+private final ForwardContext context;
     private final Peer peer;
     private final ForwardContext.Traffic traffic;
     private final Runnable afterAnswer;
     private final ListedFeeds listed;
     private long intervalMicros;
     private long sentTickMicros;
+private long askedAllNanos;
     private boolean inFlight;
     private boolean due;
     private boolean unanswered;
@@ -33,13 +37,20 @@ final class LiveStream {
     LiveStream(ForwardContext context, Peer peer, Runnable afterAnswer) {
         this.context = context;
         this.peer = peer;
+this.askedAllNanos = context.environment().loop().nanoTime();
         this.traffic = context.traffic("live");
         this.afterAnswer = afterAnswer;
         this.listed = new ListedFeeds(context, peer);
         this.intervalMicros = context.tablets().tickRates().usualMicros();
     }
 
-    /** To be called before the peer's feeds change. */
+    /** As {@link Peer#adoptPlan}. The feeds that stay go on resting. */
+void adoptPlan() {
+peer.adoptPlan();
+listed.wakeUnplanned();
+}
+
+/** Has every feed know its frontier. */
     void wakeAll() {
         listed.wakeAll();
     }
@@ -85,20 +96,22 @@ final class LiveStream {
                 .call(peer.address(), ForwardMethods.DELIVER, delivery.build(), TIMEOUT)
                 .whenComplete((reply, failure) -> context.environment().loop().execute(() -> {
                     inFlight = false;
-                    unanswered = failure != null && MinitableException.from(failure) instanceof NoAnswerException;
+                    due |= unanswered && failure == null;
+unanswered = failure != null && MinitableException.from(failure) instanceof NoAnswerException;
                     intervalMicros = context.tablets()
                             .tickRates()
                             .intervalFor(failure == null ? reply.getOfferedIntervalMicros() : 0);
-                    if (failure == null && !reply.getIdleRefused()) {
+                    if (failure != null) {
+traffic.failures().increment();
+peer.feeds().forEach(Feed::forget);
+}
+if (failure == null && !reply.getIdleRefused()) {
                         resting.ifPresent(listed::taken);
                     } else {
                         listed.wakeAll();
                     }
                     if (failure == null) {
                         draft.answered(reply, this::answered);
-                    } else {
-                        traffic.failures().increment();
-                        draft.failed();
                     }
                     if (due) {
                         send();
@@ -112,14 +125,20 @@ final class LiveStream {
         DeliveryDraft draft = new DeliveryDraft();
         List<Feed> feeds = new ArrayList<>(peer.feeds());
         Collections.rotate(feeds, -firstFeed);
-        for (int i = 0; i < feeds.size(); i++) {
+long nowNanos = context.environment().loop().nanoTime();
+boolean asksAll = nowNanos - askedAllNanos > REASK_NANOS;
+askedAllNanos = asksAll ? nowNanos : askedAllNanos;
+// One segment is enough to find out whether a silent peer is back.
+for (int i = 0; i < feeds.size() && (!unanswered || draft.isEmpty()); i++) {
             if (draft.bytes() >= context.messageBytes()) {
                 firstFeed = (firstFeed + i) % feeds.size();
                 due = true;
                 break;
             }
             Feed feed = feeds.get(i);
-            feed.source(context.tablets()).ifPresent(source -> add(draft, feed, source));
+            if (asksAll || !feed.lacksAll()) {
+feed.source(context.tablets()).ifPresent(source -> add(draft, feed, source));
+}
         }
         return draft;
     }

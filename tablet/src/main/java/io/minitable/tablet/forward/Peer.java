@@ -38,7 +38,11 @@ final class Peer {
         return active;
     }
 
-    boolean hasNoFeeds() {
+    boolean has(Feed feed) {
+return feed.equals(feeds.get(feed.id()));
+}
+
+boolean hasNoFeeds() {
         return feeds.isEmpty();
     }
 
