@@ -1,12 +1,7 @@
 package io.minitable.control.leader;
 
-import java.util.ArrayList;
-import io.minitable.protocol.TableDescriptor;
-import io.minitable.control.placement.ShardPlacer;
-import io.minitable.control.placement.Layout;
 import io.minitable.control.placement.Server;
-import io.minitable.control.placement.TablePlacer;
-import io.minitable.control.placement.Tablet;
+import io.minitable.control.placement.ShardPlacer;
 import io.minitable.control.state.Restores;
 import io.minitable.control.state.SplitKeys;
 import io.minitable.core.MinitableException;
@@ -18,9 +13,11 @@ import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -265,10 +262,11 @@ final class CatalogOperations {
             requireRoomForTablets(tabletCount);
         }
         int shardCount = SplitKeys.ranges(table.getShardSplitKeysList()).size();
-        
+
         return placement.placeNew(tabletCount).thenApply(placed -> {
             placed.forEach(replicas -> command.addTabletsBuilder().addAllNodes(replicas));
-placeShards(shardCount, placed).forEach(replicas -> command.addShardsBuilder().addAllNodes(nodes.refs(replicas)));
+            placeShards(shardCount, placed)
+                    .forEach(replicas -> command.addShardsBuilder().addAllNodes(nodes.refs(replicas)));
             return command;
         });
     }
@@ -287,19 +285,23 @@ placeShards(shardCount, placed).forEach(replicas -> command.addShardsBuilder().a
     }
 
     /** Only the feeders of a table with one shard are known without a walk over its tablets. */
-private List<List<Long>> placeShards(int count, List<List<NodeRef>> newTablets) {
-List<ShardPlacer.Shard> existing = new ArrayList<>();
-for (TableDescriptor table : term.state().catalog().state().getTablesList()) {
-Set<Long> feeders = table.getShardsCount() == 1 ? tablets.holdersOf(table.getId()) : Set.of();
-table.getShardsList().forEach(shard -> existing.add(new ShardPlacer.Shard(shard.getId(), NodeTracker.ids(shard.getReplicasList()), feeders)));
-}
-Set<Long> feeders = new HashSet<>();
-if (count == 1) {
-newTablets.forEach(replicas -> replicas.forEach(node -> feeders.add(node.getId())));
-}
-List<Server> servers = usableServers(NodeRole.SAMPLE).stream().filter(server -> !server.leaving()).toList();
-return ShardPlacer.place(servers, existing, feeders, count, SHARD_REPLICAS);
-}
+    private List<List<Long>> placeShards(int count, List<List<NodeRef>> newTablets) {
+        List<ShardPlacer.Shard> existing = new ArrayList<>();
+        for (TableDescriptor table : term.state().catalog().state().getTablesList()) {
+            Set<Long> feeders = table.getShardsCount() == 1 ? tablets.holdersOf(table.getId()) : Set.of();
+            table.getShardsList()
+                    .forEach(shard -> existing.add(
+                            new ShardPlacer.Shard(shard.getId(), NodeTracker.ids(shard.getReplicasList()), feeders)));
+        }
+        Set<Long> feeders = new HashSet<>();
+        if (count == 1) {
+            newTablets.forEach(replicas -> replicas.forEach(node -> feeders.add(node.getId())));
+        }
+        List<Server> servers = usableServers(NodeRole.SAMPLE).stream()
+                .filter(server -> !server.leaving())
+                .toList();
+        return ShardPlacer.place(servers, existing, feeders, count, SHARD_REPLICAS);
+    }
 
     OperationResponse awaitGateways(long requestId, String notice) {
         OperationResponse response = waits.awaitGateways(requestId, false);

@@ -46,7 +46,7 @@ final class Listings {
 
     private static final String READY = "ready";
 
-private final Term term;
+    private final Term term;
     private final Survey survey;
     private final Survey routeSurvey;
     private final Totals totals;
@@ -131,7 +131,9 @@ private final Term term;
 
     private TabletRoute route(TableTablets table, TabletDescriptor tablet) {
         TabletRoute route = tablets.route(tablet);
-return table.isTiled() ? route : route.toBuilder().setKeys(table.rangeOf(tablet)).build();
+        return table.isTiled()
+                ? route
+                : route.toBuilder().setKeys(table.rangeOf(tablet)).build();
     }
 
     /** One page. */
@@ -165,16 +167,20 @@ return table.isTiled() ? route : route.toBuilder().setKeys(table.rangeOf(tablet)
         TabletDescriptor tablet = entry.getTablet();
         TabletReport report = tablets.status(tablet.getTabletId()).report();
         String state = state(table, entry);
-TabletListing.Builder listing = TabletListing.newBuilder()
+        TabletListing.Builder listing = TabletListing.newBuilder()
                 .setTableName(table.name())
                 .setRoute(route(table, tablet))
                 .setBytes(report.getBytes())
                 .setWritesPerSecond(report.getWritesPerSecond())
                 .setState(state);
-// One that is ready has no trouble and needs no remedy, and finding that out again would be most of the work.
-Stream<String> details = state.equals(READY) ? risks.describe(tablet).stream() : Streams.concat(
-troubles(table, tablet).stream(), risks.describe(tablet).stream(), remedy(table, entry, lastWithSurvivor).stream());
-return listing.setDetail(details.collect(Collectors.joining("; "))).build();
+        // One that is ready has no trouble and needs no remedy, and finding that out again would be most of the work.
+        Stream<String> details = state.equals(READY)
+                ? risks.describe(tablet).stream()
+                : Streams.concat(
+                        troubles(table, tablet).stream(),
+                        risks.describe(tablet).stream(),
+                        remedy(table, entry, lastWithSurvivor).stream());
+        return listing.setDetail(details.collect(Collectors.joining("; "))).build();
     }
 
     String state(TableTablets table, TabletEntry entry) {

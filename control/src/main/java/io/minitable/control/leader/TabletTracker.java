@@ -129,11 +129,11 @@ final class TabletTracker {
     }
 
     /** The servers that have reported a replica of the table, in no order. */
-Set<Long> holdersOf(long tableId) {
-return holders.getOrDefault(tableId, HashMultiset.create()).elementSet();
-}
+    Set<Long> holdersOf(long tableId) {
+        return holders.getOrDefault(tableId, HashMultiset.create()).elementSet();
+    }
 
-boolean holds(long nodeId, long tableId) {
+    boolean holds(long nodeId, long tableId) {
         return holders.containsKey(tableId) && holders.get(tableId).contains(nodeId);
     }
 
@@ -269,28 +269,31 @@ boolean holds(long nodeId, long tableId) {
                         || term.directory()
                                 .table(tablet.getTableId())
                                 .filter(table -> !(table.isTiled() && isListedWithItsKeys(reported)))
-.filter(table -> !table.coveredBy(reported).isEmpty())
+                                .filter(table -> !table.coveredBy(reported).isEmpty())
                                 .isPresent());
     }
 
     private boolean isListedWithItsKeys(TabletDescriptor reported) {
-return term.directory().tablet(reported.getTabletId()).filter(listed -> listed.getTablet().getKeys().equals(reported.getKeys())).isPresent();
-}
+        return term.directory()
+                .tablet(reported.getTabletId())
+                .filter(listed -> listed.getTablet().getKeys().equals(reported.getKeys()))
+                .isPresent();
+    }
 
-/**
+    /**
      * The last leader to report, unless it or most voters are silent, it has since said that it knows no leader, or it
      * {@link #hasGoneBack}.
      */
     Optional<NodeRef> leader(TabletDescriptor tablet) {
         long nodeId = status(tablet.getTabletId()).reporterId();
         int votersUp = 0;
-NodeRef reporter = null;
-for (NodeRef voter : tablet.getVotersList()) {
-if (nodes.isUp(voter.getId())) {
-votersUp++;
-reporter = voter.getId() == nodeId ? voter : reporter;
-}
-}
+        NodeRef reporter = null;
+        for (NodeRef voter : tablet.getVotersList()) {
+            if (nodes.isUp(voter.getId())) {
+                votersUp++;
+                reporter = voter.getId() == nodeId ? voter : reporter;
+            }
+        }
         boolean leads = !hasGoneBack(tablet)
                 && !isGivenUp(tablet)
                 && Members.mayBeMajority(votersUp, tablet.getVotersCount())

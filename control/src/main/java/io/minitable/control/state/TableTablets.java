@@ -43,8 +43,8 @@ public final class TableTablets {
     private final NavigableMap<Key, TabletEntry> unstarted = new TreeMap<>();
     private final Set<Key> startsBeforeGaps = new HashSet<>();
 
-/** Of the tablets that do not end just where the next one starts. */
-private final Set<Key> startsOfMisfits = new HashSet<>();
+    /** Of the tablets that do not end just where the next one starts. */
+    private final Set<Key> startsOfMisfits = new HashSet<>();
 
     private final Multiset<Long> plannedChildIds = HashMultiset.create();
     private int startedAndUnsealed;
@@ -98,11 +98,11 @@ private final Set<Key> startsOfMisfits = new HashSet<>();
     }
 
     /** Whether every tablet ends where the next one starts. Then none covers another, and its keys are its {@link #rangeOf range}. */
-public boolean isTiled() {
-return startsOfMisfits.isEmpty();
-}
+    public boolean isTiled() {
+        return startsOfMisfits.isEmpty();
+    }
 
-/** Whether a split may have made a tablet of this id that nobody has reported. */
+    /** Whether a split may have made a tablet of this id that nobody has reported. */
     public boolean mayHaveUnreported(long tabletId) {
         return !startsBeforeGaps.isEmpty() || plannedChildIds.contains(tabletId);
     }
@@ -273,7 +273,7 @@ return startsOfMisfits.isEmpty();
             startedAndUnsealed--;
         }
         startsBeforeGaps.remove(start);
-startsOfMisfits.remove(start);
+        startsOfMisfits.remove(start);
         checkForGap(byStart.lowerEntry(start));
         return Optional.of(entry);
     }
@@ -283,13 +283,13 @@ startsOfMisfits.remove(start);
             return;
         }
         TabletDescriptor tablet = listed.getValue().getTablet();
-boolean fits = tablet.getKeys().equals(rangeOf(tablet));
-if (fits) {
-startsOfMisfits.remove(listed.getKey());
-} else {
-startsOfMisfits.add(listed.getKey());
-}
-if (!fits && isFollowedByGap(tablet)) {
+        boolean fits = tablet.getKeys().equals(rangeOf(tablet));
+        if (fits) {
+            startsOfMisfits.remove(listed.getKey());
+        } else {
+            startsOfMisfits.add(listed.getKey());
+        }
+        if (!fits && isFollowedByGap(tablet)) {
             startsBeforeGaps.add(listed.getKey());
         } else {
             startsBeforeGaps.remove(listed.getKey());

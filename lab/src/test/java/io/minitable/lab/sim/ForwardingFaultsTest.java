@@ -42,6 +42,8 @@ class ForwardingFaultsTest {
         scene.network.hold(packet ->
                 packet.from().equals(oldLeader) && scene.deliveries.carries(packet, ForwardingFaultsTest::hasChanges));
         long put = scene.put(X);
+        // To each replica it goes first as a step of a list, and then again as a segment of its own.
+        scene.runUntil(() -> scene.network.heldCount() >= 4);
         scene.moveOffLeader(X);
         scene.stopHolding();
         long deleted = scene.delete(X);

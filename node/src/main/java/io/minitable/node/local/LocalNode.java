@@ -56,13 +56,14 @@ public final class LocalNode {
             "-XX:-UsePerfData",
             "-Xms32m");
 
-    // Room for rare collections under load, given back when idle. bin/minitable has the same for 'node'.
+    // Room for rare collections under load, given back when idle. Every answer waits out a tablet server's pauses.
+    // bin/minitable has the same for 'node'.
     private static final List<String> TABLET_SERVER_OPTIONS = List.of(
             "-XX:MinHeapFreeRatio=60",
             "-XX:MaxHeapFreeRatio=70",
             "-XX:-G1UseAdaptiveIHOP",
             "-XX:G1PeriodicGCInterval=30000",
-            "-XX:-G1PeriodicGCInvokesConcurrent",
+            "-XX:MaxGCPauseMillis=8",
             "-XX:TrimNativeHeapInterval=30000");
 
     // Smaller units of compiled code halve the compiler's work, so new kinds of query are fast sooner. So has

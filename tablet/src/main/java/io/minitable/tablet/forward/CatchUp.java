@@ -86,7 +86,8 @@ final class CatchUp {
     private @Nullable Step furthestBehind() {
         Step furthest = null;
         for (Feed feed : peer.feeds()) {
-            Feed.Source source = feed.hasFrontier() ? feed.source(context.tablets()).orElse(null) : null;
+            Feed.Source source =
+                    feed.hasFrontier() ? feed.source(context.tablets()).orElse(null) : null;
             if (source != null) {
                 long from = feed.catchUpFrom(source).orElse(Long.MAX_VALUE);
                 if (from < (furthest == null ? Long.MAX_VALUE : furthest.from)) {

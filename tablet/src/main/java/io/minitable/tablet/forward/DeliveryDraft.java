@@ -102,6 +102,4 @@ final class DeliveryDraft {
         }
         entries.forEach(entry -> answer.accept(entry.feed, entry.sent, gaps.getOrDefault(entry.place, List.of())));
     }
-
-    
 }

@@ -99,15 +99,15 @@ final class Feed {
     }
 
     /** Whether the replica has said that it has nothing of these keys. A segment is of no use to it until a snapshot has come. */
-boolean lacksAll() {
-return frontiers.size() == 1 && Long.valueOf(NOTHING).equals(frontiers.get(firstKeys.start()));
-}
+    boolean lacksAll() {
+        return frontiers.size() == 1 && Long.valueOf(NOTHING).equals(frontiers.get(firstKeys.start()));
+    }
 
-boolean hasFrontier() {
-return frontiers.size() > 0 && !lacksAll();
-}
+    boolean hasFrontier() {
+        return frontiers.size() > 0 && !lacksAll();
+    }
 
-/** The keys that no log reaches back for, in order. */
+    /** The keys that no log reaches back for, in order. */
     List<KeyRange> needingSnapshot(Source source) {
         KeyRangeMap<Boolean> needy = new KeyRangeMap<>();
         for (Part<Long> part : frontiers.within(source.keys)) {

@@ -79,9 +79,7 @@ final class ListedFeeds {
         IdleSegments.Builder message =
                 IdleSegments.newBuilder().setId(id).setFrom(commonFrontier).setTo(commonestTime());
         boolean moves = false;
-        for (int position = nextResting(-1);
-                position < members.size();
-                position = nextResting(position)) {
+        for (int position = nextResting(-1); position < members.size(); position = nextResting(position)) {
             Member member = members.get(position);
             boolean hadEntry = member.tablet.appliedIndex() != member.appliedIndex;
             member.appliedIndex = member.tablet.appliedIndex();
@@ -104,16 +102,16 @@ final class ListedFeeds {
         return moves ? Optional.of(message.addAllList(list).build()) : Optional.empty();
     }
 
-private int nextResting(int position) {
-return woken.nextClearBit(position + 1);
-}
+    private int nextResting(int position) {
+        return woken.nextClearBit(position + 1);
+    }
 
-/** The time of most members, if most have the same. As a rule it is the tick's. */
+    /** The time of most members, if most have the same. As a rule it is the tick's. */
     private long commonestTime() {
         long time = commonFrontier;
         int lead = 0;
         for (int position = nextResting(-1); position < members.size(); position = nextResting(position)) {
-long last = members.get(position).tablet.last();
+            long last = members.get(position).tablet.last();
             time = lead == 0 ? last : time;
             lead += last == time ? 1 : -1;
         }
@@ -128,9 +126,7 @@ long last = members.get(position).tablet.last();
         }
         for (Feed feed : member.feeds) {
             Feed.Source source = sourceOf(member, feed).orElse(null);
-if (source == null
-                    || source.recentFrom() > member.frontier
-                    || draftedBytes >= context.messageBytes()) {
+            if (source == null || source.recentFrom() > member.frontier || draftedBytes >= context.messageBytes()) {
                 return false;
             }
             Changes changes = tablet.changes(member.keys, feed.hashes(), member.frontier, context.messageBytes());
@@ -160,24 +156,25 @@ if (source == null
     }
 
     /** Wakes the feeds that the peer no longer has, and those whose tablet is no longer the one that was listed. */
-void wakeUnplanned() {
-for (int position = nextResting(-1); position < members.size(); position = nextResting(position)) {
-Member member = members.get(position);
-if (!member.feeds.stream().allMatch(feed -> peer.has(feed) && sourceOf(member, feed).isPresent())) {
-wake(position);
-}
-}
-}
+    void wakeUnplanned() {
+        for (int position = nextResting(-1); position < members.size(); position = nextResting(position)) {
+            Member member = members.get(position);
+            if (!member.feeds.stream()
+                    .allMatch(feed -> peer.has(feed) && sourceOf(member, feed).isPresent())) {
+                wake(position);
+            }
+        }
+    }
 
-private Optional<Feed.Source> sourceOf(Member member, Feed feed) {
-return feed.source(context.tablets()).filter(source -> source.tablet().equals(member.tablet) && source.keys().equals(member.keys));
-}
+    private Optional<Feed.Source> sourceOf(Member member, Feed feed) {
+        return feed.source(context.tablets())
+                .filter(source ->
+                        source.tablet().equals(member.tablet) && source.keys().equals(member.keys));
+    }
 
-/** Has every feed go on by itself. */
+    /** Has every feed go on by itself. */
     void wakeAll() {
-        for (int position = nextResting(-1);
-                position < members.size();
-                position = nextResting(position)) {
+        for (int position = nextResting(-1); position < members.size(); position = nextResting(position)) {
             wake(position);
         }
         members.clear();

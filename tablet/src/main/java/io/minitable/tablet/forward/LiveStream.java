@@ -19,16 +19,16 @@ final class LiveStream {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** How often a feed that waits for its snapshot asks again what the replica has. Thousands may wait in a backfill. */
-private static final long REASK_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long REASK_NANOS = Duration.ofSeconds(1).toNanos();
 
-private final ForwardContext context;
+    private final ForwardContext context;
     private final Peer peer;
     private final ForwardContext.Traffic traffic;
     private final Runnable afterAnswer;
     private final ListedFeeds listed;
     private long intervalMicros;
     private long sentTickMicros;
-private long askedAllNanos;
+    private long askedAllNanos;
     private boolean inFlight;
     private boolean due;
     private boolean unanswered;
@@ -37,7 +37,7 @@ private long askedAllNanos;
     LiveStream(ForwardContext context, Peer peer, Runnable afterAnswer) {
         this.context = context;
         this.peer = peer;
-this.askedAllNanos = context.environment().loop().nanoTime();
+        this.askedAllNanos = context.environment().loop().nanoTime();
         this.traffic = context.traffic("live");
         this.afterAnswer = afterAnswer;
         this.listed = new ListedFeeds(context, peer);
@@ -45,12 +45,12 @@ this.askedAllNanos = context.environment().loop().nanoTime();
     }
 
     /** As {@link Peer#adoptPlan}. The feeds that stay go on resting. */
-void adoptPlan() {
-peer.adoptPlan();
-listed.wakeUnplanned();
-}
+    void adoptPlan() {
+        peer.adoptPlan();
+        listed.wakeUnplanned();
+    }
 
-/** Has every feed know its frontier. */
+    /** Has every feed know its frontier. */
     void wakeAll() {
         listed.wakeAll();
     }
@@ -97,21 +97,21 @@ listed.wakeUnplanned();
                 .whenComplete((reply, failure) -> context.environment().loop().execute(() -> {
                     inFlight = false;
                     due |= unanswered && failure == null;
-unanswered = failure != null && MinitableException.from(failure) instanceof NoAnswerException;
+                    unanswered = failure != null && MinitableException.from(failure) instanceof NoAnswerException;
                     intervalMicros = context.tablets()
                             .tickRates()
                             .intervalFor(failure == null ? reply.getOfferedIntervalMicros() : 0);
-                    if (failure != null) {
-traffic.failures().increment();
-peer.feeds().forEach(Feed::forget);
-}
-if (failure == null && !reply.getIdleRefused()) {
+
+                    if (failure == null && !reply.getIdleRefused()) {
                         resting.ifPresent(listed::taken);
                     } else {
                         listed.wakeAll();
                     }
                     if (failure == null) {
                         draft.answered(reply, this::answered);
+                    } else {
+                        traffic.failures().increment();
+                        peer.feeds().forEach(Feed::forget);
                     }
                     if (due) {
                         send();
@@ -125,11 +125,11 @@ if (failure == null && !reply.getIdleRefused()) {
         DeliveryDraft draft = new DeliveryDraft();
         List<Feed> feeds = new ArrayList<>(peer.feeds());
         Collections.rotate(feeds, -firstFeed);
-long nowNanos = context.environment().loop().nanoTime();
-boolean asksAll = nowNanos - askedAllNanos > REASK_NANOS;
-askedAllNanos = asksAll ? nowNanos : askedAllNanos;
-// One segment is enough to find out whether a silent peer is back.
-for (int i = 0; i < feeds.size() && (!unanswered || draft.isEmpty()); i++) {
+        long nowNanos = context.environment().loop().nanoTime();
+        boolean asksAll = nowNanos - askedAllNanos > REASK_NANOS;
+        askedAllNanos = asksAll ? nowNanos : askedAllNanos;
+        // One segment is enough to find out whether a silent peer is back.
+        for (int i = 0; i < feeds.size() && (!unanswered || draft.isEmpty()); i++) {
             if (draft.bytes() >= context.messageBytes()) {
                 firstFeed = (firstFeed + i) % feeds.size();
                 due = true;
@@ -137,8 +137,8 @@ for (int i = 0; i < feeds.size() && (!unanswered || draft.isEmpty()); i++) {
             }
             Feed feed = feeds.get(i);
             if (asksAll || !feed.lacksAll()) {
-feed.source(context.tablets()).ifPresent(source -> add(draft, feed, source));
-}
+                feed.source(context.tablets()).ifPresent(source -> add(draft, feed, source));
+            }
         }
         return draft;
     }

@@ -39,10 +39,10 @@ final class Peer {
     }
 
     boolean has(Feed feed) {
-return feed.equals(feeds.get(feed.id()));
-}
+        return feed.equals(feeds.get(feed.id()));
+    }
 
-boolean hasNoFeeds() {
+    boolean hasNoFeeds() {
         return feeds.isEmpty();
     }
 

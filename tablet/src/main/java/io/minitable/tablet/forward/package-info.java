@@ -2,7 +2,7 @@
  * Ships the sampled rows of the tablets that this node leads to the sample replicas.
  *
  * <p>A <i>feed</i> is one band of one tablet on its way to one replica. Each tick, every feed sends a live segment, and
- * the replica answers with its gaps. The feeds of idle tablets share one pair of times instead.
+ * the replica answers with its gaps. The feeds that are in step are abridged to positions in a list.
  * A gap is closed from the cheapest place that has the history: the next live segment
  * starts earlier, a catch-up reads the stored change log, or a snapshot reads the rows.
  *
