@@ -39,7 +39,9 @@ import java.util.stream.Stream;
  * {@code manifest}. A crash leaves the store as that file describes it. One thread at a time uses this.
  */
 final class Checkpoints {
-    private static final int FORMAT_VERSION = 1;
+    /** Format 2 adds columns of symbols, which a server that knows only format 1 would misread. */
+    private static final int FORMAT_VERSION = 2;
+
     static final String MANIFEST = "manifest";
 
     /** Ends the name of an empty file, which says that a band of the manifest no longer counts. */
@@ -77,7 +79,7 @@ final class Checkpoints {
         }
         try {
             StoreManifest manifest = StoreManifest.parseFrom(Packed.unpack(Files.readAllBytes(file), file));
-            if (manifest.getFormatVersion() != FORMAT_VERSION) {
+            if (manifest.getFormatVersion() < 1 || manifest.getFormatVersion() > FORMAT_VERSION) {
                 throw SqlState.DATA_CORRUPTED.error(file + " has an unknown format");
             }
             return Optional.of(manifest);

@@ -5,7 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Searches and counts in ranges of valid UTF-8, eight bytes at a time where it can. */
-public final class Utf8Bytes {
+final class Utf8Bytes {
     static final int MAX_CHARACTER_BYTES = 4;
     static final long ONES = 0x0101_0101_0101_0101L;
     static final long HIGH_BITS = ONES << 7;
@@ -35,7 +35,7 @@ public final class Utf8Bytes {
     }
 
     /** How many of eight bytes continue a character. */
-    public static int continuing(long word) {
+    private static int continuing(long word) {
         return Long.bitCount(word & ~(word << 1) & HIGH_BITS);
     }
 

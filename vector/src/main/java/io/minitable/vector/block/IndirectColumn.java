@@ -41,9 +41,7 @@ public record IndirectColumn(IntegerColumn numbers, Codes values) implements Byt
 
     @Override
     public Reader reader() {
-        return new Reader() {
-            private byte[] value = {};
-            private int length;
+        return new CopyingReader() {
             private long number = -1;
 
             @Override
@@ -54,27 +52,8 @@ public record IndirectColumn(IntegerColumn numbers, Codes values) implements Byt
                     Dictionary dictionary = values.dictionaryOf(wanted);
                     int code = values.codeWithin(wanted);
                     length = dictionary.length(code);
-                    // The spare word lets a search read eight bytes at a time up to the end.
-                    value = length + Long.BYTES <= value.length
-                            ? value
-                            : new byte[length + length / 2 + 2 * Long.BYTES];
-                    dictionary.copy(code, value, 0);
+                    dictionary.copy(code, withRoom(length), 0);
                 }
-            }
-
-            @Override
-            public byte[] bytes() {
-                return value;
-            }
-
-            @Override
-            public int offset() {
-                return 0;
-            }
-
-            @Override
-            public int length() {
-                return length;
             }
         };
     }

@@ -3,8 +3,10 @@ package io.minitable.vector.derive;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.text.Declined;
+import io.minitable.sql.text.PatternTest;
 import io.minitable.sql.text.Term;
 import io.minitable.sql.text.Terms;
+import io.minitable.sql.text.TextMatcher;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.BlockColumn;
@@ -12,6 +14,8 @@ import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.Form;
 import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.Nulls;
+import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.block.SymbolStrings;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +76,13 @@ final class InPlace {
     }
 
     private @Nullable Term leaf(Scalar part, Terms terms) {
-        if (!isInput(part)) {
+        PatternTest test = SymbolSearch.suits(rows) ? PatternTest.of(part) : null;
+        if (test != null
+                && isInput(test.text())
+                && columnOf(test.text()) instanceof PlainColumn plain
+                && plain.stored() instanceof SymbolStrings symbols) {
+            return new Search(test.matcher(), plain, symbols);
+        } else if (!isInput(part)) {
             return ElementLists.term(part, terms);
         }
         BlockColumn column = columnOf(part);
@@ -117,6 +127,31 @@ final class InPlace {
             }
             cells.seek(row);
             return set(cells.bytes(), cells.offset(), cells.offset() + cells.length());
+        }
+    }
+
+    /** A pattern's test of a column that is not decoded for it. */
+    private final class Search extends Input {
+        private final TextMatcher matcher;
+        private final SymbolSearch search;
+        private final Texts texts;
+
+        Search(TextMatcher matcher, PlainColumn column, SymbolStrings symbols) {
+            super(column);
+            this.matcher = matcher;
+            this.search = new SymbolSearch(matcher.automaton(), symbols);
+            this.texts = new Texts(column);
+        }
+
+        @Override
+        public boolean evaluate() {
+            if (!isPresent()) {
+                return false;
+            }
+            SymbolSearch.Verdict verdict = search.verdictOf(row);
+            return verdict == SymbolSearch.Verdict.UNKNOWN
+                    ? texts.evaluate() && set(matcher.matches(texts.bytes, texts.start, texts.end))
+                    : set(verdict == SymbolSearch.Verdict.MATCHES);
         }
     }
 

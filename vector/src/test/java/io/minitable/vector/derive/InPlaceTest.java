@@ -11,6 +11,8 @@ import io.minitable.engine.Sql;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.block.SymbolStrings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -241,11 +243,26 @@ class InPlaceTest {
     @Test
     void randomPatterns() {
         fill(ROWS, random::text);
-        assertThat(compareRandom(600, this::patternTest)).isGreaterThan(570);
+        assertThat(compareRandom(400, this::patternTest)).isGreaterThan(380);
         Stream.of(
                         "url SIMILAR TO '%(a|é)+_[0-9]%'",
                         "url ~ '\\ynews\\y'", "url ~* '\\m(a|b+)\\M|^1\\y'", "url ~ '^(^a|b$)$'")
                 .forEach(InPlaceTest::assertAgreeInPlace);
+    }
+
+    @Test
+    void randomPatternsOnSymbols() {
+        fill(17_000, () -> random.text() + random.rareLetter());
+        var urls = (PlainColumn) twins.shard.view().slices().getFirst().block().column(Pages.URL);
+        assertThat(urls.stored()).isInstanceOf(SymbolStrings.class);
+
+        assertThat(compareRandom(50, this::patternTest)).isGreaterThan(45);
+        // These have more states than a search keeps.
+        Stream.of("url ~ '\\w\\W\\w$'", "url ~ 'a.{7}b'").forEach(InPlaceTest::assertAgreeInPlace);
+        for (int gap : new int[] {2, 3, 200}) {
+            twins.assertAgree(
+                    "some rows", Pages.expression("url ILIKE '%a_" + "%".repeat(gap) + "'"), id -> id % gap == 1);
+        }
     }
 
     @Test

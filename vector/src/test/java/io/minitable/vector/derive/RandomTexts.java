@@ -69,6 +69,11 @@ final class RandomTexts {
         return several(0, random.nextInt(300) == 0 ? 3000 : 14, "", this::piece);
     }
 
+    /** Mostly none. */
+    String rareLetter() {
+        return random.nextInt(20) == 0 ? Character.toString(random.nextInt(1, 0x180)) : "";
+    }
+
     String number() {
         return random.nextInt(4) == 0
                 ? oneOf("0", "-0", "-0.0", "1", "1.0", "10", "1e2", "2.5", "-2.5", "0.125", "12345678901234567.8")
