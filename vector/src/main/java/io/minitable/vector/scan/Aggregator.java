@@ -7,6 +7,7 @@ import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.simd.Packing;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Adds rows to groups, or removes them, for one thread. */
 final class Aggregator implements Sink {
@@ -20,7 +21,11 @@ final class Aggregator implements Sink {
     private final Updates present = new Updates();
     private final long[] mask = Selection.newMask();
     private final SmallSums smallSums = new SmallSums();
+    private final long expectedRows;
+    private Condition kept;
     private Condition wanted = Condition.ALWAYS;
+    private @Nullable GroupLimit limit;
+    private long rowCount;
     private boolean removing;
 
     private record Lane(Condition filter, Counts rows, List<Input> inputs) {}
@@ -30,6 +35,11 @@ final class Aggregator implements Sink {
     /** The layout is that of the groups, or one with other parameters. */
     Aggregator(Compiler compiler, Groups groups, GroupLayout layout, long expectedRows) {
         this.groups = groups;
+        this.expectedRows = expectedRows;
+        Outsiders outsiders = groups.outsiders();
+        this.kept = outsiders == null
+                ? Condition.ALWAYS
+                : outsiders.leading(compiler, layout.fragment().outputs());
         this.grouping = groups.grouping(compiler, layout.fragment().outputs(), expectedRows);
         this.lanes = layout.lanes().stream()
                 .map(lane -> new Lane(
@@ -68,6 +78,16 @@ final class Aggregator implements Sink {
         return this;
     }
 
+    Aggregator within(GroupLimit shared) {
+        limit = shared;
+        return this;
+    }
+
+    /** Replaces the condition that turns away the rows of {@link Outsiders}. */
+    void keepBy(Condition condition) {
+        kept = condition;
+    }
+
     Groups groups() {
         return groups;
     }
@@ -83,12 +103,17 @@ final class Aggregator implements Sink {
 
     @Override
     public boolean accept(Selection rows) {
+        kept.keep(rows);
         wanted.keep(rows);
         rows.compact();
         for (int from = 0; from < rows.size; from += batch.size) {
             batch.copy(rows, from, rows.batchEnd(from));
             grouping.assign(batch, all);
             groups.makeRoom();
+            rowCount += batch.count();
+            if (limit != null) {
+                limit.check(groups, rowCount, expectedRows);
+            }
             groups.stamps().touch(all);
             if (removing) {
                 groups.shrink(all);

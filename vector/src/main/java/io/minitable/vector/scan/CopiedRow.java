@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.ValueCounts;
@@ -9,6 +10,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.FloatColumn;
@@ -78,8 +80,14 @@ record CopiedRow(List<@Nullable Object> cells) {
         };
     }
 
-    /** Up to a block's worth of rows, whose cells are a fragment's results. */
-    static Frame frameOf(List<CopiedRow> rows) {
+    /** Of rows whose cells are a fragment's results. */
+    static List<Frame> framesOf(List<CopiedRow> rows) {
+        return Lists.partition(rows, Block.MAX_ROWS).stream()
+                .map(CopiedRow::frameOf)
+                .toList();
+    }
+
+    private static Frame frameOf(List<CopiedRow> rows) {
         int[] all = IntStream.range(0, rows.size()).toArray();
         Source source = Source.of(all.length, result -> {
             int position = Columns.resultPosition((Variable) result);

@@ -36,10 +36,11 @@ final class GroupCache {
     private long trimmedNanos = System.nanoTime();
 
     /** What two queries must share for the groups of one to serve the other. */
-    private record Key(Shape.Form form, KeyRange keys, long lastHash, List<Long> bands) {
-        Key(Shape shape, ShardView view) {
+    private record Key(Shape.Form form, @Nullable Leaders leaders, KeyRange keys, long lastHash, List<Long> bands) {
+        Key(Shape shape, @Nullable Leaders leaders, ShardView view) {
             this(
                     shape.form(),
+                    leaders,
                     view.scope().keys(),
                     view.scope().lastHash(),
                     view.mark().origins());
@@ -101,10 +102,15 @@ final class GroupCache {
         return wideCodes;
     }
 
-    /** Whether a query would find a result to start from. */
-    boolean has(Shape shape, ShardView view) {
-        Entry entry = nearest(shape, settingsOf(new Key(shape, view)));
-        return entry != null && entry.kept.hasResult();
+    /** What a query would find, if anything. */
+    @Nullable
+    Kept<?> peek(Shape shape, @Nullable Leaders leaders, ShardView view) {
+        Entry entry = nearest(shape, settingsOf(new Key(shape, leaders, view)));
+        return entry == null ? null : entry.kept;
+    }
+
+    boolean hasRoomFor(Kept<?> kept) {
+        return kept.sizeBytes() <= maxBytes - maxBytes / 10;
     }
 
     private synchronized List<Entry> settingsOf(Key key) {
@@ -117,8 +123,8 @@ final class GroupCache {
     }
 
     /** Finds or makes the entry for a query. */
-    Entry claim(Shape shape, ShardView view) {
-        var key = new Key(shape, view);
+    Entry claim(Shape shape, @Nullable Leaders leaders, ShardView view) {
+        var key = new Key(shape, leaders, view);
         List<Entry> seen = settingsOf(key);
         Entry entry = nearest(shape, seen);
         synchronized (this) {
@@ -130,7 +136,10 @@ final class GroupCache {
             }
             if (entry == null) {
                 entry = new Entry(
-                        key, shape.fragment().aggregated() ? new KeptGroups(shape, wideCodes) : new KeptRows(shape));
+                        key,
+                        shape.fragment().aggregated()
+                                ? new KeptGroups(shape, wideCodes, leaders)
+                                : new KeptRows(shape));
             }
             settings.remove(entry);
             settings.addFirst(entry);

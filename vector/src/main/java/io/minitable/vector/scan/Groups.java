@@ -21,6 +21,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The groups of a fragment, and the states of their aggregates. A group keeps its number for good. */
 final class Groups {
@@ -40,6 +41,7 @@ final class Groups {
 
     private GroupLayout layout;
     private List<Scalar> keys;
+    private @Nullable Outsiders outsiders;
     private int capacity;
 
     /** At least as many as have lost all their rows. */
@@ -61,7 +63,25 @@ final class Groups {
     }
 
     Groups emptyTwin() {
-        return new Groups(layout, pools, wideCodes);
+        return new Groups(layout, pools, wideCodes).without(outsiders);
+    }
+
+    /** Call it before it has any rows. */
+    Groups without(@Nullable Outsiders others) {
+        outsiders = others;
+        return this;
+    }
+
+    /** Null if these are all the groups. */
+    @Nullable
+    Outsiders outsiders() {
+        return outsiders;
+    }
+
+    boolean hasNullArguments() {
+        return layout.results().stream()
+                .anyMatch(result -> result.nulls() != GroupLayout.NONE
+                        && counts(result.nulls()).nonZero() > 0);
     }
 
     GroupLayout layout() {
@@ -201,6 +221,10 @@ final class Groups {
         return emptied <= allowed && !(hasShrunk && table.metNegativeZero());
     }
 
+    boolean hasDoubts(int aggregate) {
+        return doubts.containsKey(aggregate);
+    }
+
     boolean hasDoubts() {
         return !doubts.isEmpty();
     }
@@ -290,7 +314,10 @@ final class Groups {
 
     /** Without the pools, which it may share. */
     long sizeBytes() {
-        long bytes = table.sizeBytes() + stamps.sizeBytes() + contenders.sizeBytes();
+        long bytes = table.sizeBytes()
+                + (outsiders == null ? 0 : outsiders.sizeBytes())
+                + stamps.sizeBytes()
+                + contenders.sizeBytes();
         for (Accumulator accumulator : accumulators) {
             bytes += accumulator.sizeBytes();
         }

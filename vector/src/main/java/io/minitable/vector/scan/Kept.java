@@ -114,6 +114,10 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
         return kept;
     }
 
+    void forget() {
+        result = null;
+    }
+
     /** Call it with the lock. */
     long sizeBytes() {
         T kept = result;

@@ -1,28 +1,53 @@
 package io.minitable.vector.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.Shape;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The groups of an aggregate, before its {@code HAVING} and its top. */
 final class KeptGroups extends Kept<Groups> {
     private final WideCodes wideCodes;
 
-    KeptGroups(Shape shape, WideCodes wideCodes) {
+    /** If not null, only these are kept. */
+    private final @Nullable Leaders leaders;
+
+    /** Until when the groups are taken to be too many to keep, if they were. */
+    private volatile @Nullable Long tooManyUntilNanos;
+
+    KeptGroups(Shape shape, WideCodes wideCodes, @Nullable Leaders leaders) {
         super(shape);
+        this.leaders = leaders;
         this.wideCodes = wideCodes;
+    }
+
+    boolean areTooMany() {
+        Long until = tooManyUntilNanos;
+        return until != null && System.nanoTime() - until < 0;
+    }
+
+    void noteTooMany() {
+        tooManyUntilNanos = System.nanoTime() + Duration.ofHours(1).toNanos();
+        forget();
     }
 
     /** Mending can take long, and is done once the groups are kept again, so that a cancel only puts it off. */
     @Override
     Groups get(Scan scan, Shape wanted, ShardView view, Consumer<Rescan.Reason> onScan) {
+        if (areTooMany()) {
+            throw new GroupLimit.Exceeded();
+        }
         Groups groups = super.get(scan, wanted, view, onScan);
         Mending.mend(groups, scan, view);
         return groups;
@@ -30,7 +55,14 @@ final class KeptGroups extends Kept<Groups> {
 
     @Override
     Groups build(Scan scan, Fragment fragment, ShardView view) {
-        return scan.aggregate(fragment, view, wideCodes);
+        try {
+            return leaders == null
+                    ? scan.aggregate(fragment, view, wideCodes, null)
+                    : leaders.find(scan, fragment, view, wideCodes);
+        } catch (GroupLimit.Exceeded tooMany) {
+            noteTooMany();
+            throw tooMany;
+        }
     }
 
     @Override
@@ -43,14 +75,18 @@ final class KeptGroups extends Kept<Groups> {
         if (!after.results().equals(groups.layout().results())) {
             throw new Rescan(Rescan.Reason.PARAMETERS);
         }
+        boolean shifts = move.drift().shifts().stream().flatMap(List::stream).anyMatch(shift -> shift.signum() != 0);
+        if (leaders != null && (shifts || leaders.rank(move.to()) == null)) {
+            throw new Rescan(Rescan.Reason.WORN);
+        }
         scan.finishing(() -> apply(groups, after, scan, move));
-        if (!groups.isWorthKeeping()) {
+        if (!groups.isWorthKeeping() || (leaders != null && !leaders.stillLead(groups, scan))) {
             throw new Rescan(Rescan.Reason.WORN);
         }
     }
 
     /** States take all their new rows before they lose any, and are shifted to the parameters of the rows that they are given. */
-    private static void apply(Groups groups, GroupLayout after, Scan scan, Move move) {
+    private void apply(Groups groups, GroupLayout after, Scan scan, Move move) {
         List<Slice> leaving = Stream.concat(move.changes().removed().stream(), move.crossing().stream())
                 .toList();
         long changedRows = Stream.concat(move.changes().added().stream(), leaving.stream())
@@ -59,31 +95,39 @@ final class KeptGroups extends Kept<Groups> {
         // An index starts empty, and pays only if a group has many of the rows.
         long expectedRows = changedRows > 8L * groups.size() ? changedRows : 0;
         Supplier<Scan.Worker<Aggregator>> old =
-                Suppliers.memoize(() -> worker(scan, groups, groups.layout(), expectedRows));
+                Suppliers.memoize(() -> worker(scan, groups, groups.layout(), expectedRows, 1));
         List<List<BigDecimal>> shifts = move.drift().shifts();
 
         move.changes().added().forEach(slice -> old.get().run(slice, Condition.ALWAYS));
         if (!move.crossing().isEmpty()) {
             groups.shift(shifts, 1);
-            Scan.Worker<Aggregator> entering = worker(scan, groups, after, expectedRows);
+            Scan.Worker<Aggregator> entering = worker(scan, groups, after, expectedRows, 1);
             move.crossing().forEach(slice -> entering.run(slice, Condition.ALWAYS));
             groups.shift(shifts, -1);
         }
-        for (Slice slice : leaving) {
-            old.get().sink().setRemoving();
-            old.get().run(slice, Condition.ALWAYS);
+        if (!leaving.isEmpty()) {
+            Scan.Worker<Aggregator> remover =
+                    leaders == null ? old.get() : worker(scan, groups, groups.layout(), expectedRows, -1);
+            remover.sink().setRemoving();
+            leaving.forEach(slice -> remover.run(slice, Condition.ALWAYS));
         }
         groups.shift(shifts, 1);
         groups.settle(after);
     }
 
-    private static Scan.Worker<Aggregator> worker(Scan scan, Groups groups, GroupLayout layout, long expectedRows) {
+    private Scan.Worker<Aggregator> worker(Scan scan, Groups groups, GroupLayout layout, long expectedRows, int sign) {
         var compiler = new Compiler();
         Scan.Worker<Aggregator> worker = scan.worker(
                 compiler,
                 layout.fragment().filter(),
                 layout.fragment().steps(),
                 new Aggregator(compiler, groups, layout, expectedRows));
+        if (leaders != null) {
+            PartialAggregate rank = requireNonNull(leaders.rank(layout.fragment()));
+            worker.sink()
+                    .keepBy(requireNonNull(groups.outsiders())
+                            .noting(compiler, layout.fragment().outputs(), rank, sign));
+        }
         worker.chargeOnlyGrowth();
         return worker;
     }

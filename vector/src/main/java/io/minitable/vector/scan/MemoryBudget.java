@@ -45,6 +45,11 @@ final class MemoryBudget {
         private volatile boolean hasReserve;
         private volatile boolean ranShort;
 
+        /** Another account of the same budget. */
+        Account sibling() {
+            return new Account();
+        }
+
         boolean ranShort() {
             return ranShort;
         }

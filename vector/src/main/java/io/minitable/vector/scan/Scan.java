@@ -17,6 +17,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,6 +37,7 @@ final class Scan {
 
     private final ScanPool pool;
     private final TimeIndexes indexes;
+    private final Room room;
     private final LongAdder spentNanos = new LongAdder();
     private final LongAdder rowsTaken = new LongAdder();
     private final Requester requester;
@@ -47,12 +49,14 @@ final class Scan {
     Scan(
             ScanPool pool,
             TimeIndexes indexes,
+            Room room,
             Requester requester,
             Deriver deriver,
             MemoryBudget.Account memory,
             Runnable checkpoint) {
         this.pool = pool;
         this.indexes = indexes;
+        this.room = room;
         this.requester = requester;
         this.deriver = deriver;
         this.memory = memory;
@@ -66,6 +70,51 @@ final class Scan {
 
     long rowsTaken() {
         return rowsTaken.sum();
+    }
+
+    /** How much memory the groups of one query may take, and the folder where its rows go if they need more. */
+    record Room(long groupBytes, Path folder) {}
+
+    Path folder() {
+        return room.folder;
+    }
+
+    MemoryBudget.Account memory() {
+        return memory;
+    }
+
+    /** Does some units of work in parallel, each with a scan whose memory is given back when it ends. */
+    <U> void forEachApart(List<U> units, BiConsumer<U, Scan> work) {
+        Consumer<U> worker = unit -> {
+            long startNanos = System.nanoTime();
+            try (MemoryBudget.Account own = memory.sibling()) {
+                work.accept(unit, new Scan(pool, indexes, room, requester, deriver, own, checkpoint));
+            }
+            spentNanos.add(System.nanoTime() - startNanos);
+        };
+        pool.run(requester, units, worker, () -> worker);
+    }
+
+    /** Frames of the same groups that want only those which a cut chooses. */
+    List<Frame> choose(Contenders.Cut cut, List<Frame> groups) {
+        Fragment.Top top = cut.top();
+        return choose(cut.having(), top == null ? null : new TopRows.Shared(top, result -> result), groups);
+    }
+
+    List<Frame> choose(List<Scalar> having, TopRows.@Nullable Shared top, List<Frame> groups) {
+        var compiler = new Compiler();
+        var all = new Listing.Collector();
+        TopRows first = top == null
+                ? null
+                : new TopRows(
+                        compiler,
+                        top,
+                        groups.stream()
+                                .mapToLong(frame -> frame.source().rowCount())
+                                .sum());
+        Worker<Sink> worker = worker(compiler, having, List.of(), first == null ? all : first);
+        groups.forEach(worker::run);
+        return first == null ? List.copyOf(all.frames) : first.winners();
     }
 
     TimeIndexes indexes() {
@@ -217,17 +266,21 @@ final class Scan {
                 .toList();
     }
 
-    /** All the groups of a fragment. */
-    Groups aggregate(Fragment fragment, ShardView view, WideCodes wideCodes) {
+    /** The groups of a fragment, without any outsiders. It throws {@link GroupLimit.Exceeded} if all are wanted, and they are too many. */
+    Groups aggregate(Fragment fragment, ShardView view, WideCodes wideCodes, @Nullable Outsiders outsiders) {
         var layout = new GroupLayout(fragment);
-        List<StringPool> pools =
-                fragment.results().stream().map(_ -> new StringPool()).toList();
+        List<StringPool> pools = StringPool.forResultsOf(fragment);
+        var limit = new GroupLimit(outsiders == null ? room.groupBytes : Long.MAX_VALUE);
         try {
             return run(
                             fragment,
                             largestFirst(view.slices()),
-                            (compiler, rows) ->
-                                    new Aggregator(compiler, new Groups(layout, pools, wideCodes), layout, rows),
+                            (compiler, rows) -> new Aggregator(
+                                            compiler,
+                                            new Groups(layout, pools, wideCodes).without(outsiders),
+                                            layout,
+                                            rows)
+                                    .within(limit),
                             Aggregator::merge)
                     .groups();
         } catch (MinitableException failure) {

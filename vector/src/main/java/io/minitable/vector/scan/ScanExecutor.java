@@ -1,7 +1,6 @@
 package io.minitable.vector.scan;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.AtomicLongMap;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -11,25 +10,34 @@ import io.minitable.protocol.Subscription;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Shape;
 import io.minitable.sql.function.Scalars;
-import io.minitable.vector.block.Block;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the fragments of a sample server's queries. Any thread may use it. */
 public final class ScanExecutor {
     private final ScanPool pool;
     private final MemoryBudget memory;
     private final GroupCache cache;
+    private final Scan.Room room;
     private final AtomicLongMap<Rescan.Reason> scans = AtomicLongMap.create();
 
-    /** {@code workBytes} is for the queries that are running, and {@code reuseBytes} for the groups of earlier ones. */
-    public ScanExecutor(ScanPool pool, long workBytes, long reuseBytes) {
+    /** {@code workBytes} is for the queries that are running, and {@code reuseBytes} for the groups of earlier ones. The folder is for temporary files. */
+    public ScanExecutor(ScanPool pool, long workBytes, long reuseBytes, Path folder) {
+        this.room = new Scan.Room(workBytes - workBytes / 4, folder);
         this.pool = pool;
         this.memory = new MemoryBudget(workBytes);
         this.cache = new GroupCache(reuseBytes);
+    }
+
+    /** With the system's folder for temporary files. */
+    public ScanExecutor(ScanPool pool, long workBytes, long reuseBytes) {
+        this(pool, workBytes, reuseBytes, Path.of(System.getProperty("java.io.tmpdir")));
     }
 
     public long workBytes() {
@@ -52,10 +60,21 @@ public final class ScanExecutor {
 
     /** About how many rows a fragment would read, which is none if it can start from a kept result. */
     public long rowsToScan(Fragment fragment, ShardView view) {
-        if (cache.has(Shape.of(fragment), view)) {
-            return 0;
+        return isKept(fragment, view) ? 0 : Scan.maxRows(slicesToRead(fragment, view));
+    }
+
+    private boolean isKept(Fragment fragment, ShardView view) {
+        Shape shape = Shape.of(fragment);
+        Kept<?> kept = cache.peek(shape, null, view);
+        if (kept instanceof KeptGroups groups && groups.areTooMany()) {
+            Fragment named = PartitionedGroups.withKeysTestedFirst(fragment);
+            if (!named.equals(fragment)) {
+                return isKept(named, view);
+            }
+            Leaders leaders = Leaders.of(fragment);
+            kept = leaders == null || leaders.rank(fragment) == null ? null : cache.peek(shape, leaders, view);
         }
-        return Scan.maxRows(slicesToRead(fragment, view));
+        return kept != null && kept.hasResult();
     }
 
     /** Those of a view's slices that may have a row which passes a fragment's filter. */
@@ -73,13 +92,14 @@ public final class ScanExecutor {
         private final Runnable checkpoint;
         private final MemoryBudget.Account account = memory.new Account();
         private final Scan scan;
+        private @Nullable PartitionedGroups streamed;
         private boolean isScanned;
         private long groupsTaken;
 
         private Query(ShardView view, Deriver deriver, Requester requester, Runnable checkpoint) {
             this.view = view;
             this.checkpoint = checkpoint;
-            this.scan = new Scan(pool, cache.indexes(), requester, deriver, account, checkpoint);
+            this.scan = new Scan(pool, cache.indexes(), room, requester, deriver, account, checkpoint);
         }
 
         /**
@@ -88,9 +108,16 @@ public final class ScanExecutor {
          */
         public Results run(Fragment fragment) {
             check(fragment);
-            return fragment.aggregated()
-                    ? results(fragment, scan.aggregate(fragment, view, cache.wideCodes()), false)
-                    : list(fragment);
+            try {
+                return fragment.aggregated()
+                        ? results(fragment, scan.aggregate(fragment, view, cache.wideCodes(), null), false)
+                        : list(fragment);
+            } catch (GroupLimit.Exceeded tooMany) {
+                return ofManyGroups(
+                        fragment,
+                        this::run,
+                        leaders -> results(fragment, leaders.find(scan, fragment, view, cache.wideCodes()), false));
+            }
         }
 
         /**
@@ -105,14 +132,46 @@ public final class ScanExecutor {
         /** As above, for a gateway that may want only what has changed. */
         public Results runWithReuse(Fragment fragment, long queryBytes, Subscription subscription) {
             check(fragment);
+            try {
+                return fromKept(fragment, null, queryBytes, subscription);
+            } catch (GroupLimit.Exceeded tooMany) {
+                return ofManyGroups(
+                        fragment,
+                        named -> runWithReuse(named, queryBytes),
+                        leaders -> fromKept(fragment, leaders, queryBytes, Subscription.getDefaultInstance()));
+            }
+        }
+
+        /** Of groups that do not fit in memory, it computes only those that are named, or those that lead, or a part at a time. */
+        private Results ofManyGroups(
+                Fragment fragment, Function<Fragment, Results> ofNamed, Function<Leaders, Results> ofLeaders) {
+            close();
+            Fragment named = PartitionedGroups.withKeysTestedFirst(fragment);
+            Leaders leaders = Leaders.of(fragment);
+            if (!named.equals(fragment)) {
+                return ofNamed.apply(named);
+            } else if (leaders != null) {
+                return ofLeaders.apply(leaders);
+            }
+            streamed = new PartitionedGroups(scan, fragment, view, cache.wideCodes());
+            return new Results(fragment.results(), streamed.stream(fragment.having()), false);
+        }
+
+        private Results fromKept(
+                Fragment fragment, @Nullable Leaders leaders, long queryBytes, Subscription subscription) {
             Shape shape = Shape.of(fragment);
-            GroupCache.Entry claim = cache.claim(shape, view);
+            GroupCache.Entry claim = cache.claim(shape, leaders, view);
             claim.kept().lock(checkpoint);
             try {
                 isScanned = false;
                 return switch (claim.kept()) {
-                    case KeptGroups kept ->
-                        results(fragment, kept.get(scan, shape, view, this::noteScan), subscription);
+                    case KeptGroups kept -> {
+                        Groups groups = kept.get(scan, shape, view, this::noteScan);
+                        if (leaders == null && groups.size() >= GroupLimit.MANY_GROUPS && !cache.hasRoomFor(kept)) {
+                            kept.noteTooMany();
+                        }
+                        yield results(fragment, groups, subscription);
+                    }
                     case KeptRows kept ->
                         kept.get(scan, shape, view, this::noteScan)
                                 .map(rows -> results(fragment, rows))
@@ -133,9 +192,7 @@ public final class ScanExecutor {
         }
 
         private Results results(Fragment fragment, Shortlist rows) {
-            List<Frame> frames = Lists.partition(rows.winners(), Block.MAX_ROWS).stream()
-                    .map(CopiedRow::frameOf)
-                    .toList();
+            List<Frame> frames = CopiedRow.framesOf(rows.winners());
             return new Results(fragment.results(), scan.write(frames, fragment.results(), false), !isScanned);
         }
 
@@ -192,18 +249,10 @@ public final class ScanExecutor {
         }
 
         private List<Frame> choose(Contenders.Cut cut, List<Frame> groups) {
-            var compiler = new Compiler();
-            long count = groups.stream()
+            groupsTaken += groups.stream()
                     .mapToLong(frame -> frame.source().rowCount())
                     .sum();
-            groupsTaken += count;
-            Fragment.Top top = cut.top();
-            var all = new Listing.Collector();
-            TopRows first =
-                    top == null ? null : new TopRows(compiler, new TopRows.Shared(top, result -> result), count);
-            Scan.Worker<Sink> worker = scan.worker(compiler, cut.having(), List.of(), first == null ? all : first);
-            groups.forEach(worker::run);
-            return first == null ? List.copyOf(all.frames) : first.winners();
+            return scan.choose(cut, groups);
         }
 
         /** The groups that it has tested or ranked. */
@@ -225,6 +274,9 @@ public final class ScanExecutor {
         @Override
         public void close() {
             account.close();
+            if (streamed != null) {
+                streamed.close();
+            }
         }
     }
 }

@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.BytesColumn;
@@ -12,6 +13,7 @@ import io.minitable.vector.block.Memory;
 import io.minitable.vector.block.StringBatch;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,10 @@ final class StringPool {
 
     private @Nullable Dictionary own;
     private @Nullable Object accountant;
+
+    static List<StringPool> forResultsOf(Fragment fragment) {
+        return fragment.results().stream().map(_ -> new StringPool()).toList();
+    }
 
     /** The numbers of a column's strings. */
     Expression numbersOf(Scalar scalar) {

@@ -20,7 +20,7 @@ class GroupCacheTest {
     private GroupCache.Entry claim(int shape) {
         var fragment =
                 new Fragment(List.of(), List.of(), List.of(Scalars.integer(shape)), true, List.of(), List.of(), null);
-        return cache.claim(Shape.of(fragment), view);
+        return cache.claim(Shape.of(fragment), null, view);
     }
 
     @Test

@@ -231,7 +231,7 @@ class ScanExecutorTest {
     }
 
     @Test
-    void aQueryThatFitsAloneIsAnsweredBesideAnotherAndOneThatDoesNotFallsBack() {
+    void aQueryThatFitsAloneIsAnsweredBesideAnotherAndAListThatDoesNotFallsBack() {
         putMany(4, 50_000);
         var roomy = new ScanExecutor(pool, Long.MAX_VALUE / 2, 0);
         long neededBytes;
@@ -254,8 +254,10 @@ class ScanExecutorTest {
         }
         assertThat(tight.workBytes()).isZero();
 
+        var rows = new Fragment(List.of(), List.of(), List.of(N), false, List.of(), List.of(), null);
+        Fragment everyRow = rows.withTop(new Fragment.Top(rows.results(), List.of(), 1));
         try (ScanExecutor.Query query = open(executor)) {
-            assertThatThrownBy(() -> query.despiteShortage(() -> query.run(countsBy(N))))
+            assertThatThrownBy(() -> query.despiteShortage(() -> query.run(everyRow)))
                     .isInstanceOf(Unsupported.class);
         }
     }
@@ -275,9 +277,9 @@ class ScanExecutorTest {
     }
 
     @Test
-    void tooManyGroupsFailAloneAndGiveTheirMemoryBack() {
+    void groupsThatDoNotFitAreAnsweredAndGiveTheirMemoryBack() {
         putMany(4, 50_000);
-        assertFails(countsBy(N), "53200");
+        assertThat(run(countsBy(N))).hasSize(200_000);
         assertThat(run(countsBy(X))).containsExactly(new Object[] {1.0, 200_000L});
     }
 

@@ -1,0 +1,42 @@
+package io.minitable.vector.scan;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Stops a scan whose groups will not fit in memory, as early as that can be seen. All its threads share one. */
+final class GroupLimit {
+    /** With fewer groups than this, it is their states that are large, and partitions of groups would not help. */
+    static final int MANY_GROUPS = 16 << 10;
+
+    private final long maxBytes;
+    private final Map<Groups, Long> bytesByThread = new ConcurrentHashMap<>();
+
+    /** The groups have to be {@linkplain PartitionedGroups partitioned}. */
+    static final class Exceeded extends RuntimeException {
+        Exceeded() {
+            super(null, null, false, false);
+        }
+    }
+
+    GroupLimit(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** Checks one thread's groups, which have been given so many of at most {@code allRows}. */
+    void check(Groups groups, long rows, long allRows) {
+        if (groups.size() < MANY_GROUPS) {
+            return;
+        }
+        bytesByThread.put(groups, groups.sizeBytes());
+        long heldBytes = groups.poolBytes()
+                + bytesByThread.values().stream().mapToLong(Long::longValue).sum();
+        // Among n rows of g equal groups, about n * n / 2g fall into a group that has come before. Unequal groups give
+        // more.
+        double finalGroups = Math.min(
+                (double) rows * rows / (2.0 * (rows - groups.size())), (double) allRows * groups.size() / rows);
+        if (heldBytes > maxBytes
+                || (heldBytes > maxBytes / 16 && finalGroups * groups.sizeBytes() / groups.size() > 2.0 * maxBytes)) {
+            throw new Exceeded();
+        }
+    }
+}
