@@ -27,6 +27,20 @@ class BroadcastJoinsTest extends OnCrawlTables {
     static Stream<String> queries() {
         return """
                 SELECT family, count(*), avg(bytes) FROM docs # JOIN langs ON lang = code GROUP BY 1
+                SELECT code, count(*), count(url), sum(coalesce(bytes, 7)), max(family), count(family), min(host) FROM langs LEFT JOIN docs # ON lang = code AND ok GROUP BY 1
+                SELECT family, ok, count(*), avg(cost) FILTER (WHERE code <> 'de'), count(*) FILTER (WHERE ok IS NOT TRUE) FROM docs # FULL JOIN langs ON lang = code GROUP BY ROLLUP (1, 2)
+                SELECT code, count(DISTINCT bytes / 500), count(url) FROM langs LEFT JOIN docs # ON lang = code GROUP BY 1
+                SELECT code, (SELECT count(*) FROM docs # WHERE lang = code AND ok) FROM langs
+                SELECT code, n, b FROM langs, LATERAL (SELECT count(*) n, avg(bytes) b FROM docs # WHERE lang > code) t
+                SELECT code, url FROM langs, LATERAL (SELECT url FROM docs # WHERE lang = code ORDER BY score DESC, url LIMIT 2 OFFSET 1) t
+                SELECT g, count(url) FROM generate_series(timestamptz '2025-12-31', '2026-01-03', '1 hour') g LEFT JOIN docs # ON date_trunc('hour', fetched) = g GROUP BY 1
+                SELECT g, sum(bytes) FROM generate_series(timestamptz '2026-01-01 00:00:07', '2026-01-05', '1 hour') g LEFT JOIN docs # ON fetched >= g AND fetched < g + interval '90 min' GROUP BY 1
+                SELECT g, count(url) FROM generate_series(timestamptz '2026-01-01', '2026-01-05', '2 hours') g LEFT JOIN docs # ON date_trunc('minute', fetched) BETWEEN g - interval '1 day' AND g GROUP BY 1
+                SELECT g, (SELECT count(*) FROM docs # WHERE g >= date_trunc('hour', fetched)) FROM generate_series(timestamptz '2026-01-01', '2026-01-05', '1 day') g
+                SELECT name, sum(x), count(x) FROM docs #, LATERAL (VALUES ('bytes', bytes), ('score', score), ('one', 1)) t (name, x) WHERE x > 0 GROUP BY 1
+                SELECT url, count(*) OVER (), score / sum(score) OVER () FROM docs # ORDER BY score DESC, url LIMIT 5
+                SELECT url, rank() OVER (ORDER BY score DESC) r, dense_rank() OVER (ORDER BY score DESC) FROM docs # ORDER BY r, url LIMIT 9 OFFSET 2
+                SELECT url, row_number() OVER (ORDER BY cost, url), max(bytes) OVER () FROM docs # WHERE ok ORDER BY cost, url LIMIT 9
                 SELECT family, code, count(*), count(code) FROM docs # LEFT JOIN langs ON lang = code WHERE family IS DISTINCT FROM 'other' GROUP BY 1, 2
                 SELECT family, sum(cost) FROM langs RIGHT JOIN docs # ON lang = code AND ok AND family <> 'other' GROUP BY 1
                 SELECT upper(family), count(*), max(url) FROM langs JOIN docs # ON upper(code) = upper(lang) AND length(family) < bytes / 100 GROUP BY 1
@@ -147,6 +161,12 @@ class BroadcastJoinsTest extends OnCrawlTables {
     }
 
     @Test
+void aRowThatMatchesNothingFailsNoQueryThoughItIsAggregatedFirst() {
+String sql = "SELECT code, sum(7 / (lang <> 'ja')::int) FROM langs LEFT JOIN docs ON lang = code GROUP BY 1 ORDER BY 1";
+assertThat(tables.run(sql, "100%", 3)).isEqualTo(tables.unsplit(sql));
+}
+
+@Test
     void aLookUpThatFindsTwoRowsIsAnError() {
         assertThatThrownBy(() -> tables.run(
                         "SELECT count((SELECT code FROM langs WHERE (family = 'other') = ok)) FROM docs", "10%", 2))

@@ -34,8 +34,7 @@ import java.util.stream.IntStream;
  * </pre>
  */
 final class GuardSubqueries {
-    private static final Set<String> NEVER_FAILING =
-            Set.of("and", "or", "not", "is null", "is true", "is false", "is distinct from", "in", "case", "coalesce");
+    
 
     private final Variables variables;
 
@@ -167,12 +166,7 @@ final class GuardSubqueries {
     }
 
     private static boolean canFail(Scalar scalar) {
-        return Scalars.contains(scalar, part -> switch (part) {
-            case Call call -> !NEVER_FAILING.contains(call.name()) && !Comparisons.isComparison(call.name());
-            case Scalar.Cast _, Scalar.Raw _ -> true;
-            case Subquery subquery -> mayHaveTooManyRows(subquery) || canFail(subquery.relation());
-            default -> false;
-        });
+        return Scalars.contains(scalar, part -> part instanceof Subquery subquery ? mayHaveTooManyRows(subquery) || canFail(subquery.relation()) : Scalars.mayFailItself(part));
     }
 
     private static boolean canFail(Relation relation) {

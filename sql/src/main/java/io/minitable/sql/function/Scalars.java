@@ -1,5 +1,6 @@
 package io.minitable.sql.function;
 
+import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import io.minitable.sql.tree.Scalar;
@@ -44,6 +45,8 @@ public final class Scalars {
     });
 
     private static final String ONCE = "once";
+
+private static final Set<String> NEVER_FAILING = Set.of("and", "or", "not", "is null", "is true", "is false", "is distinct from", "in", "case", "coalesce", "nullif");
 
     private Scalars() {}
 
@@ -93,7 +96,15 @@ public final class Scalars {
         return condition.equals(Constant.TRUE) ? List.of() : List.of(condition);
     }
 
-    public static boolean isNull(Scalar scalar) {
+    /** Whether it can raise an error although its operands have not. Every number fits a double. */
+public static boolean mayFailItself(Scalar scalar) {
+return switch (scalar) {
+case Scalar.Call call -> !NEVER_FAILING.contains(call.name()) && !Comparisons.isComparison(call.name());
+case Scalar.Cast(Scalar value, SqlType type) -> !(type.is(PgType.FLOAT8) && (value.type().isInteger() || value.type().isNumeric() || value.type().is(PgType.FLOAT4)));
+default -> scalar instanceof Scalar.Raw;
+}; }
+
+public static boolean isNull(Scalar scalar) {
         return scalar instanceof Constant constant && constant.value() == null;
     }
 

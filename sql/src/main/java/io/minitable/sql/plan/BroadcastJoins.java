@@ -1,5 +1,6 @@
 package io.minitable.sql.plan;
 
+import java.util.function.Supplier;
 import io.minitable.sql.estimate.Probe;
 import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.fragment.Fragment;
@@ -49,10 +50,10 @@ public final class BroadcastJoins {
     private final Function<Scan, Origin> origins;
     private final Set<Scan> dimensions;
     private final SideDrafts drafts;
-    private final KeepDimensions keeper;
+    private final KeepDimensions keeper; private final TimeGrids grids;
 
-    private BroadcastJoins(Variables variables, Function<Scan, Origin> origins, Set<Scan> dimensions) {
-        this.dimensions = dimensions;
+    private BroadcastJoins(Relation query, Variables variables, Function<Scan, Origin> origins, Set<Scan> dimensions) {
+        this.grids = new TimeGrids(query); this.dimensions = dimensions;
         this.variables = variables;
         this.origins = origins;
         this.drafts = new SideDrafts(variables, this::isSampled);
@@ -65,7 +66,7 @@ public final class BroadcastJoins {
             Relation query, Variables variables, Function<Scan, Origin> origins, Set<Scan> dimensions) {
         return Trees.contains(query, Join.class::isInstance)
                         || Trees.containsScalar(query, Scalar.Subquery.class::isInstance)
-                ? Optional.of(new BroadcastJoins(variables, origins, dimensions).joined(query, List.of()))
+                ? Optional.of(new BroadcastJoins(query, variables, origins, dimensions).joined(query, List.of()))
                 : Optional.empty();
     }
 
@@ -86,19 +87,27 @@ public final class BroadcastJoins {
                 .distinct()
                 .toList();
         Optional<Relation> pushed = switch (relation) {
-            case Aggregation _ -> overPipeline(relation, variants);
+            case Aggregation groups -> aggregated(groups, variants);
             case Limit limit
             when limit.input() instanceof Sort sort ->
                 overPipeline(sort, variants)
-                        .map(sorted -> new Project(
+                        .<Relation>map(sorted -> new Project(
                                 new Limit(sorted, limit.count(), limit.offset()),
-                                Binding.passThrough(limit.columns())));
+                                Binding.passThrough(limit.columns()))).or(() -> FirstRowsOfEachKey.apply(limit, sort, this::isSampled, variables));
             default -> Optional.empty();
         };
         return pushed.orElseGet(() -> Trees.mapChildren(relation, child -> rewrite(child, variants)));
     }
 
-    private Optional<Relation> overPipeline(Relation operator, List<Variant> variants) {
+    /** A shard would compare each row with every time of a series, so such a join is better made after the rows are grouped. */
+private Optional<Relation> aggregated(Aggregation groups, List<Variant> variants) {
+Supplier<Optional<Relation>> joinFirst = () -> overPipeline(groups, variants);
+Supplier<Optional<Relation>> groupFirst = () -> AggregateBeforeJoin.apply(groups, this::isSampled, grids, variables);
+return Trees.containsScalar(groups, scalar -> !grids.coarsened(scalar).equals(scalar)) && Trees.scans(groups).size() == 1
+ ? groupFirst.get().or(joinFirst) : joinFirst.get().or(groupFirst);
+}
+
+private Optional<Relation> overPipeline(Relation operator, List<Variant> variants) {
         return overRows(operator, variants)
                 .filter(rewritten -> Trees.contains(rewritten, SideDrafts::isLeaf)
                         && Pipeline.withSteps(rewritten.inputs().getFirst())
@@ -118,8 +127,11 @@ public final class BroadcastJoins {
         return switch (relation) {
             case Scan scan -> Optional.of(relation).filter(_ -> isSampled(scan));
             case Filter _, Project _, Unnest _ -> overRows(relation, variants);
-            case Join join -> {
-                List<Scalar> conditions = Scalars.conjuncts(join.condition());
+            
+case Join join -> {
+Optional<Relation> unpivoted = new Unpivot(variables).apply(join);
+if (unpivoted.isPresent()) { yield rows(unpivoted.get(), variants); }
+List<Scalar> conditions = Scalars.conjuncts(join.condition());
                 JoinKind kind = join.kind() == JoinKind.INNER ? JoinKind.INNER : JoinKind.LEFT;
                 yield Optional.of(join.left())
                         .filter(_ -> !join.kind().keepsRight())

@@ -1,5 +1,8 @@
 package io.minitable.sql.plan;
 
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import java.util.function.Predicate;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.List;
@@ -29,9 +32,9 @@ public record JoinedPlan(Plan plan, List<Side> sides) {
                 .toList();
     }
 
-    /** Whether its reads compute values that the query may never need: the keys of joins, or the rows of variants. */
+    /** Whether its reads compute values that the query may never need: the keys of joins, the rows of variants, or those that match nothing. */
     public boolean computesAhead() {
-        return sides.stream().anyMatch(side -> !side.variants().isEmpty())
+        return Trees.contains(plan.finalQuery(), JoinedPlan::matchesAfterReducing) || sides.stream().anyMatch(side -> !side.variants().isEmpty())
                 || plan.reads().stream()
                         .flatMap(read -> read instanceof Read.Partial partial
                                 ? partial.fragment().joins().stream()
@@ -40,7 +43,14 @@ public record JoinedPlan(Plan plan, List<Side> sides) {
                         .anyMatch(key -> !(key.value() instanceof Variable));
     }
 
-    /** The plan, with each fragment that has a join replaced. */
+    /** Whether it may be what {@link AggregateBeforeJoin} or {@link FirstRowsOfEachKey} has made. */
+private static boolean matchesAfterReducing(Relation operator) {
+Predicate<Relation> reduces = each -> each instanceof Relation.Aggregation || each instanceof Relation.Windowing;
+Predicate<Relation> matches = each -> each instanceof Relation.Join || (each instanceof Relation.Filter && !Trees.outerVariables(each).isEmpty());
+return (operator instanceof Relation.Aggregation || operator instanceof Relation.Limit) && Trees.contains(operator, matches.and(each -> Trees.contains(each, reduces)));
+}
+
+/** The plan, with each fragment that has a join replaced. */
     public Plan mapFragments(UnaryOperator<Fragment> mapper) {
         return new Plan(
                 plan.reads().stream()

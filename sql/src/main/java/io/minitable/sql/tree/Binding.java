@@ -19,7 +19,7 @@ public record Binding(Variable variable, Scalar value) {
         return List.of(variables);
     }
 
-    static List<Binding> mapAll(List<Binding> bindings, UnaryOperator<Scalar> mapper) {
+    public static List<Binding> mapAll(List<Binding> bindings, UnaryOperator<Scalar> mapper) {
         return Mapping.all(bindings, each -> each.with(mapper.apply(each.value)));
     }
 
