@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The groups whose values shards count for a top list. The list of their keys is part of the shape, so any change of it costs a scan.
- * Groups that have dropped out of the top therefore stay named, in case they come back.
+ * The runners-up are therefore named too, and groups that have dropped out stay named in case they come back.
  */
 final class NamedGroups {
     private static final int MAX_SURPLUS = 64;
@@ -44,12 +44,13 @@ final class NamedGroups {
         return recentChanges > RESTLESS_CHANGES;
     }
 
-    /** Makes sure that some groups are named, and says whether that has changed the names. */
-    boolean include(List<Round.Group> groups, Fragment fragment) {
+    /** Whether the groups that a query needs are named. */
+    boolean cover(List<Round.Group> groups) {
         recentChanges *= DECAY;
-        if (areKnown() && groups.stream().allMatch(group -> rows.containsKey(group.key()))) {
-            return false;
-        }
+        return areKnown() && groups.stream().allMatch(group -> rows.containsKey(group.key()));
+    }
+
+    void add(List<Round.Group> groups, Fragment fragment) {
         recentChanges++;
         if (rows.size() > 2 * groups.size() + MAX_SURPLUS) {
             rows.clear();
@@ -59,7 +60,6 @@ final class NamedGroups {
         sizeBytes = rows.values().stream()
                 .mapToLong(row -> GROUP_BYTES + Rows.heapBytesOf(row))
                 .sum();
-        return true;
     }
 
     /** The fragment for these groups, and perhaps some others, all of them whole. It drops other rows before their values are counted. */

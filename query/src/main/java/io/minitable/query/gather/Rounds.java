@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out a read of a sample. An aggregate becomes a standing result, unless a shard has too many groups. Then its {@link Gathering}
@@ -25,6 +27,9 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
     /** The default of {@code gateway.two_round_rows}. */
     public static final int DEFAULT_FEW_ROWS = 20_000;
 
+    /** Rounds that fetch over this share of {@code fewRows} cost more than the changes of all the groups would, if those can be kept. */
+    private static final int DEAR_ROUNDS_SHARE = 4;
+
     /** The rows of the read, in a sample of about so many rows. */
     public Feed fetch(Read.Partial read, long sampleRows) {
         Fragment fragment = read.fragment();
@@ -35,8 +40,7 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
         try (Visit visit = standing.visit(read, shards)) {
             return switch (read.gathering()) {
                 case Gathering.Summarized summarized -> summarized(visit, read, summarized, isSmall);
-                case Gathering.Leaders leaders
-                when !isSmall && !visit.result().takesAllGroups -> leading(visit, read, leaders);
+                case Gathering.Leaders leaders when !isSmall -> leading(visit, read, leaders);
                 case null, default -> visit.groups(fragment, maxGroups(read));
             };
         }
@@ -56,27 +60,54 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
     /** The first round also finds out whether the groups are few, so that this takes no scan of its own. */
     private Feed leading(Visit visit, Read.Partial read, Gathering.Leaders leaders) {
         Fragment fragment = read.fragment();
+        StandingResult result = visit.result();
         Fragment opening = searchOf(read).opening(fragment, leaders);
-        Optional<Feed> opened =
-                LeaderSearch.unlessOverflow(() -> Optional.of(visit.groups(opening, maxGroups(read.with(opening)))));
-        if (opened.isPresent() && visit.result().copy != null) {
+        int few = maxGroups(read.with(opening));
+        int many = maxGroups(read) / (result.copy == null ? shards.partsOf(read).size() : 1);
+        Optional<Feed> opened = LeaderSearch.unlessOverflow(
+                () -> Optional.of(visit.groups(opening, result.takesAllGroups ? Math.max(few, many) : few)));
+        if (opened.isPresent() && result.copy != null) {
             return opened.get();
         }
         Queue<Feed> unread = new ArrayDeque<>(opened.stream().toList());
+        var rowsFetched = new AtomicLong();
         var search = new LeaderSearch(
-                fewRows, round -> unread.isEmpty() ? shards.rowsOf(read.with(round)) : unread.remove());
+                fewRows,
+                round -> counted(unread.isEmpty() ? shards.rowsOf(read.with(round)) : unread.remove(), rowsFetched));
         Optional<Chosen> chosen = search.choose(fragment, leaders);
+        if (!result.takesAllGroups && (chosen.isEmpty() || rowsFetched.get() > fewRows / DEAR_ROUNDS_SHARE)) {
+            result.takesAllGroups = true;
+            result.rowsPauseLeft = 0;
+        }
         if (chosen.isPresent()) {
             List<String> types = fragment.results().stream()
-                    .map(result -> DuckDbSql.type(result.type()))
+                    .map(column -> DuckDbSql.type(column.type()))
                     .toList();
             return Feed.of(
                     new Feed.Chunk.Encoded(RowBatches.of(types, chosen.get().rows())));
         }
-        visit.result().rowsPauseLeft = 0;
-        Feed all = visit.groups(fragment, maxGroups(read));
-        visit.result().takesAllGroups = visit.result().copy != null;
-        return all;
+        return visit.groups(fragment, maxGroups(read));
+    }
+
+    private static Feed counted(Feed feed, AtomicLong rowCount) {
+        return new Feed() {
+            @Override
+            public @Nullable Chunk next() {
+                Chunk chunk = feed.next();
+                rowCount.addAndGet(chunk == null ? 0 : chunk.rowCount());
+                return chunk;
+            }
+
+            @Override
+            public int part() {
+                return feed.part();
+            }
+
+            @Override
+            public void close() {
+                feed.close();
+            }
+        };
     }
 
     private LeaderSearch searchOf(Read.Partial read) {

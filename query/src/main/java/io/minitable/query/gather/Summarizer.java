@@ -36,6 +36,7 @@ final class Summarizer {
     /** A larger limit is mostly a guard that cuts nothing, and is not worth a scan of its own. */
     private static final int MOST_LEADERS = 100;
 
+    private static final double RUNNERS_UP = 1.5;
     private static final int PAIRS_FOR_A_ROW = 10;
 
     /** A miss, three sizes of buckets, and the values. */
@@ -103,10 +104,24 @@ final class Summarizer {
     /** Looks for some leaders and names them. It is false if they cannot be told, or if there are hardly more groups. */
     private boolean name(Gathering.Leaders leaders) {
         Optional<Chosen> chosen = search.choose(plain, leaders).filter(some -> !some.areOfFew() || result.lackedRoom);
-        if (chosen.isPresent() && result.named.include(chosen.get().groups(), plain)) {
+        if (chosen.isPresent() && !result.named.cover(chosen.get().groups())) {
+            result.named.add(
+                    Stream.concat(chosen.stream(), search.choose(plain, withRunnersUp(leaders)).stream())
+                            .flatMap(some -> some.groups().stream())
+                            .toList(),
+                    plain);
             result.forgetGroups();
         }
         return chosen.isPresent();
+    }
+
+    private static Gathering.Leaders withRunnersUp(Gathering.Leaders leaders) {
+        return new Gathering.Leaders(
+                leaders.rank(),
+                (int) Math.ceil(leaders.count() * RUNNERS_UP),
+                leaders.floors().stream()
+                        .map(floor -> new Gathering.Floor(floor.column(), floor.least() / RUNNERS_UP, floor.sure()))
+                        .toList());
     }
 
     private Copy ofNamedGroups() {

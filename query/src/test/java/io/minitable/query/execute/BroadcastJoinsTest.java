@@ -161,12 +161,13 @@ class BroadcastJoinsTest extends OnCrawlTables {
     }
 
     @Test
-void aRowThatMatchesNothingFailsNoQueryThoughItIsAggregatedFirst() {
-String sql = "SELECT code, sum(7 / (lang <> 'ja')::int) FROM langs LEFT JOIN docs ON lang = code GROUP BY 1 ORDER BY 1";
-assertThat(tables.run(sql, "100%", 3)).isEqualTo(tables.unsplit(sql));
-}
+    void aRowThatMatchesNothingFailsNoQueryThoughItIsAggregatedFirst() {
+        String sql =
+                "SELECT code, sum(7 / (lang <> 'ja')::int) FROM langs LEFT JOIN docs ON lang = code GROUP BY 1 ORDER BY 1";
+        assertThat(tables.run(sql, "100%", 3)).isEqualTo(tables.unsplit(sql));
+    }
 
-@Test
+    @Test
     void aLookUpThatFindsTwoRowsIsAnError() {
         assertThatThrownBy(() -> tables.run(
                         "SELECT count((SELECT code FROM langs WHERE (family = 'other') = ok)) FROM docs", "10%", 2))

@@ -1,6 +1,5 @@
 package io.minitable.sql.emit;
 
-import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
@@ -19,7 +18,6 @@ import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -34,7 +32,6 @@ import java.util.stream.IntStream;
  * </pre>
  */
 final class GuardSubqueries {
-    
 
     private final Variables variables;
 
@@ -166,7 +163,11 @@ final class GuardSubqueries {
     }
 
     private static boolean canFail(Scalar scalar) {
-        return Scalars.contains(scalar, part -> part instanceof Subquery subquery ? mayHaveTooManyRows(subquery) || canFail(subquery.relation()) : Scalars.mayFailItself(part));
+        return Scalars.contains(
+                scalar,
+                part -> part instanceof Subquery subquery
+                        ? mayHaveTooManyRows(subquery) || canFail(subquery.relation())
+                        : Scalars.mayFailItself(part));
     }
 
     private static boolean canFail(Relation relation) {

@@ -118,9 +118,11 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         return new Call(MARKER + " values", values, SqlType.BOOLEAN);
     }
 
-    public static boolean isMarker(Scalar scalar) { return scalar instanceof Call call && call.name().equals(MARKER); }
+    public static boolean isMarker(Scalar scalar) {
+        return scalar instanceof Call call && call.name().equals(MARKER);
+    }
 
-static Optional<Probe> at(Relation operator) {
+    static Optional<Probe> at(Relation operator) {
         if (!(operator instanceof Filter(Relation rows, Call(Builtin function, List<Scalar> parts, var _))
                 && function.isNamed(MARKER))) {
             return Optional.empty();

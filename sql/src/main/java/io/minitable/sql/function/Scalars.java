@@ -1,6 +1,5 @@
 package io.minitable.sql.function;
 
-import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import io.minitable.sql.tree.Scalar;
@@ -12,6 +11,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -46,7 +46,18 @@ public final class Scalars {
 
     private static final String ONCE = "once";
 
-private static final Set<String> NEVER_FAILING = Set.of("and", "or", "not", "is null", "is true", "is false", "is distinct from", "in", "case", "coalesce", "nullif");
+    private static final Set<String> NEVER_FAILING = Set.of(
+            "and",
+            "or",
+            "not",
+            "is null",
+            "is true",
+            "is false",
+            "is distinct from",
+            "in",
+            "case",
+            "coalesce",
+            "nullif");
 
     private Scalars() {}
 
@@ -97,14 +108,19 @@ private static final Set<String> NEVER_FAILING = Set.of("and", "or", "not", "is 
     }
 
     /** Whether it can raise an error although its operands have not. Every number fits a double. */
-public static boolean mayFailItself(Scalar scalar) {
-return switch (scalar) {
-case Scalar.Call call -> !NEVER_FAILING.contains(call.name()) && !Comparisons.isComparison(call.name());
-case Scalar.Cast(Scalar value, SqlType type) -> !(type.is(PgType.FLOAT8) && (value.type().isInteger() || value.type().isNumeric() || value.type().is(PgType.FLOAT4)));
-default -> scalar instanceof Scalar.Raw;
-}; }
+    public static boolean mayFailItself(Scalar scalar) {
+        return switch (scalar) {
+            case Scalar.Call call -> !NEVER_FAILING.contains(call.name()) && !Comparisons.isComparison(call.name());
+            case Scalar.Cast(Scalar value, SqlType type) ->
+                !(type.is(PgType.FLOAT8)
+                        && (value.type().isInteger()
+                                || value.type().isNumeric()
+                                || value.type().is(PgType.FLOAT4)));
+            default -> scalar instanceof Scalar.Raw;
+        };
+    }
 
-public static boolean isNull(Scalar scalar) {
+    public static boolean isNull(Scalar scalar) {
         return scalar instanceof Constant constant && constant.value() == null;
     }
 

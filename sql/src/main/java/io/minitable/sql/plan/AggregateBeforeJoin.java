@@ -1,39 +1,30 @@
 package io.minitable.sql.plan;
 
-import java.util.Optional;
 import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
-import io.minitable.sql.rewrite.Aggregates;
-import io.minitable.sql.rewrite.Numbers;
-import java.util.Collections;
-import java.util.function.Predicate;
-import io.minitable.sql.function.Scalars;
-import java.util.List;
-import io.minitable.sql.tree.Variables;
 import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Scalar;
-import java.util.ArrayList;
-import java.util.Map;
-import io.minitable.sql.rewrite.Conditions;
-import java.util.stream.Stream;
 import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
-import io.minitable.sql.tree.Relation.Sort;
-import io.minitable.sql.tree.Relation.Limit;
-import io.minitable.sql.tree.Relation.Values;
-import io.minitable.sql.tree.Relation.Unnest;
-import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
-import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Scalar.Window;
-import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.tree.Variables;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Aggregates a sample's rows before a join that must run on the gateway, such as a calendar's outer join or a correlated subquery. They
@@ -63,19 +54,24 @@ final class AggregateBeforeJoin {
         this.rowCount = partials.add(Aggregates.countRows(null));
     }
 
-    static Optional<Relation> apply(Aggregation whole, Predicate<Scan> isSampled, TimeGrids grids, Variables variables) {
+    static Optional<Relation> apply(
+            Aggregation whole, Predicate<Scan> isSampled, TimeGrids grids, Variables variables) {
         Aggregation groups = withoutProjections(whole);
         return sampleIn(groups.input(), isSampled)
-                .filter(rows -> !rows.equals(groups.input()) && groups.scalars().stream().allMatch(Trees::isMovable))
+                .filter(rows -> !rows.equals(groups.input())
+                        && groups.scalars().stream().allMatch(Trees::isMovable))
                 .flatMap(rows -> new AggregateBeforeJoin(variables, rows, grids).rewrite(groups));
     }
 
     /** It also parts a filter's own conditions from the correlated ones. */
     private static Aggregation withoutProjections(Aggregation groups) {
         if (groups.input() instanceof Project(Relation input, List<Binding> bindings)
-                && Stream.of(groups, groups.input()).allMatch(each -> each.scalars().stream().allMatch(Trees::isMovable))) {
+                && Stream.of(groups, groups.input())
+                        .allMatch(each -> each.scalars().stream().allMatch(Trees::isMovable))) {
             Map<Variable, Scalar> definitions = Trees.definitions(bindings);
-            return withoutProjections(groups.map(_ -> input, scalar -> SplitAggregates.isGrouping(scalar) ? scalar : Trees.substitute(scalar, definitions)));
+            return withoutProjections(groups.map(
+                    _ -> input,
+                    scalar -> SplitAggregates.isGrouping(scalar) ? scalar : Trees.substitute(scalar, definitions)));
         } else if (groups.input() instanceof Filter(Relation input, Scalar condition)) {
             Decorrelated parted = new Decorrelated(input, List.of()).filtered(Scalars.conjuncts(condition));
             return groups.map(_ -> Conditions.filter(parted.rows(), parted.conditions()), scalar -> scalar);
@@ -97,7 +93,8 @@ final class AggregateBeforeJoin {
         return relation.inputs().stream()
                 .flatMap(input -> sampleIn(input, isSampled).stream())
                 .findFirst()
-                .filter(rows -> relation.inputs().stream().allMatch(input -> Collections.disjoint(Trees.outerVariables(input), rows.columns())));
+                .filter(rows -> relation.inputs().stream()
+                        .allMatch(input -> Collections.disjoint(Trees.outerVariables(input), rows.columns())));
     }
 
     /** Distinct counts and percentiles of one value are first made into a count for each value. */
@@ -110,12 +107,18 @@ final class AggregateBeforeJoin {
                 .toList();
         if (counted.isEmpty()) {
             return rewritePlain(groups);
-        } else if (counted.size() > 1 || counted.getFirst().isEmpty() || !groups.groupingSets().isEmpty()) {
+        } else if (counted.size() > 1
+                || counted.getFirst().isEmpty()
+                || !groups.groupingSets().isEmpty()) {
             return Optional.empty();
         }
         Relation byValue = CountValues.apply(groups, counted.getFirst().get(), variables);
-        Relation counts = Trees.operators(byValue).stream().filter(operator -> operator.inputs().contains(groups.input())).findFirst().orElseThrow();
-        return rewritePlain((Aggregation) counts).map(early -> Trees.rewrite(byValue, operator -> operator.equals(counts) ? early : operator));
+        Relation counts = Trees.operators(byValue).stream()
+                .filter(operator -> operator.inputs().contains(groups.input()))
+                .findFirst()
+                .orElseThrow();
+        return rewritePlain((Aggregation) counts)
+                .map(early -> Trees.rewrite(byValue, operator -> operator.equals(counts) ? early : operator));
     }
 
     private Optional<Relation> rewritePlain(Aggregation groups) {
@@ -135,7 +138,9 @@ final class AggregateBeforeJoin {
         if (early.keys().isEmpty()
                 || parts.isEmpty()
                 || !pipeline.canInline(early.scalars())
-                || early.keys().stream().anyMatch(key -> pipeline.isUnique(key.value()) || !GroupKeys.canIdentify(key.value().type()))) {
+                || early.keys().stream()
+                        .anyMatch(key -> pipeline.isUnique(key.value())
+                                || !GroupKeys.canIdentify(key.value().type()))) {
             return Optional.empty();
         }
         Relation joined = Trees.rewrite(joins, operator -> operator.equals(rows) ? early : operator);
@@ -143,7 +148,9 @@ final class AggregateBeforeJoin {
     }
 
     private Relation withConditionsOverGroups(Relation relation) {
-        return relation.equals(rows) || !Trees.contains(relation, rows::equals) ? relation : relation.map(this::withConditionsOverGroups, this::overGroups);
+        return relation.equals(rows) || !Trees.contains(relation, rows::equals)
+                ? relation
+                : relation.map(this::withConditionsOverGroups, this::overGroups);
     }
 
     private boolean isOfRows(Scalar scalar) {
@@ -163,13 +170,18 @@ final class AggregateBeforeJoin {
         Scalar filter = partial.filter();
         Scalar[] arguments = partial.arguments().toArray(Scalar[]::new);
         if (filter != null && !isOfRows(filter)) {
-            return partOf(Aggregates.call(partial.name(), null, partial.type(), arguments)).map(part -> Numbers.onlyIf(overGroups(filter), part));
+            return partOf(Aggregates.call(partial.name(), null, partial.type(), arguments))
+                    .map(part -> Numbers.onlyIf(overGroups(filter), part));
         } else if (isOfRows(partial)) {
-            Scalar padded = Trees.replace(ofOneRow(partial, Numbers.whole(1)), part -> part instanceof Variable ? new Constant(null, part.type()) : part);
+            Scalar padded = Trees.replace(
+                    ofOneRow(partial, Numbers.whole(1)),
+                    part -> part instanceof Variable ? new Constant(null, part.type()) : part);
             return Optional.of(Numbers.choice(Scalars.call("is null", rowCount), padded, partials.add(partial)));
         }
         Scalar weight = Scalars.call("coalesce", rowCount, Numbers.whole(1));
-        return partial.name().equals("sum") ? Optional.empty() : Optional.of(ofOneRow(partial.map(this::overGroups), weight));
+        return partial.name().equals("sum")
+                ? Optional.empty()
+                : Optional.of(ofOneRow(partial.map(this::overGroups), weight));
     }
 
     /** The aggregate of one row, which counts so many times. */

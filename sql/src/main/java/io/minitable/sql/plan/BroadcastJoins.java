@@ -1,6 +1,5 @@
 package io.minitable.sql.plan;
 
-import java.util.function.Supplier;
 import io.minitable.sql.estimate.Probe;
 import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.fragment.Fragment;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,10 +50,12 @@ public final class BroadcastJoins {
     private final Function<Scan, Origin> origins;
     private final Set<Scan> dimensions;
     private final SideDrafts drafts;
-    private final KeepDimensions keeper; private final TimeGrids grids;
+    private final KeepDimensions keeper;
+    private final TimeGrids grids;
 
     private BroadcastJoins(Relation query, Variables variables, Function<Scan, Origin> origins, Set<Scan> dimensions) {
-        this.grids = new TimeGrids(query); this.dimensions = dimensions;
+        this.grids = new TimeGrids(query);
+        this.dimensions = dimensions;
         this.variables = variables;
         this.origins = origins;
         this.drafts = new SideDrafts(variables, this::isSampled);
@@ -92,22 +94,25 @@ public final class BroadcastJoins {
             when limit.input() instanceof Sort sort ->
                 overPipeline(sort, variants)
                         .<Relation>map(sorted -> new Project(
-                                new Limit(sorted, limit.count(), limit.offset()),
-                                Binding.passThrough(limit.columns()))).or(() -> FirstRowsOfEachKey.apply(limit, sort, this::isSampled, variables));
+                                new Limit(sorted, limit.count(), limit.offset()), Binding.passThrough(limit.columns())))
+                        .or(() -> FirstRowsOfEachKey.apply(limit, sort, this::isSampled, variables));
             default -> Optional.empty();
         };
         return pushed.orElseGet(() -> Trees.mapChildren(relation, child -> rewrite(child, variants)));
     }
 
     /** A shard would compare each row with every time of a series, so such a join is better made after the rows are grouped. */
-private Optional<Relation> aggregated(Aggregation groups, List<Variant> variants) {
-Supplier<Optional<Relation>> joinFirst = () -> overPipeline(groups, variants);
-Supplier<Optional<Relation>> groupFirst = () -> AggregateBeforeJoin.apply(groups, this::isSampled, grids, variables);
-return Trees.containsScalar(groups, scalar -> !grids.coarsened(scalar).equals(scalar)) && Trees.scans(groups).size() == 1
- ? groupFirst.get().or(joinFirst) : joinFirst.get().or(groupFirst);
-}
+    private Optional<Relation> aggregated(Aggregation groups, List<Variant> variants) {
+        Supplier<Optional<Relation>> joinFirst = () -> overPipeline(groups, variants);
+        Supplier<Optional<Relation>> groupFirst =
+                () -> AggregateBeforeJoin.apply(groups, this::isSampled, grids, variables);
+        return Trees.containsScalar(groups, scalar -> !grids.coarsened(scalar).equals(scalar))
+                        && Trees.scans(groups).size() == 1
+                ? groupFirst.get().or(joinFirst)
+                : joinFirst.get().or(groupFirst);
+    }
 
-private Optional<Relation> overPipeline(Relation operator, List<Variant> variants) {
+    private Optional<Relation> overPipeline(Relation operator, List<Variant> variants) {
         return overRows(operator, variants)
                 .filter(rewritten -> Trees.contains(rewritten, SideDrafts::isLeaf)
                         && Pipeline.withSteps(rewritten.inputs().getFirst())
@@ -127,11 +132,13 @@ private Optional<Relation> overPipeline(Relation operator, List<Variant> variant
         return switch (relation) {
             case Scan scan -> Optional.of(relation).filter(_ -> isSampled(scan));
             case Filter _, Project _, Unnest _ -> overRows(relation, variants);
-            
-case Join join -> {
-Optional<Relation> unpivoted = new Unpivot(variables).apply(join);
-if (unpivoted.isPresent()) { yield rows(unpivoted.get(), variants); }
-List<Scalar> conditions = Scalars.conjuncts(join.condition());
+
+            case Join join -> {
+                Optional<Relation> unpivoted = new Unpivot(variables).apply(join);
+                if (unpivoted.isPresent()) {
+                    yield rows(unpivoted.get(), variants);
+                }
+                List<Scalar> conditions = Scalars.conjuncts(join.condition());
                 JoinKind kind = join.kind() == JoinKind.INNER ? JoinKind.INNER : JoinKind.LEFT;
                 yield Optional.of(join.left())
                         .filter(_ -> !join.kind().keepsRight())

@@ -1,33 +1,23 @@
 package io.minitable.sql.plan;
 
-import java.util.Optional;
-import io.minitable.sql.rewrite.Aggregates;
-import io.minitable.sql.rewrite.Numbers;
-import java.util.function.Predicate;
 import io.minitable.sql.function.Scalars;
-import java.util.List;
-import io.minitable.sql.tree.Variables;
-import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Binding;
+import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Conditions;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Relation.Sort;
-import io.minitable.sql.tree.Relation.Limit;
-import io.minitable.sql.tree.Relation.Values;
-import io.minitable.sql.tree.Relation.Unnest;
 import io.minitable.sql.tree.Relation.Windowing;
-import io.minitable.sql.tree.Scalar.Aggregate;
-import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.tree.Scalar.Cast;
-import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
-import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Has a correlated top list pick among the first rows of each key, which servers can find, instead of among all the rows.
@@ -40,19 +30,27 @@ final class FirstRowsOfEachKey {
     private FirstRowsOfEachKey() {}
 
     static Optional<Relation> apply(Limit limit, Sort sort, Predicate<Scan> isSampled, Variables variables) {
-        Decorrelated parted = Decorrelated.of(sort.input()).filter(each -> !each.conditions().isEmpty()).orElse(null);
+        Decorrelated parted = Decorrelated.of(sort.input())
+                .filter(each -> !each.conditions().isEmpty())
+                .orElse(null);
         if (parted == null || limit.count() > Integer.MAX_VALUE - limit.offset()) {
             return Optional.empty();
         }
         JoinKeys on = JoinKeys.of(parted.conditions(), parted.rows());
         if (!on.rest().isEmpty()
                 || Pipeline.of(parted.rows())
-                        .filter(rows -> isSampled.test(rows.scan()) && rows.canInline(sort.scalars()) && on.partners().stream().noneMatch(rows::isUnique))
+                        .filter(rows -> isSampled.test(rows.scan())
+                                && rows.canInline(sort.scalars())
+                                && on.partners().stream().noneMatch(rows::isUnique))
                         .isEmpty()) {
             return Optional.empty();
         }
-        Binding place = variables.bind("place", new Window(Aggregates.call("row_number", null, SqlType.BIGINT), on.partners(), sort.keys(), null));
-        var first = new Filter(new Windowing(parted.rows(), List.of(place)), Scalars.call("<=", place.variable(), Numbers.whole(limit.count() + limit.offset())));
+        Binding place = variables.bind(
+                "place",
+                new Window(Aggregates.call("row_number", null, SqlType.BIGINT), on.partners(), sort.keys(), null));
+        var first = new Filter(
+                new Windowing(parted.rows(), List.of(place)),
+                Scalars.call("<=", place.variable(), Numbers.whole(limit.count() + limit.offset())));
         var matching = new Project(Conditions.filter(first, parted.conditions()), Binding.passThrough(sort.columns()));
         return Optional.of(new Limit(new Sort(matching, sort.keys()), limit.count(), limit.offset()));
     }

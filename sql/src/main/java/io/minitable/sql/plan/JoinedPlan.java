@@ -1,11 +1,11 @@
 package io.minitable.sql.plan;
 
+import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
-import java.util.function.Predicate;
-import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -34,7 +34,8 @@ public record JoinedPlan(Plan plan, List<Side> sides) {
 
     /** Whether its reads compute values that the query may never need: the keys of joins, the rows of variants, or those that match nothing. */
     public boolean computesAhead() {
-        return Trees.contains(plan.finalQuery(), JoinedPlan::matchesAfterReducing) || sides.stream().anyMatch(side -> !side.variants().isEmpty())
+        return Trees.contains(plan.finalQuery(), JoinedPlan::matchesAfterReducing)
+                || sides.stream().anyMatch(side -> !side.variants().isEmpty())
                 || plan.reads().stream()
                         .flatMap(read -> read instanceof Read.Partial partial
                                 ? partial.fragment().joins().stream()
@@ -44,13 +45,17 @@ public record JoinedPlan(Plan plan, List<Side> sides) {
     }
 
     /** Whether it may be what {@link AggregateBeforeJoin} or {@link FirstRowsOfEachKey} has made. */
-private static boolean matchesAfterReducing(Relation operator) {
-Predicate<Relation> reduces = each -> each instanceof Relation.Aggregation || each instanceof Relation.Windowing;
-Predicate<Relation> matches = each -> each instanceof Relation.Join || (each instanceof Relation.Filter && !Trees.outerVariables(each).isEmpty());
-return (operator instanceof Relation.Aggregation || operator instanceof Relation.Limit) && Trees.contains(operator, matches.and(each -> Trees.contains(each, reduces)));
-}
+    private static boolean matchesAfterReducing(Relation operator) {
+        Predicate<Relation> reduces =
+                each -> each instanceof Relation.Aggregation || each instanceof Relation.Windowing;
+        Predicate<Relation> matches = each -> each instanceof Relation.Join
+                || (each instanceof Relation.Filter
+                        && !Trees.outerVariables(each).isEmpty());
+        return (operator instanceof Relation.Aggregation || operator instanceof Relation.Limit)
+                && Trees.contains(operator, matches.and(each -> Trees.contains(each, reduces)));
+    }
 
-/** The plan, with each fragment that has a join replaced. */
+    /** The plan, with each fragment that has a join replaced. */
     public Plan mapFragments(UnaryOperator<Fragment> mapper) {
         return new Plan(
                 plan.reads().stream()

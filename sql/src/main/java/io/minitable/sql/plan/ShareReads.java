@@ -1,41 +1,27 @@
 package io.minitable.sql.plan;
 
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Variables;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Set;
-import io.minitable.sql.function.Scalars;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Binding;
-import java.util.Map;
-import java.util.Optional;
-import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.tree.Variables;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.fragment.PartialAggregate;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-import io.minitable.sql.tree.Relation.Aggregation;
-import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
-import io.minitable.sql.tree.Relation.Project;
-import io.minitable.sql.tree.Relation.Scan;
-import io.minitable.sql.tree.Relation.Sort;
-import io.minitable.sql.tree.Relation.Limit;
-import io.minitable.sql.tree.Relation.Values;
-import io.minitable.sql.tree.Relation.Unnest;
-import io.minitable.sql.tree.Relation.Windowing;
-import io.minitable.sql.tree.Scalar.Aggregate;
-import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.tree.Scalar.Cast;
-import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Scalar.Window;
-import io.minitable.sql.syntax.FromItem.JoinKind;
 
 /**
  * Makes one read of those that group the same rows by the same keys. Scalar subqueries, common tables and the checks of estimates
@@ -60,14 +46,19 @@ final class ShareReads {
         reads.forEach(sharing::add);
         return sharing.shared.size() == reads.size()
                 ? new Plan(reads, query)
-                : new Plan(List.copyOf(sharing.shared.values()), Trees.rewrite(query, operator -> sharing.redirected(operator, variables)));
+                : new Plan(
+                        List.copyOf(sharing.shared.values()),
+                        Trees.rewrite(query, operator -> sharing.redirected(operator, variables)));
     }
 
     private void add(Read read) {
         Read server = read;
-        if (read instanceof Read.Partial partial && partial.fragment().aggregated() && partial.fragment().scalars().stream().allMatch(Trees::isMovable)) {
+        if (read instanceof Read.Partial partial
+                && partial.fragment().aggregated()
+                && partial.fragment().scalars().stream().allMatch(Trees::isMovable)) {
             server = shared.values().stream()
-                    .flatMap(earlier -> earlier instanceof Read.Partial other ? both(other, partial).stream() : Stream.empty())
+                    .flatMap(earlier ->
+                            earlier instanceof Read.Partial other ? both(other, partial).stream() : Stream.empty())
                     .findFirst()
                     .orElse(partial);
             uses.put(read.name(), new Use(partial, server.name()));
@@ -79,20 +70,39 @@ final class ShareReads {
     private static Optional<Read.Partial> both(Read.Partial first, Read.Partial second) {
         if (!groupsOf(first).equals(groupsOf(second))) {
             return Optional.empty();
-        } else if (first.fragment().equals(second.fragment()) && Objects.equals(first.gathering(), second.gathering())) {
+        } else if (first.fragment().equals(second.fragment())
+                && Objects.equals(first.gathering(), second.gathering())) {
             return Optional.of(first);
         } else if (Stream.of(first, second).anyMatch(read -> read.gathering() instanceof Gathering.Summarized)
-                || Stream.of(first, second).allMatch(read -> read.gathering() != null || read.fragment().top() != null)
+                || Stream.of(first, second)
+                        .allMatch(read ->
+                                read.gathering() != null || read.fragment().top() != null)
                 || !risksOf(first).equals(risksOf(second))) {
             return Optional.empty();
         }
-        List<PartialAggregate> aggregates = Stream.of(first, second).flatMap(read -> read.fragment().aggregates().stream()).distinct().toList();
+        List<PartialAggregate> aggregates = Stream.of(first, second)
+                .flatMap(read -> read.fragment().aggregates().stream())
+                .distinct()
+                .toList();
         return Optional.of(new Read.Partial(
-                first.name(), first.table(), first.rate(), first.ranges(), first.fragment().withTop(null).withAggregates(aggregates), first.enough(), null));
+                first.name(),
+                first.table(),
+                first.rate(),
+                first.ranges(),
+                first.fragment().withTop(null).withAggregates(aggregates),
+                first.enough(),
+                null));
     }
 
     private static Read.Partial groupsOf(Read.Partial read) {
-        return new Read.Partial("", read.table(), read.rate(), read.ranges(), read.fragment().withTop(null).withAggregates(List.of()), read.enough(), null);
+        return new Read.Partial(
+                "",
+                read.table(),
+                read.rate(),
+                read.ranges(),
+                read.fragment().withTop(null).withAggregates(List.of()),
+                read.enough(),
+                null);
     }
 
     /** The calls that may fail. A subquery that no row reaches must not fail another, so only reads with the same risks are joined. */
@@ -110,7 +120,8 @@ final class ShareReads {
     }
 
     private Relation redirected(Relation operator, Variables variables) {
-        if (!(operator instanceof Relation.Raw leaf) || !(uses.get(leaf.sql()) instanceof Use(Read.Partial original, String name))) {
+        if (!(operator instanceof Relation.Raw leaf)
+                || !(uses.get(leaf.sql()) instanceof Use(Read.Partial original, String name))) {
             return operator;
         }
         Fragment wanted = original.fragment();
@@ -123,7 +134,9 @@ final class ShareReads {
         List<Binding> bindings = new ArrayList<>(Binding.passThrough(columns));
         served.aggregates().forEach(aggregate -> columns.add(variables.create("aggregate", aggregate.type())));
         for (PartialAggregate aggregate : wanted.aggregates()) {
-            bindings.add(new Binding(leaf.columns().get(bindings.size()), columns.get(keyCount + served.aggregates().indexOf(aggregate))));
+            bindings.add(new Binding(
+                    leaf.columns().get(bindings.size()),
+                    columns.get(keyCount + served.aggregates().indexOf(aggregate))));
         }
         return new Project(new Relation.Raw(name, columns), bindings);
     }

@@ -1,39 +1,28 @@
 package io.minitable.sql.plan;
 
-import java.util.List;
-import io.minitable.sql.value.Interval;
-import io.minitable.sql.tree.Relation;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Set;
-import io.minitable.sql.value.PgType;
-import io.minitable.sql.function.Scalars;
-import io.minitable.sql.tree.Scalar;
-import java.util.Map;
-import io.minitable.sql.tree.Binding;
-import java.time.Duration;
 import com.google.common.math.LongMath;
-import io.minitable.sql.type.SqlType;
-import java.time.LocalDate;
-import java.util.Optional;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.tree.Relation.Aggregation;
-import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
-import io.minitable.sql.tree.Relation.Scan;
-import io.minitable.sql.tree.Relation.Sort;
-import io.minitable.sql.tree.Relation.Limit;
-import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Relation.Unnest;
-import io.minitable.sql.tree.Relation.Windowing;
-import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Scalar.Window;
-import io.minitable.sql.syntax.FromItem.JoinKind;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.Interval;
+import io.minitable.sql.value.PgType;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * The times of a query that come from {@code generate_series}, and so lie on a <i>grid</i>: a whole number of steps from an origin. A time
@@ -51,7 +40,8 @@ final class TimeGrids {
     private record Grid(Scalar origin, long stepMicros) {
         /** A month is a whole number of days. */
         Optional<Grid> shiftedBy(Scalar interval) {
-            if (!(interval instanceof Constant(Interval(int months, int days, long micros), var _)) || micros == Long.MIN_VALUE) {
+            if (!(interval instanceof Constant(Interval(int months, int days, long micros), var _))
+                    || micros == Long.MIN_VALUE) {
                 return Optional.empty();
             }
             long step = LongMath.gcd(Math.abs(micros), months == 0 && days == 0 ? 0 : DAY_MICROS);
@@ -61,8 +51,12 @@ final class TimeGrids {
 
     TimeGrids(Relation query) {
         for (Relation operator : Trees.operators(query)) {
-            List<Binding> bindings = operator instanceof Project project ? project.bindings() : operator instanceof Unnest unnest ? unnest.arrays() : List.of();
-            bindings.stream().filter(each -> !each.value().equals(each.variable())).forEach(each -> definitions.put(each.variable(), each.value()));
+            List<Binding> bindings = operator instanceof Project project
+                    ? project.bindings()
+                    : operator instanceof Unnest unnest ? unnest.arrays() : List.of();
+            bindings.stream()
+                    .filter(each -> !each.value().equals(each.variable()))
+                    .forEach(each -> definitions.put(each.variable(), each.value()));
         }
     }
 
@@ -74,7 +68,10 @@ final class TimeGrids {
         List<Scalar> operands = new ArrayList<>(call.arguments());
         for (int side = 0; side < 2; side++) {
             Scalar time = operands.get(side);
-            Optional<Grid> grid = gridOf(operands.get(1 - side)).filter(found -> found.stepMicros > 1 && operands.stream().noneMatch(each -> Trees.variables(each).isEmpty()));
+            Optional<Grid> grid = gridOf(operands.get(1 - side))
+                    .filter(found -> found.stepMicros > 1
+                            && operands.stream()
+                                    .noneMatch(each -> Trees.variables(each).isEmpty()));
             if (grid.isPresent() && isTimestamp(time.type()) && gridOf(time).isEmpty()) {
                 boolean startsAtGrid = Set.of(">=", "<").contains(call.name()) == (side == 0);
                 operands.set(side, stepOf(time, grid.get(), startsAtGrid));
@@ -87,7 +84,8 @@ final class TimeGrids {
     /** For {@code >} and {@code <=}, a step starts a microsecond after a time of the grid. */
     private static Scalar stepOf(Scalar time, Grid grid, boolean startsAtGrid) {
         Scalar origin = startsAtGrid ? grid.origin : Scalars.call("+", grid.origin, interval(1));
-        return as(time.type(), Scalars.call("date_bin", interval(grid.stepMicros), as(SqlType.TIMESTAMP, time), origin));
+        return as(
+                time.type(), Scalars.call("date_bin", interval(grid.stepMicros), as(SqlType.TIMESTAMP, time), origin));
     }
 
     private static Scalar as(SqlType type, Scalar time) {
@@ -104,16 +102,26 @@ final class TimeGrids {
 
     /** Every date lies on the grid of days. */
     private Optional<Grid> gridOf(Scalar time) {
-        if (time.type().is(PgType.DATE)) { return Optional.of(new Grid(new Constant(LocalDate.EPOCH.atStartOfDay(), SqlType.TIMESTAMP), DAY_MICROS)); } return switch (time) {
-            case Variable variable -> Optional.ofNullable(definitions.get(variable)).flatMap(this::gridOf);
-            case Cast(Scalar value, SqlType type) when isTimestamp(type) && type.equals(SqlType.of(type.kind())) -> gridOf(value);
+        if (time.type().is(PgType.DATE)) {
+            return Optional.of(new Grid(new Constant(LocalDate.EPOCH.atStartOfDay(), SqlType.TIMESTAMP), DAY_MICROS));
+        }
+        return switch (time) {
+            case Variable variable ->
+                Optional.ofNullable(definitions.get(variable)).flatMap(this::gridOf);
+            case Cast(Scalar value, SqlType type)
+            when isTimestamp(type) && type.equals(SqlType.of(type.kind())) -> gridOf(value);
             case Call call when !call.type().is(PgType.TIMESTAMP) -> Optional.empty();
-            case Call call when call.name().equals("generate_series") ->
+            case Call call
+            when call.name().equals("generate_series") ->
                 Optional.of(call.arguments().getFirst())
-                        .filter(start -> Trees.isMovable(start) && Trees.variables(start).isEmpty())
-                        .flatMap(start -> new Grid(start, 0).shiftedBy(call.arguments().getLast()));
-            case Call call when Set.of("+", "-").contains(call.name()) ->
-                gridOf(call.arguments().getFirst()).flatMap(grid -> grid.shiftedBy(call.arguments().getLast()));
+                        .filter(start ->
+                                Trees.isMovable(start) && Trees.variables(start).isEmpty())
+                        .flatMap(start ->
+                                new Grid(start, 0).shiftedBy(call.arguments().getLast()));
+            case Call call
+            when Set.of("+", "-").contains(call.name()) ->
+                gridOf(call.arguments().getFirst())
+                        .flatMap(grid -> grid.shiftedBy(call.arguments().getLast()));
             default -> Optional.empty();
         };
     }

@@ -18,9 +18,9 @@ import io.minitable.vector.page.PageCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -36,7 +36,7 @@ final class ChangedGroups {
     private final Runnable checkpoint;
     private final List<Variable> totals = new ArrayList<>();
     private final List<ValueTallies> states = new ArrayList<>();
-    private final Queue<RowBatch> pieces = new ArrayDeque<>();
+    private final Deque<RowBatch> pieces = new ArrayDeque<>();
 
     ChangedGroups(Fragment fragment, Groups groups, MemoryBudget.Account memory, Runnable checkpoint) {
         this.fragment = fragment;
@@ -69,7 +69,7 @@ final class ChangedGroups {
         boolean isWhole = known.getLineage() != version.getLineage()
                 || !IntStream.range(0, states.size())
                         .allMatch(i -> states.get(i).log().reachesBackTo(known.getLogLengths(i)));
-        add(GroupChanges.newBuilder().setVersion(version).setIsWhole(isWhole), 0);
+        var header = GroupChanges.newBuilder().setVersion(version).setIsWhole(isWhole);
         try {
             int[] unknown = IntStream.range(isWhole ? 0 : known.getGroupCount(), groups.size())
                     .toArray();
@@ -83,10 +83,12 @@ final class ChangedGroups {
                     states.get(i).log().replay(known.getLogLengths(i), pairs);
                 }
                 pairs.flush();
+                header.addPairCounts(pairs.written);
             }
         } finally {
             groups.trim();
         }
+        pieces.addFirst(RowBatch.newBuilder().setChanges(header).build());
         return Iterators.consumingIterator(pieces.iterator());
     }
 
@@ -142,6 +144,7 @@ final class ChangedGroups {
         private long[] counts = {};
         private long[] values = {};
         private int size;
+        private long written;
 
         PairWriter(int state, ValueTallies.@Nullable Widener widener) {
             this.state = state;
@@ -159,6 +162,7 @@ final class ChangedGroups {
                 values[size + i] = moreValues[i];
             }
             size += count;
+            written += count;
             if (size >= PAGE_ROWS) {
                 flush();
             }

@@ -11,6 +11,9 @@ sealed interface CountedValues permits DistinctCounts, RankedValues {
 
     void makeRoom(int scopeCount);
 
+    /** Prepares for so many more pairs. */
+    default void expect(long count, LongConsumer room) {}
+
     /** Tells {@code room} of a large allocation before it is made. */
     void add(Pairs pairs, LongConsumer room);
 

@@ -37,6 +37,11 @@ final class DistinctCounts implements CountedValues {
     }
 
     @Override
+    public void expect(long count, LongConsumer room) {
+        table.makeRoom(count, room);
+    }
+
+    @Override
     public void add(Pairs pairs, LongConsumer room) {
         table.findAll(pairs, room, (i, slot) -> {
             int part = pairs.parts()[i];
@@ -44,7 +49,7 @@ final class DistinctCounts implements CountedValues {
             table.add(slot, part, more, counts);
             for (int subset = 0; subset < subsets.length; subset++) {
                 if ((subsets[subset] >> part & 1) != 0) {
-                    long before = SortedCounts.sum(counts, 0, subsets[subset]);
+                    long before = RankedCounts.sum(counts, subsets[subset]);
                     int at = placeOf(pairs.scopes()[i], subset);
                     note(at, before, -1);
                     note(at, before + more, 1);

@@ -103,6 +103,9 @@ public final class MergedGroups {
                     * Math.max(0, changes.getVersion().getGroupCount() - copy.groupCount()));
             copy.moveTo(changes.getVersion());
         }
+        if (summaries != null && changes.getIsWhole()) {
+            summaries.expect(changes.getPairCountsList(), room);
+        }
         Column number = Column.ofNumbers(SqlType.BIGINT, 0, new long[0], null);
         for (ByteString page : changes.getKeysList()) {
             addKeys(shard, PageCodec.decode(page, key -> keys.get(key).view(0)));

@@ -2,7 +2,6 @@ package io.minitable.vector.standing;
 
 import static java.util.Objects.requireNonNull;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Preconditions;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.vector.standing.CountedValues.Pairs;
@@ -31,6 +30,7 @@ final class PairTable {
     private static final int LARGE_COUNT_BYTES = 100;
 
     private final long seed = ThreadLocalRandom.current().nextLong();
+    private final long secondSeed = ThreadLocalRandom.current().nextLong() | 1;
     private final int stride;
     private final int partBits;
     private final long saturated;
@@ -60,6 +60,13 @@ final class PairTable {
         this.saturated = (1L << partBits) - 1;
     }
 
+    /** At most three quarters of the slots are ever taken. */
+    void makeRoom(long morePairs, LongConsumer room) {
+        if (taken + morePairs > capacity / 4 * 3L) {
+            rebuild(Math.max(present * 9L / 4, (present + morePairs) * 3 / 2) + 8, room);
+        }
+    }
+
     /** Finds each pair's slot in turn. One that is new gets a slot with counts of 0. */
     void findAll(Pairs pairs, LongConsumer room, Slots slots) {
         int[] scopes = pairs.scopes();
@@ -68,12 +75,12 @@ final class PairTable {
         int[] homes = new int[Math.min(BATCH_PAIRS, scopes.length)];
         for (int from = 0; from < scopes.length; from += homes.length) {
             int count = Math.min(homes.length, scopes.length - from);
-            if (taken + count > capacity / 4 * 3) {
-                rebuild((present + (long) count) * 5 / 2 + 4, room);
-            }
+            makeRoom(count, room);
             long sum = 0;
             for (int i = 0; i < count; i++) {
                 homes[i] = homeOf(scopes[from + i] + 1L, codes[from + i], secondHalves[from + i]);
+            }
+            for (int i = 0; i < count; i++) {
                 sum += chunkOf(homes[i])[offsetOf(homes[i])];
             }
             fetched += sum;
@@ -93,7 +100,9 @@ final class PairTable {
 
     /** Homes are in the order of the hashes at any capacity, so a rebuild writes from the first slot to the last. */
     private int homeOf(long owner, long code, long lastHalf) {
-        long hash = Hashing.komihash5_0().hashLongLongToLong(code ^ seed, lastHalf + owner * seed);
+        long first = code ^ seed;
+        long second = (Long.rotateLeft(lastHalf, Integer.SIZE) + owner) * secondSeed + seed;
+        long hash = ((first * second) ^ Math.unsignedMultiplyHigh(first, second)) * secondSeed;
         return (int) (((hash >>> Integer.SIZE) * capacity) >>> Integer.SIZE);
     }
 

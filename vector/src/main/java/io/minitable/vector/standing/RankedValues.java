@@ -12,7 +12,7 @@ import java.util.function.LongConsumer;
 final class RankedValues implements CountedValues {
     private final Resolution resolution;
     private final int partCount;
-    private final List<SortedCounts> scopes = new ArrayList<>();
+    private final List<RankedCounts> scopes = new ArrayList<>();
     private long sizeBytes;
 
     RankedValues(Resolution resolution, int partCount) {
@@ -24,22 +24,21 @@ final class RankedValues implements CountedValues {
         return resolution;
     }
 
-    List<SortedCounts> scopes() {
+    List<RankedCounts> scopes() {
         return scopes;
     }
 
     @Override
     public void makeRoom(int scopeCount) {
         while (scopes.size() < scopeCount) {
-            scopes.add(new SortedCounts(partCount));
-            sizeBytes += 2 * SortedCounts.OVERHEAD_BYTES;
+            scopes.add(new RankedCounts(partCount, bytes -> sizeBytes += bytes));
         }
     }
 
     @Override
     public void add(Pairs pairs, LongConsumer room) {
         for (int i = 0; i < pairs.scopes().length; i++) {
-            sizeBytes += scopes.get(pairs.scopes()[i]).add(pairs.codes()[i], pairs.parts()[i], pairs.counts()[i]);
+            scopes.get(pairs.scopes()[i]).add(pairs.codes()[i], pairs.parts()[i], pairs.counts()[i]);
         }
     }
 
@@ -68,7 +67,7 @@ final class RankedValues implements CountedValues {
 
     /** Sets a row to a quantile of some hash parts of a scope. It is false if the resolution is too coarse to tell it. */
     boolean write(Summary.Quantile quantile, int scope, int subset, double share, GrowingColumn column, int row) {
-        SortedCounts counts = scopes.get(scope);
+        RankedCounts counts = scopes.get(scope);
         long rows = counts.total(subset);
         long[] values = ranksOf(quantile, rows, share);
         for (int i = 0; i < values.length; i++) {

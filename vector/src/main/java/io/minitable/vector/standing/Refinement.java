@@ -34,7 +34,7 @@ final class Refinement {
 
     /** Notes a quantile that is wanted of every scope. */
     void want(Summary.Quantile quantile, int subset, double share) {
-        for (SortedCounts counts : state.scopes()) {
+        for (RankedCounts counts : state.scopes()) {
             long rows = counts.total(subset);
             long margin = (long) Math.min((double) rows, growth * (Math.sqrt((double) rows) + DRIFT * (double) rows));
             for (long rank : RankedValues.ranksOf(quantile, rows, share)) {
@@ -76,7 +76,7 @@ final class Refinement {
     /** At least as many as the scopes have different values in some stretches. */
     private long mostPairs(Resolution within) {
         long[] pairs = {0};
-        for (SortedCounts counts : state.scopes()) {
+        for (RankedCounts counts : state.scopes()) {
             counts.forEach((code, count) -> {
                 Stretch values = present.valuesOf(code);
                 pairs[0] += within.stretchOf(values.first()) == null ? 0 : Math.min(count, values.length());

@@ -29,12 +29,12 @@ import org.jspecify.annotations.Nullable;
  * @param misses how often a rank has moved into a gap
  */
 public record Resolution(boolean isInteger, int shift, List<Stretch> stretches, int misses) {
-    /** These leave 128 and 16 buckets for each doubling. Many groups with many buckets would cost more than they save. */
+    /** These leave 128 and 64 buckets for each doubling. Many groups with many buckets would cost more than they save. */
     private static final int FIRST_SHIFT = 45;
 
-    private static final int FIRST_SHIFT_OF_GROUPS = 48;
+    private static final int FIRST_SHIFT_OF_GROUPS = 46;
     private static final int FINER_BITS = 10;
-    private static final int MAX_STRETCHES = 4;
+    private static final int MAX_STRETCHES = 8;
     private static final long LEAST_FLOAT = ValueCounts.code(Double.NEGATIVE_INFINITY);
     private static final long INFINITY = ValueCounts.code(Double.POSITIVE_INFINITY);
     private static final List<Stretch> EVERYTHING = List.of(new Stretch(Long.MIN_VALUE, Long.MAX_VALUE));

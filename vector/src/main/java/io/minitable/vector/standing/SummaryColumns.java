@@ -72,6 +72,12 @@ public final class SummaryColumns {
         columns.forEach(column -> column.makeRoom(scopes.rowCount()));
     }
 
+    void expect(List<Long> pairCounts, LongConsumer room) {
+        for (int state = 0; state < pairCounts.size(); state++) {
+            states.get(state).expect(pairCounts.get(state), room);
+        }
+    }
+
     /** Takes in a page of {@code GroupChanges.pairs}, which is all of one state. */
     void add(Page page, ShardCopy shard, LongConsumer room) {
         List<long[]> sent = page.columns().stream().map(Column::values).toList();

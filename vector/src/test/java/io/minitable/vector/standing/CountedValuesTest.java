@@ -1,0 +1,79 @@
+package io.minitable.vector.standing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Merged states agree with a plain list of rows, as those come and go. */
+class CountedValuesTest {
+    private static final int SCOPES = 3;
+    private static final int PARTS = 4;
+    private static final int[] SUBSETS = {0b1111, 0b0011, 0b1010};
+
+    private record Row(int scope, int part, long code, long secondHalf) {}
+
+    /** With few values, counts outgrow their bits. With many, the table has several chunks. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 300, 1_000_000})
+    void distinctCountsAndRanksAreThoseOfTheRows(int values) {
+        var random = new Random(values);
+        var distinct = new DistinctCounts(true, PARTS, SUBSETS, 2);
+        var ranked = new RankedValues(Resolution.exact(true), PARTS);
+        List<CountedValues> states = List.of(distinct, ranked);
+        states.forEach(state -> state.makeRoom(SCOPES));
+        List<Row> rows = new ArrayList<>();
+        for (int step = 0; step < 24; step++) {
+            long drift = (long) values * (step / 4 - 3);
+            List<Row> added = Stream.generate(() -> new Row(
+                            random.nextInt(SCOPES),
+                            random.nextInt(PARTS),
+                            (drift + random.nextInt(values)) << 40,
+                            random.nextInt(2)))
+                    .limit(step % 8 == 0 ? 30_000 : random.nextInt(500))
+                    .toList();
+            rows.addAll(added);
+            states.forEach(state -> state.add(pairsOf(added, 1), _ -> {}));
+            Collections.shuffle(rows, random);
+            List<Row> removed = rows.subList(0, step == 14 ? rows.size() : random.nextInt(rows.size() / 2 + 1));
+            states.forEach(state -> state.add(pairsOf(removed, -1), _ -> {}));
+            removed.clear();
+            check(rows, random.nextInt(SCOPES), random.nextInt(SUBSETS.length), distinct, ranked);
+        }
+    }
+
+    private static CountedValues.Pairs pairsOf(List<Row> rows, long count) {
+        return new CountedValues.Pairs(
+                rows.stream().mapToInt(Row::scope).toArray(),
+                rows.stream().mapToInt(Row::part).toArray(),
+                rows.stream().mapToLong(_ -> count).toArray(),
+                rows.stream().mapToLong(Row::code).toArray(),
+                rows.stream().mapToLong(Row::secondHalf).toArray());
+    }
+
+    private static void check(List<Row> all, int scope, int subset, DistinctCounts distinct, RankedValues ranked) {
+        List<Row> rows = all.stream()
+                .filter(row -> row.scope == scope && ((SUBSETS[subset] >> row.part) & 1) != 0)
+                .toList();
+        Collection<Long> counts = rows.stream()
+                .collect(Collectors.groupingBy(row -> row.code + row.secondHalf, Collectors.counting()))
+                .values();
+        assertThat(IntStream.rangeClosed(0, 2).map(times -> (int) distinct.valuesSeen(scope, subset, times)))
+                .containsExactly(counts.size(), Collections.frequency(counts, 1L), Collections.frequency(counts, 2L));
+        long[] sorted = rows.stream().mapToLong(Row::code).sorted().toArray();
+        RankedCounts ranks = ranked.scopes().get(scope);
+        assertThat(ranks.total(SUBSETS[subset])).isEqualTo(sorted.length);
+        for (int eighth = 0; eighth <= 8 && sorted.length > 0; eighth++) {
+            int place = (sorted.length - 1) * eighth / 8;
+            assertThat(ranks.codeAt(place + 1L, SUBSETS[subset])).isEqualTo(sorted[place]);
+        }
+    }
+}
