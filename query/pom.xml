@@ -25,5 +25,10 @@
       <groupId>io.minitable</groupId>
       <artifactId>minitable-testing</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

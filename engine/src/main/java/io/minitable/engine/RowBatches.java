@@ -6,7 +6,6 @@ import io.minitable.protocol.RowBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -56,8 +55,7 @@ public final class RowBatches {
         if (cells.size() <= pieceBytes) {
             return List.of(batch);
         }
-        int[] offsets = Arrays.copyOf(new BatchReader(batch).offsetsByKey(0, 1)[0], batch.getRowCount() + 1);
-        offsets[batch.getRowCount()] = cells.size();
+        int[] offsets = new BatchReader(batch).offsets();
         List<RowBatch> pieces = new ArrayList<>();
         for (int first = 0, end = 1; first < batch.getRowCount(); end++) {
             if (end == batch.getRowCount() || offsets[end + 1] - offsets[first] > pieceBytes) {

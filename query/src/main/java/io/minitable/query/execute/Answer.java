@@ -1,7 +1,7 @@
 package io.minitable.query.execute;
 
-import io.minitable.query.evaluate.Rows;
 import io.minitable.query.fetch.Cancellation;
+import io.minitable.query.fetch.Rows;
 import io.minitable.sql.emit.EngineValues;
 import io.minitable.sql.estimate.Caveat;
 import io.minitable.sql.estimate.KeySurvey.Verdict;
@@ -55,8 +55,8 @@ final class Answer implements QueryResult {
             Supplier<Verdict> keySurvey,
             Cancellation cancellation) {
         this.execution = execution;
-        Probes.run(finalQuery, query, execution);
-        this.rows = execution.start(PreparedQuery.unprobed(finalQuery));
+        this.rows =
+                execution.start(FinalStep.checked(finalQuery, query, execution).answer());
         this.query = query;
         this.keySurvey = keySurvey;
         this.cancellation = cancellation;

@@ -1,8 +1,8 @@
 package io.minitable.query.execute;
 
 import io.minitable.engine.worker.WorkerSession;
-import io.minitable.query.evaluate.Rows;
 import io.minitable.query.fetch.Cancellation;
+import io.minitable.query.fetch.Rows;
 import io.minitable.query.fetch.Spools;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.digits.ExactDigits;
@@ -22,7 +22,7 @@ public final class ConstantQueries {
         try (session) {
             Relation exact = ExactDigits.of(query.relation(), query.variables()).relation();
             return session.isolating(() -> {
-                var execution = new Execution(session, spools, cancellation);
+                var execution = new Execution(session, spools, Dataflows.none(), cancellation);
                 try {
                     return firstValues(execution.start(exact), query, maxBytes);
                 } finally {

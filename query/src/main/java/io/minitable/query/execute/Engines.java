@@ -23,6 +23,7 @@ final class Engines implements AutoCloseable {
 
     private final Spools spools;
     private final EngineWorkers workers;
+    private final Dataflows dataflows;
     private final int maxRowBytes;
 
     /** Gives a worker the formulas of estimates. */
@@ -35,6 +36,10 @@ final class Engines implements AutoCloseable {
 
     Engines(Path directory, MemoryAccount memory, Settings settings, MeterRegistry meters) {
         this.spools = new Spools(Folders.create(directory), memory, settings, meters);
+        this.dataflows = new Dataflows(
+                settings.orZero()
+                        .bytes("gateway.final_step_memory", Runtime.getRuntime().maxMemory() / 8),
+                meters);
         var options = new WorkerOptions(
                 settings.bytes("gateway.query_memory", 1L << 30),
                 settings.count(
@@ -62,7 +67,8 @@ final class Engines implements AutoCloseable {
         try {
             return cancellation.interruptibly(
                     session::cancel,
-                    () -> session.isolating(() -> attempt(new Execution(session, spools, cancellation), query)));
+                    () -> session.isolating(
+                            () -> attempt(new Execution(session, spools, dataflows, cancellation), query)));
         } catch (RuntimeException | Error failure) {
             session.close();
             throw failure;

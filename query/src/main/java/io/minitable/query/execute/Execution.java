@@ -6,19 +6,25 @@ import io.minitable.core.MinitableException;
 import io.minitable.engine.LoneRow;
 import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.RowBatch;
-import io.minitable.query.evaluate.Evaluator;
-import io.minitable.query.evaluate.Rows;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.Rows;
 import io.minitable.query.fetch.Spools;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Refusal;
+import io.minitable.sql.estimate.Unsettled;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.CheckFloatSums;
+import io.minitable.sql.rewrite.MergeProjections;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.type.SqlType;
+import io.minitable.vector.page.Page;
+import io.minitable.vector.relational.Dataflow;
+import io.minitable.vector.relational.ForeignFunctions;
+import io.minitable.vector.scan.Unsupported;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,12 +37,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a plan, which owns the feeds of its reads and its session in a worker. */
 final class Execution implements AutoCloseable {
-    /** A function of another's value takes a run more. */
-    private static final int MAX_RUNS = 4;
 
     private final WorkerSession session;
     private final Cancellation cancellation;
     private final Spools spools;
+    private final Dataflows dataflows;
     private final Inputs inputs;
     private final Claim rowsAhead;
 
@@ -44,10 +49,13 @@ final class Execution implements AutoCloseable {
     private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new ArrayDeque<>();
     private @Nullable EngineResult result;
 
+    private Dataflows.@Nullable Loan dataflow;
+    private @Nullable Object panel;
     private boolean usesEngine;
     private boolean readsByKey;
 
-    Execution(WorkerSession session, Spools spools, Cancellation cancellation) {
+    Execution(WorkerSession session, Spools spools, Dataflows dataflows, Cancellation cancellation) {
+        this.dataflows = dataflows;
         this.spools = spools;
         this.inputs = new Inputs(spools.memory());
         this.rowsAhead = spools.memory().claim(Use.SPARE);
@@ -66,6 +74,11 @@ final class Execution implements AutoCloseable {
         return rowsAhead;
     }
 
+    /** Says that its queries read samples and may come again. Panels whose names are equal share a dataflow, if their reads allow. */
+    void treatAsPanel(Object name) {
+        panel = name;
+    }
+
     void add(Read read, Feed feed) {
         readsByKey |= read instanceof Read.Rows rows && rows.isPoints();
         add(read.name(), feed);
@@ -73,6 +86,7 @@ final class Execution implements AutoCloseable {
 
     /** Gives a read that was added more rows. */
     void extend(String name, Feed more) {
+        endRun();
         inputs.extend(name, more);
         if (usesEngine) {
             inputs.drainTo(session::load);
@@ -101,7 +115,11 @@ final class Execution implements AutoCloseable {
 
     /** Starts the last query over the feeds. Its values are still in the engine's forms. */
     Rows start(Relation finalQuery) {
-        return deferringFailures(finalQuery, this::startAsItIs);
+        try {
+            return deferringFailures(finalQuery, this::startAsItIs);
+        } finally {
+            endRun();
+        }
     }
 
     /** Runs a query that others will follow, and ends any earlier one. */
@@ -132,54 +150,88 @@ final class Execution implements AutoCloseable {
     }
 
     private Rows startAsItIs(Relation finalQuery) {
-        Optional<Evaluator> evaluator = evaluatorOf(finalQuery);
-        if (evaluator.isPresent() && evaluator.get().isListing()) {
-            return evaluator.get().stream(inputs::stream);
+        if (!usesEngine && Listing.is(finalQuery)) {
+            return Listing.rows(finalQuery, inputs::stream);
         }
-        return evaluator
-                .flatMap(first -> evaluate(finalQuery, first))
+        return inDataflow(finalQuery)
                 .or(() -> overLoneRow(finalQuery))
                 .orElseGet(() -> inEngine(CheckFloatSums.beforeFirstRow(finalQuery)));
     }
 
     private Rows queryAsItIs(Relation query) {
-        return evaluatorOf(query).flatMap(first -> evaluate(query, first)).orElseGet(() -> inEngine(query));
+        return inDataflow(query).orElseGet(() -> inEngine(query));
     }
 
-    private Optional<Evaluator> evaluatorOf(Relation query) {
-        return usesEngine ? Optional.empty() : Evaluator.of(query);
-    }
-
-    /** Values that were read by key seldom come again, so they are not worth remembering the engine's functions for. */
-    private Optional<Rows> evaluate(Relation query, Evaluator first) {
-        Evaluator evaluator = first;
-        Optional<Rows> rows = readsByKey && !first.isSelfSufficient() ? Optional.empty() : evaluate(first);
-        for (int runs = 1; rows.isEmpty() && runs < MAX_RUNS && evaluator.learns(this::aside); runs++) {
-            evaluator = Evaluator.of(query).orElseThrow();
-            rows = evaluate(evaluator);
-        }
-        return rows;
-    }
-
-    /** The rows of a query that needs no reads. */
-    private List<@Nullable Object[]> aside(Relation query) {
-        return interruptibly(
-                () -> Rows.of(session.queryValues(DuckDbSql.query(query))).toList());
-    }
-
-    @SuppressWarnings(
-            "ThreadPriorityCheck") // Sessions run on virtual threads, which nothing else takes off their cores.
-    private Optional<Rows> evaluate(Evaluator evaluator) {
-        if (!inputs.holdAll()) {
+    /**
+     * Empty if DuckDB has to answer. It also does so after an error in a value: that is rare, and which error a query meets, and after
+     * which rows, then has one definition.
+     */
+    private Optional<Rows> inDataflow(Relation query) {
+        if (usesEngine) {
             return Optional.empty();
+        } else if (!inputs.holdAll()) {
+            return fallBack("memory");
         }
-        Optional<List<@Nullable Object[]>> rows =
-                evaluator.run(inputs::parts, inputs.heldCells(), inputs::makeRoom, () -> {
-                    cancellation.check();
-                    Thread.yield();
-                });
-        cancellation.check();
-        return rows.map(all -> Rows.of(all.iterator()));
+        if (dataflow == null) {
+            dataflow = panel == null
+                    ? dataflows.forOneRun(new Host())
+                    : dataflows.borrow(List.of(panel, inputs.layout()), inputs.keptRows(), new Host());
+        }
+        try {
+            return Optional.of(Rows.of(dataflow.result(query).rows()));
+        } catch (Unsupported cause) {
+            return fallBack(cause.reason());
+        } catch (StackOverflowError _) {
+            return fallBack("size");
+        } catch (MinitableException failure) {
+            cancellation.check();
+            if (failure instanceof Unsettled || !failure.state().code().matches("(2|0A|54).*")) {
+                throw failure;
+            }
+            return fallBack("error");
+        }
+    }
+
+    private Optional<Rows> fallBack(String reason) {
+        endRun();
+        if (panel != null) {
+            dataflows.countFallback(reason);
+        }
+        return Optional.empty();
+    }
+
+    private void endRun() {
+        Dataflows.Loan loan = dataflow;
+        dataflow = null;
+        if (loan != null) {
+            loan.giveBack();
+        }
+    }
+
+    private final class Host implements Dataflow.Host {
+        @Override
+        public List<Page> pagesOf(String read, List<SqlType> types) {
+            return inputs.pages(read, types);
+        }
+
+        /** Values that were read by key seldom come again, so they are not worth remembering DuckDB's functions for. */
+        @Override
+        public ForeignFunctions functions() {
+            return readsByKey
+                    ? ForeignFunctions.NONE
+                    : new EngineFunctions(query -> interruptibly(() ->
+                            Rows.of(session.queryValues(DuckDbSql.query(query))).toList()));
+        }
+
+        @Override
+        public boolean hasRoom(long bytes) {
+            return inputs.makeRoom(bytes);
+        }
+
+        @Override
+        public void throwIfCancelled() {
+            cancellation.check();
+        }
     }
 
     private Optional<Rows> overLoneRow(Relation query) {
@@ -201,7 +253,8 @@ final class Execution implements AutoCloseable {
     private Rows inEngine(Relation query) {
         useEngine();
         closeResult();
-        String sql = DuckDbSql.query(ShortenSources.apply(query, this::count));
+        String sql = DuckDbSql.query(
+                ShortenSources.apply(panel == null ? query : MergeProjections.apply(query), this::count));
         EngineResult started = new EngineResult(session, query, sql, spools.new Spool(cancellation));
         result = started;
         interruptibly(started::start);
@@ -241,6 +294,7 @@ final class Execution implements AutoCloseable {
 
     /** Ends this run, and leaves the session for another. */
     void closeFeeds() {
+        endRun();
         ofOtherHalves.clear();
         failedReads.clear();
         rowsAhead.close();
@@ -252,6 +306,7 @@ final class Execution implements AutoCloseable {
     public void close() {
         try (session;
                 inputs) {
+            endRun();
             closeResult();
         }
     }

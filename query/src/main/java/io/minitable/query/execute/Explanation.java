@@ -3,7 +3,6 @@ package io.minitable.query.execute;
 import static java.util.stream.Collectors.joining;
 
 import io.minitable.protocol.NodeRef;
-import io.minitable.query.evaluate.Evaluator;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.emit.DuckDbSql;
@@ -68,7 +67,7 @@ final class Explanation {
         plan.reads().forEach(this::add);
         Probe.allIn(plan.finalQuery()).forEach(probe -> lines.add("Check: " + probe.description()));
         lines.add(
-                Evaluator.of(plan.finalQuery()).filter(Evaluator::isListing).isPresent()
+                Listing.is(plan.finalQuery())
                                 && plan.finalQuery().scalars().stream().allMatch(Variable.class::isInstance)
                         ? "Gateway: passes the rows on"
                         : "Gateway: "

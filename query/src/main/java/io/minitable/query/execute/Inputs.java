@@ -4,18 +4,20 @@ import com.google.common.collect.Iterators;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
-import io.minitable.query.evaluate.KeyParts;
-import io.minitable.query.evaluate.Rows;
 import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.Rows;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.emit.EngineValues;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.page.Page;
+import io.minitable.vector.scan.Unsupported;
 import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,9 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +45,8 @@ final class Inputs implements AutoCloseable {
     private final Claim claim;
     private final Map<String, Input> inputs = new LinkedHashMap<>();
 
-    /** By a read and a number of keys. */
-    private final Map<Map.Entry<String, Integer>, KeyParts> cuts = new ConcurrentHashMap<>();
+    private final Map<String, List<Page>> pages = new HashMap<>();
 
-    private long heldCells;
     private long heldBytes;
     private long heldRows;
     private long claimedBytes;
@@ -56,6 +54,21 @@ final class Inputs implements AutoCloseable {
     private record Input(Queue<Feed.Chunk> held, Feed rest) {
         Feed.@Nullable Chunk take() {
             return held.isEmpty() ? rest.next() : held.remove();
+        }
+
+        List<Page> keptPages() {
+            return held.stream()
+                    .filter(Input::isKept)
+                    .map(chunk -> ((Feed.Chunk.Columnar) chunk).page())
+                    .toList();
+        }
+
+        List<Feed.Chunk> otherChunks() {
+            return held.stream().filter(chunk -> !isKept(chunk)).toList();
+        }
+
+        private static boolean isKept(Feed.Chunk chunk) {
+            return chunk instanceof Feed.Chunk.Columnar(Page page) && page.history() != null;
         }
     }
 
@@ -71,17 +84,13 @@ final class Inputs implements AutoCloseable {
     void extend(String name, Feed more) {
         Input input = Objects.requireNonNull(inputs.get(name));
         inputs.put(name, new Input(input.held, Feed.of(List.of(input.rest, more))));
-        cuts.keySet().removeIf(cut -> cut.getKey().equals(name));
+        pages.remove(name);
     }
 
     /** From now on, a feed that meets an error in a value just ends, and is reported. */
     void catchFailures(BiConsumer<String, MinitableException> report) {
         inputs.replaceAll((name, input) -> new Input(
                 input.held, input.rest.endingAt(DeferFailures::isOfValue, failure -> report.accept(name, failure))));
-    }
-
-    long heldCells() {
-        return heldCells;
     }
 
     /** Reads the feeds to their ends, unless they are too large or the heap has no room. */
@@ -101,7 +110,6 @@ final class Inputs implements AutoCloseable {
                 }
                 input.held.add(chunk);
                 heldRows += chunk.rowCount();
-                heldCells += cellsOf(chunk);
                 heldBytes += chunk instanceof Feed.Chunk.Encoded(RowBatch batch)
                         ? batch.getSerializedSize() + (long) Integer.BYTES * batch.getRowCount()
                         : chunk instanceof Feed.Chunk.Columnar ? 0 : cellsOf(chunk) * HEAP_BYTES_FOR_A_CELL;
@@ -110,9 +118,12 @@ final class Inputs implements AutoCloseable {
         return true;
     }
 
-    /** Whether there is room for the chunks that are held, and for so many cells that are computed from them. */
-    synchronized boolean makeRoom(long computedCells) {
-        long bytes = Math.max(claimedBytes, heldBytes + computedCells * HEAP_BYTES_FOR_A_CELL);
+    /** Whether there is room for the chunks that are held, and for so many bytes that are computed from them. */
+    boolean makeRoom(long computedBytes) {
+        long bytes = Math.max(claimedBytes, heldBytes + computedBytes);
+        if (bytes == claimedBytes) {
+            return true;
+        }
         if (!(bytes <= PANEL_BYTES ? claim.tryResize(bytes) : claim.tryResizeLeavingRoom(bytes))) {
             return false;
         }
@@ -144,35 +155,73 @@ final class Inputs implements AutoCloseable {
                 .map(Inputs::encoded);
     }
 
-    /** The rows that are held of a read, as {@link ReadRows#parts} gives them. */
-    List<Rows> parts(String name, int keyCount) {
-        Collection<Feed.Chunk> chunks = Objects.requireNonNull(inputs.get(name)).held;
-        int count = KeyParts.countFor(
-                chunks.stream().mapToLong(Feed.Chunk::rowCount).sum());
-        if (count < 2 || !chunks.stream().allMatch(Feed.Chunk.Encoded.class::isInstance)) {
-            return List.of(rowsOf(chunks.iterator()));
-        } else if (keyCount == 0) {
-            return chunks.stream()
-                    .map(chunk -> rowsOf(List.of(chunk).iterator()))
-                    .toList();
+    /** Whether Java can read rows of these types. An array comes as DuckDB's text for it. */
+    static boolean canDecode(List<SqlType> types) {
+        return types.stream().noneMatch(type -> type.kind().isArray());
+    }
+
+    /** The rows that are held of a read: each page that has a history, and then one of all the other rows. */
+    List<Page> pages(String name, List<SqlType> types) {
+        Input input = inputs.get(name);
+        if (input == null || !canDecode(types)) {
+            throw new Unsupported(input == null ? "operator" : "type");
         }
-        KeyParts cut = cuts.computeIfAbsent(
-                Map.entry(name, keyCount),
-                _ -> new KeyParts(chunks.stream().map(Inputs::encoded).toList(), keyCount, count));
-        return IntStream.range(0, count).mapToObj(cut::part).toList();
+        return pages.computeIfAbsent(name, _ -> {
+            List<Page> kept = input.keptPages();
+            List<Feed.Chunk> others = input.otherChunks();
+            if (others.isEmpty() && !kept.isEmpty()) {
+                return kept;
+            } else if (others.size() == 1 && others.getFirst() instanceof Feed.Chunk.Columnar(Page page)) {
+                return Trees.append(kept, page);
+            }
+            int rowCount = others.stream().mapToInt(Feed.Chunk::rowCount).sum();
+            heldBytes += others.stream().mapToLong(Inputs::pageBytesOf).sum();
+            if (!makeRoom(0)) {
+                throw new Unsupported("memory");
+            }
+            return Trees.append(kept, Page.of(types, rowCount, iteratorOf(others.iterator())));
+        });
+    }
+
+    /** About what a chunk's rows take in a page. */
+    private static long pageBytesOf(Feed.Chunk chunk) {
+        return 2L * Long.BYTES * cellsOf(chunk)
+                + (chunk instanceof Feed.Chunk.Encoded(RowBatch batch) ? batch.getSerializedSize() : 0);
+    }
+
+    /** What must be the same for a dataflow to go on from an earlier run's {@link #pages} to these. */
+    Object layout() {
+        List<Object> layout = new ArrayList<>();
+        inputs.forEach((name, input) -> {
+            layout.add(name);
+            input.keptPages()
+                    .forEach(page ->
+                            layout.add(Objects.requireNonNull(page.history()).lineage()));
+            layout.add(input.otherChunks().isEmpty());
+        });
+        return layout;
+    }
+
+    /** How many rows the pages with a history have. */
+    long keptRows() {
+        return inputs.values().stream()
+                .flatMap(input -> input.keptPages().stream())
+                .mapToLong(Page::rowCount)
+                .sum();
     }
 
     /** The rows of a read, once. */
     Rows stream(String name) {
-        return rowsOf(chunksOf(Objects.requireNonNull(inputs.get(name))).iterator());
+        return Rows.of(
+                iteratorOf(chunksOf(Objects.requireNonNull(inputs.get(name))).iterator()));
     }
 
     private static Stream<Feed.Chunk> chunksOf(Input input) {
         return Stream.generate(input::take).takeWhile(Objects::nonNull);
     }
 
-    private static Rows rowsOf(Iterator<Feed.Chunk> chunks) {
-        return Rows.of(Iterators.concat(Iterators.transform(chunks, Feed.Chunk::iterator)));
+    private static Iterator<@Nullable Object[]> iteratorOf(Iterator<Feed.Chunk> chunks) {
+        return Iterators.concat(Iterators.transform(chunks, Feed.Chunk::iterator));
     }
 
     /** Hands over every chunk of every read. */
@@ -200,8 +249,8 @@ final class Inputs implements AutoCloseable {
         return converted;
     }
 
-    private synchronized void release() {
-        cuts.clear();
+    private void release() {
+        pages.clear();
         claim.close();
         claimedBytes = 0;
         heldBytes = 0;

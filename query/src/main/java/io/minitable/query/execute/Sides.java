@@ -14,8 +14,6 @@ import io.minitable.sql.plan.Layers;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.plan.Side;
-import io.minitable.sql.rewrite.MergeProjections;
-import io.minitable.sql.tree.Relation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,14 +126,13 @@ record Sides(
     }
 
     private Broadcast rows(Side side, Execution execution) {
-        Relation finalQuery = side.plan().plan().finalQuery();
-        Probes.run(finalQuery, query, execution);
+        FinalStep step = FinalStep.checked(side.plan().plan().finalQuery(), query, execution);
         if (!side.variants().isEmpty()) {
             execution.fetchOtherHalves();
         }
         var rows = new SideRows(side, room);
         return side.variants().isEmpty()
-                ? rows.of(execution.start(PreparedQuery.unprobed(finalQuery)))
-                : rows.ofVariants(variant -> execution.query(MergeProjections.apply(variant.apply(finalQuery))));
+                ? rows.of(execution.start(step.answer()))
+                : rows.ofVariants(variant -> execution.query(step.in(variant)));
     }
 }

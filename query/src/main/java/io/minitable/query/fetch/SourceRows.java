@@ -12,7 +12,6 @@ import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
 import io.minitable.protocol.StoredRow;
-import io.minitable.query.evaluate.Rows;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.memory.Claim;

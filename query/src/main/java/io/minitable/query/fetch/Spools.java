@@ -9,7 +9,6 @@ import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
-import io.minitable.query.evaluate.Rows;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;

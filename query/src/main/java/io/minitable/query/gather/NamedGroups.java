@@ -2,7 +2,7 @@ package io.minitable.query.gather;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.query.evaluate.Rows;
+import io.minitable.query.fetch.Rows;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Step;

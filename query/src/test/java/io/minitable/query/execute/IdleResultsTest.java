@@ -11,8 +11,8 @@ import io.minitable.core.SqlState;
 import io.minitable.engine.worker.EngineWorkers;
 import io.minitable.engine.worker.WorkerOptions;
 import io.minitable.engine.worker.WorkerSession;
-import io.minitable.query.evaluate.Rows;
 import io.minitable.query.fetch.Cancellation;
+import io.minitable.query.fetch.Rows;
 import io.minitable.query.fetch.Spools;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.tree.Relation;
@@ -57,7 +57,7 @@ class IdleResultsTest extends OnCrawlTables {
     @Test
     void aSeriesGoesOnWhereItWasAfterEachShortageOfANeighbour() {
         WorkerSession session = workers.session();
-        try (var execution = new Execution(session, spools, new Cancellation())) {
+        try (var execution = new Execution(session, spools, Dataflows.none(), new Cancellation())) {
             Rows rows = start(execution, ENDLESS);
             execution.handOver();
             for (long first = 1; first < 2 * ROWS; first += ROWS) {
@@ -70,7 +70,7 @@ class IdleResultsTest extends OnCrawlTables {
     @Test
     void anIdleSeriesGivesTheSpareBackAndGoesOn() {
         WorkerSession session = workers.session();
-        try (var execution = new Execution(session, spools, new Cancellation())) {
+        try (var execution = new Execution(session, spools, Dataflows.none(), new Cancellation())) {
             Rows rows = startInTheSpare(session, execution, ENDLESS);
             await().atMost(Duration.ofMinutes(1)).until(() -> !session.hasSpare());
             assertCountsFrom(1, rows);
@@ -80,7 +80,7 @@ class IdleResultsTest extends OnCrawlTables {
     @Test
     void aSeriesThatCannotBeRepeatedIsSpooled() {
         WorkerSession session = workers.session();
-        try (var execution = new Execution(session, spools, new Cancellation())) {
+        try (var execution = new Execution(session, spools, Dataflows.none(), new Cancellation())) {
             Rows rows = startInTheSpare(
                     session, execution, "SELECT i, random() FROM generate_series(1, " + 2L * ROWS + "::bigint) i");
             await().atMost(Duration.ofMinutes(1)).until(() -> !session.hasSpare());
@@ -93,7 +93,7 @@ class IdleResultsTest extends OnCrawlTables {
     @KnownBug(value = "a result that does not fit in the spool keeps its worker", failsWith = "keeps the spare")
     void anIdleResultThatIsTooLargeForTheSpoolGivesTheSpareBack() {
         WorkerSession session = workers.session();
-        try (var execution = new Execution(session, spools, new Cancellation())) {
+        try (var execution = new Execution(session, spools, Dataflows.none(), new Cancellation())) {
             Rows _ = startInTheSpare(session, execution, ENDLESS + " WHERE random() < 2");
             await("it keeps the spare").atMost(Duration.ofSeconds(3)).until(() -> !session.hasSpare());
         }

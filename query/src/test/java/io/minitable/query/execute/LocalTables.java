@@ -78,6 +78,8 @@ final class LocalTables implements AutoCloseable {
     private final EngineWorkers workers;
     private final MemoryAccount memory = new MemoryAccount(Runtime.getRuntime().maxMemory());
     private final Spools spools;
+    private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+    private final Dataflows dataflows = new Dataflows(Runtime.getRuntime().maxMemory() / 8, meters);
     private final Map<String, Stored> tables = new LinkedHashMap<>();
     private final CatalogState.Builder catalog = CatalogState.newBuilder();
     private final Map<StoredColumn, ColumnTail> tails = new HashMap<>();
@@ -177,7 +179,11 @@ final class LocalTables implements AutoCloseable {
     }
 
     List<@Nullable Object[]> runLocally(Plan plan) {
-        return Surveyor.run(plan, new Execution(workers.session(), spools, new Cancellation()));
+        return Surveyor.run(plan, execution());
+    }
+
+    Execution execution() {
+        return new Execution(workers.session(), spools, dataflows, new Cancellation());
     }
 
     /** The tails and limits that the query asks for. */
@@ -240,7 +246,7 @@ final class LocalTables implements AutoCloseable {
 
     /** The rows of any plan, with no checks. */
     List<List<@Nullable Object>> runBare(Plan plan) {
-        try (var execution = new Execution(workers.session(), spools, new Cancellation())) {
+        try (var execution = execution()) {
             plan.reads().forEach(read -> execution.add(read, feed(read, 2)));
             lastExecution = execution;
             if (isEngineOnly) {
@@ -296,7 +302,7 @@ final class LocalTables implements AutoCloseable {
                 new SideRoom(maxSideBytes, new MemoryAccount(Long.MAX_VALUE)),
                 Map.of(),
                 read -> feed(read, parts),
-                work -> work.apply(new Execution(workers.session(), spools, new Cancellation())));
+                work -> work.apply(execution()));
         return execute(
                 query,
                 execution -> Sides.feedEither(execution, joined, plain, plan -> {
@@ -319,6 +325,15 @@ final class LocalTables implements AutoCloseable {
         } finally {
             isEngineOnly = false;
         }
+    }
+
+    /** Why final steps of queries on samples were left to the engine, since the last call. */
+    List<String> takeFallbacks() {
+        List<String> reasons = meters.find("minitable.gateway.fallbacks").counters().stream()
+                .map(counter -> counter.getId().getTag("reason"))
+                .toList();
+        meters.clear();
+        return reasons;
     }
 
     /** Whether the last query's final step ran in the engine. */
@@ -362,7 +377,7 @@ final class LocalTables implements AutoCloseable {
 
     private List<List<@Nullable Object>> execute(PreparedQuery query, Function<Execution, Relation> feeding) {
         var cancellation = new Cancellation();
-        try (var execution = new Execution(workers.session(), spools, cancellation)) {
+        try (var execution = new Execution(workers.session(), spools, dataflows, cancellation)) {
             Relation finalQuery = feeding.apply(execution);
             lastExecution = execution;
             if (isEngineOnly) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.query.evaluate.Evaluator;
 import io.minitable.sql.plan.Read;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -210,8 +209,8 @@ class SplitQueriesTest extends OnCrawlTables {
             })
     void keyReadsNeedNoEngine(String sql) {
         assertThat(onlyRead(sql, null)).isInstanceOf(Read.Rows.class);
-        assertThat(Evaluator.of(tables.prepare(sql, null).plan(null).finalQuery()))
-                .hasValueSatisfying(query -> assertThat(query.isListing()).isTrue());
+        assertThat(Listing.is(tables.prepare(sql, null).plan(null).finalQuery()))
+                .isTrue();
     }
 
     @Test

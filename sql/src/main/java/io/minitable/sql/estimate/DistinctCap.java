@@ -121,6 +121,9 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
                 aggregates.add(isAny);
                 Scalar isSubtotal = Scalars.call(
                         "and", Scalars.call("is null", key.variable()), Reals.compare(isAny.variable(), "=", 1));
+                // This follows from the next condition, and lets a hash table find the group.
+                conditions.add(
+                        Scalars.call("not", Scalars.compare("is distinct from", group.variable(), key.variable())));
                 conditions.add(Scalars.call("or", isSubtotal, Scalars.compare("=", group.variable(), key.variable())));
             });
         }

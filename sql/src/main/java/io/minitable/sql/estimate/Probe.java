@@ -5,13 +5,11 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Limit;
-import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -249,18 +247,10 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         return test.others.stream().anyMatch(Variant::isHalf);
     }
 
-    /** Why the query must be refused, if it must. The engine runs a query on the reads, and gives its rows. */
-    public Optional<Refusal> judge(
-            Variables variables, Function<Relation, List<@Nullable Object[]>> engine, Runnable beforeOtherHalves) {
-        Function<List<Variant>, List<Summary>> summarize = variants -> {
-            List<@Nullable Object[]> summaries = engine.apply(variants.stream()
-                    .map(variant -> variant.apply(summary(variant, variables)))
-                    .reduce((left, right) -> new SetOperation(SetOperator.UNION, true, left, right, left.columns()))
-                    .orElseThrow());
-            return variants.stream()
-                    .map(variant -> Summary.of(summaries, variant))
-                    .toList();
-        };
+    /** Why the query must be refused, if it must. The function gives the rows of a variant's {@link #summary}. */
+    public Optional<Refusal> judge(Function<Variant, List<@Nullable Object[]>> results, Runnable beforeOtherHalves) {
+        Function<List<Variant>, List<Summary>> summarize =
+                variants -> variants.stream().map(results).map(Summary::of).toList();
         List<Summary> summaries = summarize.apply(Trees.append(test.others, Variant.WHOLE));
         Summary whole = summaries.getLast();
         Supplier<List<Summary>> otherHalves = () -> {
@@ -294,13 +284,13 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         };
     }
 
-    private Relation summary(Variant variant, Variables variables) {
+    /** The query of its columns for each bucket, as a variant sees them. */
+    public Relation summary(Variant variant, Variables variables) {
         List<Binding> values = new ArrayList<>();
         totals.forEach(total -> values.add(variables.bind("total", fold("sum", total))));
         statistics.forEach(statistic -> values.add(variables.bind("statistic", fold("avg", statistic))));
-        List<Binding> keys =
-                List.of(variables.bind("variant", Constant.text(variant.name())), variables.bind("bucket", bucket));
-        Relation summary = new Aggregation(rows, keys, List.of(), values);
+        List<Binding> keys = List.of(variables.bind("bucket", bucket));
+        Relation summary = variant.apply(new Aggregation(rows, keys, List.of(), values));
         // Only a ranking of many partitions has more buckets, and is then judged by those whose hashes come first.
         return judgesPlaces()
                 ? new Limit(

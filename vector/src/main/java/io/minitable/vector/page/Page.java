@@ -1,12 +1,8 @@
 package io.minitable.vector.page;
 
-import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
-import io.minitable.vector.scan.Computed;
-import io.minitable.vector.scan.Source;
-import io.minitable.vector.scan.Unsupported;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -65,25 +61,6 @@ public record Page(
             values[i] = columns.get(i).get(row);
         }
         return values;
-    }
-
-    /** All its rows, live or not, as a source that has a variable for each column and derives nothing. */
-    public Source source(List<? extends Scalar> variables) {
-        return new Source() {
-            @Override
-            public int rowCount() {
-                return rowCount;
-            }
-
-            @Override
-            public Computed column(Scalar expression, long[] rows) {
-                int position = variables.indexOf(expression);
-                if (position < 0) {
-                    throw new Unsupported("function");
-                }
-                return Computed.of(columns.get(position).toBlockColumn());
-            }
-        };
     }
 
     /** The memory of its columns and their dictionaries. */

@@ -1,0 +1,127 @@
+package io.minitable.query.execute;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.sql.tree.Relation;
+import io.minitable.vector.page.Page;
+import io.minitable.vector.relational.Dataflow;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dataflows of a gateway's final steps, kept from one asking of a panel to the next. It also counts the final steps that they leave to
+ * DuckDB. Any thread may use it.
+ */
+final class Dataflows {
+    private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
+    private static final long NANOS_BETWEEN_CHECKS = 20_000_000;
+
+    /** About what a dataflow takes to build for each row of its kept groups, and so how long one that is in use is worth waiting for. */
+    private static final long NANOS_A_ROW = 2_000;
+
+    private static final int SLOT_BYTES = 1_000;
+
+    private final MeterRegistry meters;
+    private final Cache<Object, Slot> slots;
+
+    private static final class Slot {
+        private final Semaphore turn = new Semaphore(1, true);
+        private Dataflow dataflow = new Dataflow();
+        private volatile long sizeBytes;
+    }
+
+    Dataflows(long maxBytes, MeterRegistry meters) {
+        this.meters = meters;
+        this.slots = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .expireAfterAccess(IDLE_LIMIT)
+                .maximumWeight(maxBytes)
+                .<Object, Slot>weigher((_, slot) -> Ints.saturatedCast(SLOT_BYTES + slot.sizeBytes))
+                .build();
+    }
+
+    /** For a node that answers no panels. */
+    static Dataflows none() {
+        return new Dataflows(0, new SimpleMeterRegistry());
+    }
+
+    /** One run of a dataflow, which nobody else has meanwhile. */
+    final class Loan {
+        private final @Nullable Object key;
+        private final Slot slot;
+        private boolean isSound = true;
+
+        private Loan(@Nullable Object key, Slot slot, Dataflow.Host host) {
+            this.key = key;
+            this.slot = slot;
+            slot.dataflow.begin(host);
+        }
+
+        Page result(Relation query) {
+            isSound = false;
+            try {
+                Page page = slot.dataflow.result(query);
+                isSound = true;
+                return page;
+            } catch (MinitableException failure) {
+                isSound = !failure.is(SqlState.OUT_OF_MEMORY);
+                throw failure;
+            }
+        }
+
+        /** Call it once. */
+        void giveBack() {
+            if (key == null) {
+                return;
+            }
+            try {
+                slot.dataflow = isSound ? slot.dataflow : new Dataflow();
+                slot.dataflow.end();
+                slot.sizeBytes = slot.dataflow.sizeBytes();
+                slots.put(key, slot);
+            } finally {
+                slot.turn.release();
+            }
+        }
+    }
+
+    /** A dataflow that is not kept. */
+    Loan forOneRun(Dataflow.Host host) {
+        return new Loan(null, new Slot(), host);
+    }
+
+    /**
+     * The dataflow that is kept under a key, or one that is not kept if another run has that for too long.
+     *
+     * @param key includes the names of the reads, and the number and lineages of their pages
+     * @param keptRows how many rows those pages have that have a lineage
+     */
+    Loan borrow(Object key, long keptRows, Dataflow.Host host) {
+        Slot slot = slots.get(key, _ -> new Slot());
+        for (long nanos = keptRows * NANOS_A_ROW; nanos >= 0; nanos -= NANOS_BETWEEN_CHECKS) {
+            if (Uninterruptibles.tryAcquireUninterruptibly(
+                    slot.turn, Duration.ofNanos(Math.min(nanos, NANOS_BETWEEN_CHECKS)))) {
+                return new Loan(key, slot, host);
+            }
+            host.throwIfCancelled();
+        }
+        return forOneRun(host);
+    }
+
+    /** The reason is one of a few fixed words. */
+    void countFallback(String reason) {
+        Counter.builder("minitable.gateway.fallbacks")
+                .tag("reason", reason)
+                .description("Final steps of queries on samples that the vector engine left to DuckDB")
+                .register(meters)
+                .increment();
+    }
+}
