@@ -18,8 +18,11 @@ final class ProposalTurns {
     /** About so many of the latest requests decide whether the node hurries. */
     private static final int JUDGED_REQUESTS = 64;
 
-    /** With more than this in hand, turns of their own accord are large enough only once the node is saturated. */
+    /** Callers that have more than this in hand would saturate the node, which then needs the CPU that turns save. */
     private static final int MAX_HURRIED_WRITES = 64;
+
+    /** Callers that keep a schedule also write right after an answer, whenever they are behind it. */
+    private static final int AWAITED_FOR_EACH_OTHER = 3;
 
     private final Loop loop;
     private final long shortestNanos;
@@ -56,7 +59,7 @@ final class ProposalTurns {
 
     /** Overlapping writes are the sign that waiting for more of them pays. */
     void track(CompletableFuture<?> write, boolean isAwaited) {
-        awaitedLead = Math.clamp(awaitedLead + (isAwaited ? 1L : -1L), 0, JUDGED_REQUESTS);
+        awaitedLead = Math.clamp(awaitedLead + (isAwaited ? 1L : -AWAITED_FOR_EACH_OTHER), 0, JUDGED_REQUESTS);
         if (writesInHand++ > 0) {
             pace.markBusy();
         }

@@ -2,10 +2,9 @@ package io.minitable.tablet.state;
 
 import io.minitable.core.RowValue;
 import io.minitable.protocol.SchemaDescriptor;
-import io.minitable.protocol.TabletCommandOrBuilder;
+import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.WriteRequest;
-import java.util.List;
 
 /**
  * A bound on the cells of a tablet's rows. An upsert that sets so many leaves nothing of the old row, which therefore need not be read.
@@ -20,19 +19,22 @@ final class RowWidth {
 
     private RowWidth() {}
 
-    /** The bound during and after these requests. */
-    static int with(TabletRecord record, List<WriteRequest> writes) {
+    static int of(TabletRecord record) {
         SchemaDescriptor logged = record.getColumns().getSchema();
-        int cells = Math.max(record.getMostCells(), logged.getColumnsCount() - logged.getKeyColumnsCount());
-        for (WriteRequest write : writes) {
+        return Math.max(record.getMostCells(), logged.getColumnsCount() - logged.getKeyColumnsCount());
+    }
+
+    /** The bound during and after the entry. */
+    static int with(TabletRecord record, TabletCommand entry) {
+        if (!entry.getCountsCells()) {
+            return UNKNOWN;
+        }
+        int cells = of(record);
+        for (WriteRequest write : entry.getWritesList()) {
             for (int i = 0; i < write.getMutationsCount(); i++) {
                 cells = Math.max(cells, RowValue.cellCount(write.getMutations(i).getValue()));
             }
         }
         return cells;
-    }
-
-    static int with(TabletRecord record, TabletCommandOrBuilder entry) {
-        return entry.getCountsCells() ? with(record, entry.getWritesList()) : UNKNOWN;
     }
 }

@@ -534,13 +534,16 @@ public final class Tablet {
 
     /** What the entry's mutations would need of the stored rows, if it were applied next. */
     public RowsBefore rowsBefore(TabletCommandOrBuilder entry) {
-        return new RowsBefore(store, record, entry.getKnownRowsList(), RowWidth.with(record, entry));
+        return new RowsBefore(
+                store,
+                record,
+                entry.getKnownRowsList(),
+                entry.getCountsCells() ? RowWidth.of(record) : RowWidth.UNKNOWN);
     }
 
     /** The store's keys of the rows that a new request would read if it were applied next. */
     public List<byte[]> rowsToRead(WriteRequest write) {
-        List<WriteRequest> writes = List.of(write);
-        return new RowsBefore(store, record, List.of(), RowWidth.with(record, writes)).toRead(writes);
+        return new RowsBefore(store, record, List.of(), RowWidth.of(record)).toRead(List.of(write));
     }
 
     public FrozenTablet freeze() {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -75,6 +76,11 @@ public final class BufferedStore implements Store {
     /** A row as the store below has it. */
     byte @Nullable [] getPassedOn(byte[] key) {
         return store.get(Space.ROWS, key);
+    }
+
+    /** The same, if that reads no file. */
+    Optional<Found> getPassedOnFromMemory(byte[] key) {
+        return store.getFromMemory(Space.ROWS, key);
     }
 
     HeldRows held() {

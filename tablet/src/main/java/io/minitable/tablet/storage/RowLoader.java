@@ -9,13 +9,15 @@ import io.minitable.rpc.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings rows into memory on other threads, so that the loop can then get them from the store without waiting. Waking a
- * thread costs more than a read does, so a busy node hands over the reads of all its tablets together. For use on the loop.
+ * thread costs more than a read does, so the loop itself looks for a lone row in the store's cache, and a busy node
+ * hands over the other reads of all its tablets together. For use on the loop.
  */
 public final class RowLoader {
     private static final int THREADS = 16;
@@ -25,6 +27,12 @@ public final class RowLoader {
 
     private static final int MIN_ROWS_A_TASK = 4;
 
+    /** More rows at once are worth the wake-up of a thread, and would hold up the loop. */
+    private static final int MAX_ROWS_ON_LOOP = 2;
+
+    private static final int MAX_HIT_LEAD = 32;
+    private static final int ROWS_BETWEEN_TRIES = 32;
+
     private final Loop loop;
     private final BufferedStore store;
     private final HeldRows held;
@@ -33,6 +41,11 @@ public final class RowLoader {
     private final Pace pace;
     private List<HeldRows.Row> wanted = new ArrayList<>();
     private long lastWantedNanos;
+
+    /** By how many the latest looks into the store's cache that found their row outnumber the others. */
+    private int hitLead = MAX_HIT_LEAD;
+
+    private int untriedRows;
 
     /**
      * Rows that stay in memory, and up to date, until they are released, which must happen once.
@@ -63,7 +76,7 @@ public final class RowLoader {
         for (byte[] key : keys) {
             HeldRows.Row row = held.hold(key);
             if (row.isNew()) {
-                load(row);
+                load(row, keys.size() <= MAX_ROWS_ON_LOOP);
             }
             loads[rows.size()] = row.loaded;
             rows.add(row);
@@ -80,13 +93,14 @@ public final class RowLoader {
         return held.find(key) != null;
     }
 
-    private void load(HeldRows.Row row) {
+    private void load(HeldRows.Row row, boolean mayLookOnLoop) {
         if (store.awaitsFile(row.key)) {
             held.finishRead(row, null);
             Futures.complete(row.loaded);
             return;
         }
         PackedEdits.Edit buffered = store.findBuffered(Space.ROWS, row.key);
+        buffered = buffered == null && mayLookOnLoop ? findCached(row.key) : buffered;
         if (buffered != null) {
             held.finishRead(row, held.reserve(buffered.value()));
             Futures.complete(row.loaded);
@@ -101,6 +115,17 @@ public final class RowLoader {
             lastWantedNanos = now;
             pace.atNextTurn(this::handOver);
         }
+    }
+
+    /** A look that misses is work done twice, so a store that is far larger than its cache gets only an occasional one. */
+    private PackedEdits.@Nullable Edit findCached(byte[] key) {
+        if (hitLead == 0 && ++untriedRows < ROWS_BETWEEN_TRIES) {
+            return null;
+        }
+        untriedRows = 0;
+        Optional<Store.Found> found = store.getPassedOnFromMemory(key);
+        hitLead = Math.clamp(hitLead + (found.isPresent() ? 1L : -1L), 0, MAX_HIT_LEAD);
+        return found.map(row -> new PackedEdits.Edit(row.value())).orElse(null);
     }
 
     private void handOver() {

@@ -2,7 +2,9 @@ package io.minitable.tablet.storage;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An ordered store with atomic batches. One thread writes; any may read. Failures are thrown as
@@ -16,6 +18,15 @@ public interface Store extends StoreReader, AutoCloseable {
     RowFile newRowFile(Span span);
 
     StoreSnapshot snapshot();
+
+    /** What a get would give: null if there is no such entry. */
+    @SuppressWarnings("ArrayRecordComponent") // A copy, for the reader to keep.
+    record Found(byte @Nullable [] value) {}
+
+    /** A get that reads no file, and so waits for no disk. Empty if that is not enough to tell, or if anything fails. */
+    default Optional<Found> getFromMemory(Space space, byte[] key) {
+        return Optional.empty();
+    }
 
     /** Blocks until every batch written before the call would survive a crash. */
     void flush();

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -29,6 +30,8 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
@@ -47,6 +50,7 @@ public final class RocksStore implements Store {
     private final StoreOptions options;
     private final long diskId;
     private final WriteOptions withoutLog;
+    private final ReadOptions withoutFiles;
     private final AtomicLong rowFiles = new AtomicLong();
 
     private final LongSupplier freeBytes;
@@ -85,6 +89,7 @@ public final class RocksStore implements Store {
         database.run(_ -> database.fitCompactionsIn(freeBytes.getAsLong(), this.options));
         compactor = new Compactor(this, this.options, freeBytes);
         withoutLog = new WriteOptions().setDisableWAL(true);
+        withoutFiles = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
         pending = RocksLibrary.newProtectedBatch();
     }
 
@@ -134,6 +139,25 @@ public final class RocksStore implements Store {
     public byte @Nullable [] get(Space space, byte[] key) {
         RocksDatabase open = database;
         return open.unreadable().outlast(() -> open.call(rocks -> rocks.get(open.family(space), key)));
+    }
+
+    /** For a block that is not cached, RocksDB fails or gives an empty value, depending on the kind of block. */
+    @Override
+    public Optional<Found> getFromMemory(Space space, byte[] key) {
+        RocksDatabase open = database;
+        try {
+            return open.call(rocks -> {
+                try {
+                    byte[] value = rocks.get(open.family(space), withoutFiles, key);
+                    return value != null && value.length == 0 ? Optional.empty() : Optional.of(new Found(value));
+                } catch (RocksDBException _) {
+                    // The ordinary get that follows meets any real fault again, and reports it.
+                    return Optional.<Found>empty();
+                }
+            });
+        } catch (StoreException closed) {
+            return Optional.empty();
+        }
     }
 
     @Override
@@ -357,6 +381,7 @@ public final class RocksStore implements Store {
         database.close();
         pending.close();
         withoutLog.close();
+        withoutFiles.close();
     }
 
     private record RocksBatch(RocksDatabase database, WriteBatch batch) implements Batch {

@@ -1,0 +1,18 @@
+package io.minitable.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CallerTest {
+    @Test
+    void aWriteIsPromptOnlyIfItFollowsTheLastAnswerClosely() {
+        var caller = new Caller();
+        assertThat(caller.givesPromptly(1_000)).isFalse();
+        caller.noteAnswer(1_100);
+        assertThat(caller.givesPromptly(1_110)).isTrue();
+        assertThat(caller.givesPromptly(1_120)).as("before the answer").isFalse();
+        caller.noteAnswer(1_200);
+        assertThat(caller.givesPromptly(1_300)).as("after a pause").isFalse();
+    }
+}
