@@ -1,6 +1,7 @@
 """The measurements of bench/sql-writes, against one running server."""
 
 import argparse
+import contextlib
 import os
 import random
 import re
@@ -12,8 +13,10 @@ from pathlib import Path
 import psycopg
 
 KEYS = 1_000_000
+TABLETS = 100
 BATCH_ROWS = 1_000
 COPY_ROWS = 1_000_000
+IN_BLOCKS = "scattered, autocommit off"
 TEXT = "abcdefghij" * 28
 UPSERT = "INSERT INTO docs AS d (id, n, body) VALUES (%s, %s, 'new') ON CONFLICT (id) DO UPDATE SET n = "
 
@@ -71,7 +74,7 @@ class Server:
 
 
 def singles(server: Server) -> None:
-    server.create(24)
+    server.create(TABLETS)
     upsert = "INSERT INTO docs VALUES (:id, :id, :body) ON CONFLICT (id) DO UPDATE SET n = excluded.n, body = excluded.body"
     read = "SELECT n, body FROM docs WHERE id = :id"
     for name, statement, crowds in ("upsert", upsert, (64, 32, 1)), ("read by key", read, (16, 1)):
@@ -88,7 +91,8 @@ def batch_kind(server: Server, name: str, kind: str, rows: dict[int, int]) -> No
         written, end = 0, time.monotonic() + 2
         while time.monotonic() < end:
             batch = [(key, random.randrange(100_000, 10**6)) for key in random.sample(range(40_000, KEYS, 20), BATCH_ROWS)]
-            server.sql.cursor().executemany(statement.encode(), batch)
+            with server.sql.transaction() if name == IN_BLOCKS else contextlib.nullcontext():
+                server.sql.cursor().executemany(statement.encode(), batch)
             rows.update((key, outcome(rows[key], n) if key in rows else n) for key, n in batch)
             written += BATCH_ROWS
         return written
@@ -99,15 +103,12 @@ def batch_kind(server: Server, name: str, kind: str, rows: dict[int, int]) -> No
 
 
 def batches(server: Server) -> None:
-    shapes = [("one tablet", 1, False)]
-    if server.cluster:
-        shapes.append(("ten tablets", 10, False))
-        if any(setting[0] == "minitable.batch_order" for setting in server.sql.execute("SHOW ALL")):
-            shapes.append(("ten tablets, by key", 10, True))
-    for name, tablets, by_key in shapes:
+    """PostgreSQL has no tablets and one order, so its first three shapes are the same."""
+    shapes = [("one tablet", 1, "strict"), ("scattered", TABLETS, "strict"), ("scattered, by key", TABLETS, "by_key")]
+    for name, tablets, order in [*shapes, (IN_BLOCKS, TABLETS, "strict")]:
         server.create(tablets)
-        if by_key:
-            server.sql.execute("SET minitable.batch_order = by_key")
+        if server.cluster:
+            server.sql.execute(f"SET minitable.batch_order = {order}; SET minitable.transactions = buffered".encode())
         rows: dict[int, int] = {}
         for kind in BATCHES:
             batch_kind(server, name, kind, rows)
@@ -125,7 +126,7 @@ def copy(server: Server) -> None:
         return COPY_ROWS
 
     for name in "COPY, first", "COPY, again":
-        server.create(10)
+        server.create(TABLETS)
         if server.cluster:
             server.sql.execute("CALL minitable.create_sample('docs', '100%')")
         server.report(name, load)

@@ -2,7 +2,6 @@ package io.minitable.lab.writes;
 
 import io.minitable.workload.crawl.Crawl;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -23,16 +22,13 @@ interface Contender extends AutoCloseable {
 
     Session openSession() throws SQLException;
 
-    /** A connection to the source table. */
-    Connection connect() throws SQLException;
+    /** Of the rows in {@code docs}. */
+    Fingerprint fingerprint() throws SQLException;
 
-    /** Returns when a 1% sample is complete and follows the source. */
-    void createSample() throws SQLException;
-
-    void dropSample() throws SQLException;
-
-    /** May be false while the sample catches up. */
-    boolean sampleIsExact() throws SQLException;
+    /** What its storage servers have counted since they started, by name, of work that a time would show only through noise. */
+    default Map<String, Double> counts() {
+        return Map.of();
+    }
 
     /** The processes whose CPU time counts, with their descendants, by the name of their job. */
     Map<String, List<ProcessHandle>> servers();

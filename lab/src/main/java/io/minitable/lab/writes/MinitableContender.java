@@ -4,8 +4,10 @@ import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
 import io.minitable.core.Key;
+import io.minitable.node.RoleName;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;
+import io.minitable.replication.consensus.Session;
 import io.minitable.rpc.Futures;
 import io.minitable.workload.crawl.Crawl;
 import io.minitable.workload.run.Target;
@@ -20,10 +22,17 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** A local cluster of three tablet servers and two sample servers, written to through the Java client. */
-final class MinitableContender implements Contender {
-    private static final int TABLETS = 3;
+final class MinitableContender implements Sampler {
+    private static final int TABLETS = 100;
+
+    /** The JVM adds to its total of allocations only at a collection. */
+    private static final Map<String, Pattern> COUNTS = Map.of(
+            "bytes allocated", Pattern.compile("jvm_gc_memory_allocated_bytes_total|jvm_memory_used_bytes.*Eden"),
+            "syncs", Pattern.compile("minitable_replication_log_sync_seconds_count"));
 
     private final LocalCluster cluster;
     private final Target target;
@@ -73,7 +82,27 @@ final class MinitableContender implements Contender {
     }
 
     @Override
-    public Connection connect() throws SQLException {
+    public Fingerprint fingerprint() throws SQLException {
+        try (Connection connection = connect()) {
+            return Fingerprint.of(connection, "docs");
+        }
+    }
+
+    @Override
+    public Map<String, Double> counts() {
+        Map<String, Double> counts = new TreeMap<>();
+        cluster.nodes().stream()
+                .filter(node -> node.slot().role() == RoleName.TABLET)
+                .flatMap(node -> node.fetch("/metrics").orElseThrow().lines())
+                .forEach(line -> COUNTS.forEach((name, metric) -> {
+                    if (metric.matcher(line).lookingAt()) {
+                        counts.merge(name, Double.parseDouble(line.substring(line.lastIndexOf(' '))), Double::sum);
+                    }
+                }));
+        return counts;
+    }
+
+    private Connection connect() throws SQLException {
         Connection connection = target.connect(Duration.ofMinutes(10));
         Sql.execute(connection, "SET minitable.allow_large_scans = on");
         return connection;

@@ -1,5 +1,6 @@
 package io.minitable.lab.writes;
 
+import io.minitable.replication.consensus.Session;
 import io.minitable.workload.crawl.Crawl;
 import io.minitable.workload.servers.PostgresServer;
 import io.minitable.workload.servers.ReplicatedPostgres;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A primary that waits for either of two standbys, and a subscriber to 1% of its rows by a row filter. */
-final class PostgresContender implements Contender {
+final class PostgresContender implements Sampler {
     private static final String SAMPLED = "(hashtextextended(url, 0) & 1048575) < 10486";
 
     /** Room on each page keeps most updates out of the index. */
@@ -46,8 +47,10 @@ final class PostgresContender implements Contender {
     }
 
     @Override
-    public Connection connect() throws SQLException {
-        return primary.connect();
+    public Fingerprint fingerprint() throws SQLException {
+        try (Connection connection = primary.connect()) {
+            return Fingerprint.of(connection, "docs");
+        }
     }
 
     @Override

@@ -16,13 +16,13 @@ import org.apache.commons.math3.distribution.TDistribution;
 final class SampleCost {
     private static final Duration USUAL_PHASE = Duration.ofMillis(500);
 
-    private final Contender contender;
+    private final Sampler contender;
     private final Writers writers;
     private final int phaseMutations;
     private final Histogram usualNanos = new ConcurrentHistogram(3);
     private final Histogram backfillNanos = new ConcurrentHistogram(3);
 
-    SampleCost(Contender contender, Writers writers, int phaseMutations) {
+    SampleCost(Sampler contender, Writers writers, int phaseMutations) {
         this.contender = contender;
         this.writers = writers;
         this.phaseMutations = phaseMutations;
@@ -52,7 +52,7 @@ final class SampleCost {
 
     private double timeBatches() throws InterruptedException {
         long startNanos = System.nanoTime();
-        writers.write(phaseMutations, WriteTrial.BATCH);
+        writers.write(phaseMutations, WriteTrial.BATCH, _ -> {});
         return (System.nanoTime() - startNanos) / 1e9;
     }
 

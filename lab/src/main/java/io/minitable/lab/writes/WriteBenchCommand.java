@@ -9,12 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,8 +28,11 @@ import picocli.CommandLine.Option;
         name = "bench-writes",
         showDefaultValues = true,
         sortOptions = false,
-        description = "Measure the CPU cost of writes and the time of a backfill, beside PostgreSQL. Needs Linux.")
+        description =
+                "Measure the CPU cost of writes and the time of a backfill, beside PostgreSQL and Cassandra. Needs Linux.")
 public final class WriteBenchCommand implements Callable<Integer> {
+    private static final int SPARE_CONNECTIONS = 20;
+
     @Option(
             names = "--dir",
             required = true,
@@ -37,7 +43,7 @@ public final class WriteBenchCommand implements Callable<Integer> {
     @Option(
             names = "--postgres",
             paramLabel = "DIR",
-            description = "The bin folder of PostgreSQL 18. Without it, only Minitable runs.")
+            description = "The bin folder of PostgreSQL 18. Without it, PostgreSQL is left out.")
     private @Nullable Path postgres;
 
     @Option(
@@ -47,8 +53,15 @@ public final class WriteBenchCommand implements Callable<Integer> {
                     "Where PostgreSQL keeps all but its logs, such as /dev/shm. That halves the disk that it needs.")
     private @Nullable Path postgresTables;
 
-    @Option(names = "--only-postgres", description = "Leave Minitable out.")
-    private boolean onlyPostgres;
+    @Option(
+            names = "--cassandra",
+            paramLabel = "DIR",
+            description =
+                    "A folder with Cassandra 5's jars in lib, and a JDK 17 in jdk. Without it, Cassandra is left out.")
+    private @Nullable Path cassandra;
+
+    @Option(names = "--only-peers", description = "Leave Minitable out.")
+    private boolean onlyPeers;
 
     @Option(names = "--rows", description = "Loaded before anything is measured.")
     int rows = 5_000_000;
@@ -67,8 +80,20 @@ public final class WriteBenchCommand implements Callable<Integer> {
             description = "How often Minitable's sample is then dropped and made, to find what it costs the writes.")
     private int sampleCycles = 10;
 
-    @Option(names = "--sessions", description = "Clients, each of which waits for its answer.")
+    @Option(names = "--sessions", description = "Clients that write again as soon as they have their answer.")
     int sessions = 32;
+
+    @Option(names = "--clients", description = "Clients that write steadily.")
+    int clients = 150;
+
+    @Option(names = "--rate", description = "The mutations a second of those clients together.")
+    int rate = 10_000;
+
+    @Option(names = "--steady-seconds", description = "For how long they write in each round.")
+    int steadySeconds = 15;
+
+    @Option(names = "--warm-up-seconds", description = "For how long they write before the first round.")
+    int warmUpSeconds = 60;
 
     @Option(
             names = "--seed",
@@ -90,9 +115,12 @@ public final class WriteBenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
-        if (sessions < 1 || rounds < 1 || mutations < 2 || singles < 2 || rows / sessions < 1000) {
+        if (IntStream.of(sessions, rounds, mutations, singles, rate, steadySeconds)
+                        .anyMatch(count -> count < 1)
+                || clients < sessions
+                || rows / clients < 1000) {
             throw SqlState.CONFIGURATION_ERROR.error(
-                    "every count must be positive, with at least 1,000 rows for each session");
+                    "every count must be positive, with no more sessions than clients, and at least 1,000 rows for each client");
         }
         if (sampleCycles < 0 || sampleCycles == 1) {
             throw SqlState.CONFIGURATION_ERROR.error("--sample-cycles must be 0, or at least 2");
@@ -100,45 +128,62 @@ public final class WriteBenchCommand implements Callable<Integer> {
         System.out.println("seed " + seed);
         Path scratch = scratchIn(dir);
         Path tables = scratchIn(Objects.requireNonNullElse(postgresTables, dir));
-        WriteTrial.Result ours = onlyPostgres
-                ? null
-                : run(
-                        "Minitable",
-                        new MinitableContender(scratch.resolve("minitable"), basePort, settings),
-                        List.of(scratch),
-                        sampleCycles);
-        WriteTrial.Result theirs = postgres == null
-                ? null
-                : run(
-                        "PostgreSQL",
-                        new PostgresContender(
-                                postgres.toAbsolutePath(), tables, scratch, basePort, rows, postgresSettings),
-                        List.of(scratch, tables),
-                        0);
-        if (ours != null && theirs != null) {
-            System.out.printf("%n%-40s %10s %10s %7s%n", "", "Minitable", "PostgreSQL", "ratio");
-            compare(
-                    "mutations a CPU-second, batches of 100",
-                    ours,
-                    theirs,
-                    result -> result.batched().perCpuSecond());
-            compare(
-                    "mutations a CPU-second, one at a time",
-                    ours,
-                    theirs,
-                    result -> result.single().perCpuSecond());
-            compare(
-                    "mutations a second, batches of 100",
-                    ours,
-                    theirs,
-                    result -> result.batched().perSecond());
-            compare(
-                    "mutations a second, one at a time",
-                    ours,
-                    theirs,
-                    result -> result.single().perSecond());
-            compare("backfill of 1%, milliseconds", ours, theirs, result -> 1000 * result.medianBackfillSeconds());
+        Map<String, WriteTrial.Result> results = new LinkedHashMap<>();
+        if (!onlyPeers) {
+            run(
+                    "Minitable",
+                    new MinitableContender(scratch.resolve("minitable"), basePort, settings),
+                    List.of(scratch),
+                    sampleCycles,
+                    results);
         }
+        if (postgres != null) {
+            List<String> withRoom = Stream.concat(
+                            Stream.of("max_connections = " + (clients + SPARE_CONNECTIONS)), postgresSettings.stream())
+                    .toList();
+            run(
+                    "PostgreSQL",
+                    new PostgresContender(postgres.toAbsolutePath(), tables, scratch, basePort, rows, withRoom),
+                    List.of(scratch, tables),
+                    0,
+                    results);
+        }
+        if (cassandra != null) {
+            run(
+                    "Cassandra",
+                    new CassandraContender(cassandra.toAbsolutePath(), scratch, basePort),
+                    List.of(scratch),
+                    0,
+                    results);
+        }
+        System.out.printf("%n%-44s", "");
+        results.keySet().forEach(name -> System.out.printf(" %11s", name));
+        compare(
+                "steady mutations a CPU-second",
+                results,
+                result -> result.steady().perCpuSecond());
+        compare(
+                "steady p99 in the worst round, milliseconds",
+                results,
+                result -> result.steady().worstP99Millis());
+        compare(
+                "mutations a second, one at a time",
+                results,
+                result -> result.single().perSecond());
+        compare(
+                "mutations a CPU-second, one at a time",
+                results,
+                result -> result.single().perCpuSecond());
+        compare(
+                "mutations a second, batches of 100",
+                results,
+                result -> result.batched().perSecond());
+        compare(
+                "mutations a CPU-second, batches of 100",
+                results,
+                result -> result.batched().perCpuSecond());
+        compare("backfill of 1%, milliseconds", results, result -> 1000 * result.medianBackfillSeconds());
+        System.out.println();
         return 0;
     }
 
@@ -148,13 +193,11 @@ public final class WriteBenchCommand implements Callable<Integer> {
     }
 
     private static void compare(
-            String figure,
-            WriteTrial.Result ours,
-            WriteTrial.Result theirs,
-            ToDoubleFunction<WriteTrial.Result> value) {
-        double minitable = value.applyAsDouble(ours);
-        double peer = value.applyAsDouble(theirs);
-        System.out.printf("%-40s %,10.0f %,10.0f %7.2f%n", figure, minitable, peer, minitable / peer);
+            String figure, Map<String, WriteTrial.Result> results, ToDoubleFunction<WriteTrial.Result> value) {
+        System.out.printf("%n%-44s", figure);
+        results.values().stream()
+                .mapToDouble(value)
+                .forEach(number -> System.out.printf(" %11s", Double.isNaN(number) ? "" : "%,.0f".formatted(number)));
     }
 
     /** An interrupted benchmark must leave neither its servers nor their files, which may be in memory. */
@@ -177,17 +220,14 @@ public final class WriteBenchCommand implements Callable<Integer> {
         }
     }
 
-    private WriteTrial.Result run(String name, Contender contender, List<Path> folders, int cycles)
+    private void run(
+            String name, Contender contender, List<Path> folders, int cycles, Map<String, WriteTrial.Result> results)
             throws IOException, SQLException, InterruptedException {
         System.out.println(name);
         cleanUpAtExit(contender, folders);
         try (contender;
                 WriteTrial trial = new WriteTrial(contender, this)) {
-            WriteTrial.Result result = trial.run(cycles);
-            System.out.printf(
-                    "  in all: %,.0f a CPU-second in batches, %,.0f singly; backfill %.2f s%n",
-                    result.batched().perCpuSecond(), result.single().perCpuSecond(), result.medianBackfillSeconds());
-            return result;
+            results.put(name, trial.run(cycles));
         } finally {
             delete(folders);
         }
