@@ -1,7 +1,6 @@
 package io.minitable.sql.pattern;
 
 import com.google.common.collect.Range;
-import com.google.common.primitives.Chars;
 import io.minitable.sql.pattern.Regular.Anchor;
 import io.minitable.sql.pattern.Regular.Either;
 import io.minitable.sql.pattern.Regular.Group;
@@ -68,7 +67,7 @@ final class AutomatonBuilder {
             // Only the empty text can have its end before its start, as in $^.
             return new AutomatonBuilder(characters, pattern.size())
                     .overBytes()
-                    .filter(built -> built.accepts(ByteAutomaton.START) == pattern.canBeEmpty());
+                    .filter(built -> built.matches(new byte[0], 0, 0) == pattern.canBeEmpty());
         } catch (TooComplexToDeterminizeException tooMany) {
             return Optional.empty();
         }
@@ -117,9 +116,8 @@ final class AutomatonBuilder {
         if (rows.size() > MAX_STATES) {
             return Optional.empty();
         }
-        boolean[] accepts = new boolean[rows.size()];
-        accepting.stream().forEach(state -> accepts[state] = true);
-        return Optional.of(new ByteAutomaton(Chars.concat(rows.toArray(char[][]::new)), accepts));
+        return Optional.of(new ByteAutomaton(
+                rows, state -> accepting.get(state) ? ByteAutomaton.Finding.FOUND : ByteAutomaton.Finding.NOTHING));
     }
 
     /** Once there is a match, nothing undoes it. */

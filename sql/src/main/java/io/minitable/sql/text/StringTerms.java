@@ -2,10 +2,13 @@ package io.minitable.sql.text;
 
 import io.minitable.sql.function.TextFunctions;
 import io.minitable.sql.tree.Scalar.Call;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The plain functions of text. Positions and lengths count characters. */
 final class StringTerms {
+    static final Set<String> LENGTHS = Set.of("length", "char_length", "character_length");
+
     private StringTerms() {}
 
     static Term of(Terms terms, Call call) {
@@ -24,8 +27,8 @@ final class StringTerms {
         return switch (name) {
             case "lower" -> out -> changeCase(text, false, out);
             case "upper" -> out -> changeCase(text, true, out);
-            case "length", "char_length", "character_length" ->
-                out -> out.set(Utf8Bytes.characters(text.bytes, text.start, text.end));
+            case String _
+            when LENGTHS.contains(name) -> out -> out.set(Utf8Bytes.characters(text.bytes, text.start, text.end));
             case "octet_length" -> out -> out.set(text.length());
             case "ascii" -> out -> out.set(text.length() == 0 ? 0 : Utf8Bytes.codePointAt(text.bytes, text.start));
             case "starts_with" ->

@@ -143,6 +143,13 @@ public final class Terms {
         return cuts && call.arguments().stream().skip(1).allMatch(Constant.class::isInstance);
     }
 
+    /** The text whose characters an expression counts, if that is all it does. */
+    public static @Nullable Scalar measuredBy(Scalar expression) {
+        return expression instanceof Call call && StringTerms.LENGTHS.contains(call.name())
+                ? unrelabelled(call.arguments().getFirst())
+                : null;
+    }
+
     /** Without the casts between kinds of text, which change nothing. */
     public static Scalar unrelabelled(Scalar scalar) {
         return scalar instanceof Cast(Scalar value, SqlType type) && isText(type) && isText(value.type())

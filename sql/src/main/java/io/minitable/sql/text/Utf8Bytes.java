@@ -5,7 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Searches and counts in ranges of valid UTF-8, eight bytes at a time where it can. */
-final class Utf8Bytes {
+public final class Utf8Bytes {
     static final int MAX_CHARACTER_BYTES = 4;
     static final long ONES = 0x0101_0101_0101_0101L;
     static final long HIGH_BITS = ONES << 7;
@@ -63,7 +63,7 @@ final class Utf8Bytes {
         return at + more + 1;
     }
 
-    static int characters(byte[] text, int from, int to) {
+    public static int characters(byte[] text, int from, int to) {
         int continuing = 0;
         int at = from;
         for (; at <= to - Long.BYTES; at += Long.BYTES) {

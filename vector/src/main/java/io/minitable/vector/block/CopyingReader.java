@@ -10,9 +10,14 @@ abstract class CopyingReader implements BytesColumn.Reader {
 
     final byte[] withRoom(int bytes) {
         if (bytes + SPARE_BYTES > value.length) {
-            value = new byte[bytes + bytes / 2 + SPARE_BYTES];
+            value = withRoom(value, bytes);
         }
         return value;
+    }
+
+    /** The array, or a new one if it is too short. */
+    static byte[] withRoom(byte[] array, int bytes) {
+        return bytes + SPARE_BYTES <= array.length ? array : new byte[bytes + bytes / 2 + SPARE_BYTES];
     }
 
     @Override

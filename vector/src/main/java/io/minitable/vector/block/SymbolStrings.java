@@ -1,5 +1,6 @@
 package io.minitable.vector.block;
 
+import io.minitable.sql.text.Utf8Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A plain column's values as the codes of {@link Symbols}. One value can be read without the others, and searched without decoding it.
  *
  * <p>They are stored as the symbols; the size in bytes of a column of integers, and that column, which has each row's number of codes; where
- * the codes of each <i>run</i> of {@link #RUN_ROWS} rows start; and the codes. A NULL row has none.
+ * the codes of each <i>run</i> of {@link #RUN_ROWS} rows start; the codes; a column with each row's number of characters, and its size. A NULL
+ * row is empty.
  */
 public final class SymbolStrings implements PlainColumn.Stored {
     public static final int RUN_ROWS = 128;
@@ -71,8 +73,22 @@ public final class SymbolStrings implements PlainColumn.Stored {
 
     private static byte[] layOut(ByteValues values, Symbols symbols, long[] counts, ByteBuffer codes) {
         byte[] countColumn = IntegerColumn.encode(counts, null, counts.length);
+        long[] characters = new long[counts.length];
+        Arrays.setAll(
+                characters,
+                row -> counts[row] == 0
+                        ? 0
+                        : Utf8Bytes.characters(
+                                values.arrays[row], values.offsets[row], values.offsets[row] + values.lengths[row]));
+        byte[] characterColumn = IntegerColumn.encode(characters, null, counts.length);
         int runs = Math.ceilDiv(counts.length, RUN_ROWS);
-        int size = Symbols.STORED_BYTES + Integer.BYTES + countColumn.length + runs * Integer.BYTES + codes.remaining();
+        int size = Symbols.STORED_BYTES
+                + Integer.BYTES
+                + countColumn.length
+                + runs * Integer.BYTES
+                + codes.remaining()
+                + characterColumn.length
+                + Integer.BYTES;
         ByteBuffer out = ColumnLayout.begin(counts.length, values.nulls, PlainColumn.WIDTH_OF_SYMBOLS, 0, 0, size);
         symbols.writeTo(out);
         out.putInt(countColumn.length).put(countColumn);
@@ -81,7 +97,14 @@ public final class SymbolStrings implements PlainColumn.Stored {
                 out.putInt(start);
             }
         }
-        return ColumnLayout.arrayOf(out.put(codes));
+        return ColumnLayout.arrayOf(out.put(codes).put(characterColumn).putInt(characterColumn.length));
+    }
+
+    /** The length of each value, if they are UTF-8. It has 0 for NULL. */
+    public IntegerColumn characterCounts() {
+        int end = stored.size() - Integer.BYTES;
+        int size = stored.getInt(end);
+        return new IntegerColumn(ColumnLayout.of(stored.slice(end - size, size)));
     }
 
     /** A checked copy. */
@@ -98,7 +121,7 @@ public final class SymbolStrings implements PlainColumn.Stored {
 
         private int firstRow;
         private int rowCount;
-        private byte[] copy = {};
+        private byte[] copy = CopyingReader.withRoom(new byte[0], 0);
         private int copyStart;
         private int copyEnd;
 
@@ -128,7 +151,7 @@ public final class SymbolStrings implements PlainColumn.Stored {
             return firstRow + rowCount;
         }
 
-        /** Returns an array with the codes of some rows of the run. */
+        /** Returns an array with the codes of some rows of the run, and two spare words after them. */
         public byte[] load(int fromRow, int toRow) {
             int start = starts[fromRow - firstRow];
             int end = starts[toRow - firstRow];
@@ -139,7 +162,7 @@ public final class SymbolStrings implements PlainColumn.Stored {
                         && toRow - fromRow == 1;
                 int ahead = isClose ? Math.min(2 * (copyEnd - copyStart), READ_AHEAD_BYTES) : 0;
                 int length = Math.min(end - start + ahead, codes.size() - start);
-                copy = length <= copy.length ? copy : new byte[length + length / 2];
+                copy = CopyingReader.withRoom(copy, length);
                 copyEnd = 0;
                 codes.get(start, copy, 0, length);
                 copyStart = start;

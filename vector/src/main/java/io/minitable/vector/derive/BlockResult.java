@@ -1,5 +1,6 @@
 package io.minitable.vector.derive;
 
+import com.google.common.primitives.Longs;
 import io.minitable.core.MinitableException;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
@@ -10,7 +11,6 @@ import io.minitable.vector.block.Form;
 import io.minitable.vector.block.Memory;
 import io.minitable.vector.block.PlainColumn;
 import io.minitable.vector.scan.Computed;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,8 +88,10 @@ final class BlockResult implements DerivedCache.Entry {
             // Threads would queue for the shared dictionary at every row.
             var distinct = new Dictionary(Memory.HEAP);
             Outcomes outcomes = evaluator.evaluate(derivation, inputs, added, distinct, making::add);
-            long[] rows = old == null ? Bitmaps.none(rowCount) : old.rows.clone();
-            Arrays.stream(added).forEach(row -> Bitmaps.set(rows, row));
+            long[] rows = wanted.clone();
+            for (int word = 0; old != null && word < rows.length; word++) {
+                rows[word] |= old.rows[word];
+            }
             Map<Integer, MinitableException> failures = new HashMap<>(old == null ? Map.of() : old.failures);
             outcomes.failures.forEach((position, failure) -> failures.put(added[position], failure));
             BlockColumn column = isPlain(old, added.length, distinct)
@@ -122,7 +124,7 @@ final class BlockResult implements DerivedCache.Entry {
             }
         }
         for (int i = 0; i < added.length; i++) {
-            if (!outcomes.nulls.get(i)) {
+            if (!outcomes.isNull(i)) {
                 values.set(added[i], distinct.get((int) outcomes.words[i]));
             }
         }
@@ -131,16 +133,14 @@ final class BlockResult implements DerivedCache.Entry {
 
     private BlockColumn ofWords(@Nullable Known old, int[] added, Outcomes outcomes, Dictionary distinct) {
         long[] codes = derivation.strings.addAll(distinct);
-        long min = Long.MAX_VALUE;
-        long max = Long.MIN_VALUE;
         long[] words = outcomes.words;
-        for (int i = 0; i < words.length; i++) {
-            if (!outcomes.nulls.get(i)) {
-                words[i] = codes.length == 0 ? words[i] : codes[(int) words[i]];
-                min = Math.min(min, words[i]);
-                max = Math.max(max, words[i]);
-            }
+        int[] nullPositions = Bitmaps.rows(outcomes.nulls);
+        boolean hasValues = outcomes.fillNulls(nullPositions);
+        if (hasValues && codes.length > 0) {
+            translate(words, codes);
         }
+        long min = hasValues ? Longs.min(words) : Long.MAX_VALUE;
+        long max = hasValues ? Longs.max(words) : Long.MIN_VALUE;
         if (old != null) {
             min = Math.min(min, Gather.least(old.column));
             max = Math.max(max, Gather.greatest(old.column));
@@ -150,9 +150,17 @@ final class BlockResult implements DerivedCache.Entry {
             int[] kept = Bitmaps.rows(old.rows);
             Gather.copyWords(old.column, kept, kept, kept.length, column);
         }
-        outcomes.nulls.stream().forEach(i -> words[i] = column.nullAt(added[i]));
+        for (int position : nullPositions) {
+            words[position] = column.nullAt(added[position]);
+        }
         column.write(added, 0, added.length, words);
         return column.finish(derivation.strings);
+    }
+
+    private static void translate(long[] words, long[] codes) {
+        for (int i = 0; i < words.length; i++) {
+            words[i] = codes[(int) words[i]];
+        }
     }
 
     @Override

@@ -2,7 +2,9 @@ package io.minitable.vector.derive;
 
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.pattern.ByteAutomaton;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.text.PartFinders;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Dictionary;
@@ -33,6 +35,9 @@ final class Derivation implements DerivedCache.Entry {
     /** Whether it is computed {@link InPlace}, so that the engine sees only the rows that are declined there. */
     final boolean isInPlace;
 
+    /** Marks the part of its one input on which it depends, if that is known. */
+    final @Nullable ByteAutomaton partFinder;
+
     final Optional<Extracts> extracts;
 
     /** The function of those that it is. */
@@ -58,6 +63,8 @@ final class Derivation implements DerivedCache.Entry {
                 variables.stream().map(input -> Grain.of(expression, input)).toList();
         this.result = Carrier.of(expression.type());
         this.isInPlace = InPlace.computes(expression);
+        this.partFinder =
+                isInPlace ? PartFinders.of(Extracts.withoutCasts(expression)).orElse(null) : null;
         this.owner = owner == null ? this : owner;
         this.extracts = owner == null ? Extracts.of(expression, isInPlace) : Optional.empty();
         this.ofExtracts =
@@ -72,6 +79,7 @@ final class Derivation implements DerivedCache.Entry {
     public long sizeBytes() {
         return (long) BYTES_A_CHARACTER * sql.length()
                 + strings.sizeBytes()
+                + (partFinder == null ? 0 : partFinder.sizeBytes())
                 + (ofExtracts == null ? 0 : ofExtracts.sizeBytes());
     }
 }

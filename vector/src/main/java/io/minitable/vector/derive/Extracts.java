@@ -24,11 +24,7 @@ import java.util.Set;
 record Extracts(Scalar rest, Map<Variable, Scalar> parts) {
     /** Empty if nothing is gained, because a text is used whole too or the expression only casts one part. */
     static Optional<Extracts> of(Scalar expression, boolean isInPlace) {
-        Scalar bare = expression;
-        while (isInPlace && bare instanceof Cast cast) {
-            bare = cast.value();
-        }
-        if (isPart(bare, false)) {
+        if (isPart(isInPlace ? withoutCasts(expression) : expression, false)) {
             return Optional.empty();
         }
         BiMap<Scalar, Variable> found = HashBiMap.create();
@@ -39,6 +35,10 @@ record Extracts(Scalar rest, Map<Variable, Scalar> parts) {
                                 .anyMatch(part -> !Collections.disjoint(Trees.variables(part), stillUsed))
                 ? Optional.empty()
                 : Optional.of(new Extracts(rest, found.inverse()));
+    }
+
+    static Scalar withoutCasts(Scalar expression) {
+        return expression instanceof Cast cast ? withoutCasts(cast.value()) : expression;
     }
 
     /** A scalar is guarded if some rows may not reach it. */

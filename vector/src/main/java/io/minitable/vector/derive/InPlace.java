@@ -2,6 +2,7 @@ package io.minitable.vector.derive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.sql.pattern.ByteAutomaton;
 import io.minitable.sql.text.Declined;
 import io.minitable.sql.text.PatternTest;
 import io.minitable.sql.text.Term;
@@ -25,10 +26,16 @@ final class InPlace {
     /** A declined row costs about as much here as it then does in the engine, so past these and a quarter of all, the rest go there too. */
     private static final int FREE_DECLINES = 64;
 
+    private static final int MIN_SEARCHED_ROWS = 64;
+
     private final Derivation derivation;
     private final List<BlockColumn> columns;
     private final int[] rows;
+
+    /** The current row, and its place among those. */
     private int row;
+
+    private int position;
 
     /** The columns are the derivation's variables. */
     InPlace(Derivation derivation, List<BlockColumn> columns, int[] rows) {
@@ -53,76 +60,94 @@ final class InPlace {
         Term term = requireNonNull(Terms.compile(derivation.expression, this::leaf));
         boolean givesText = derivation.result.form() == Form.BYTES;
         var declined = new BitSet();
-        for (int i = 0, declines = 0; i < rows.length; i++) {
+        RepeatedParts parts = repeatedParts();
+        int declines = 0;
+        for (position = 0; position < rows.length && declines <= FREE_DECLINES + position / 4; position++) {
             checkpoint.run();
-            row = rows[i];
-            try {
-                if (!term.evaluate()) {
-                    outcomes.nulls.set(i);
-                } else if (givesText) {
-                    outcomes.setString(i, term.bytes, term.start, term.length());
-                } else {
-                    outcomes.words[i] = term.number;
-                }
-            } catch (Declined rare) {
-                if (++declines > FREE_DECLINES + i / 4) {
-                    declined.set(i, rows.length);
-                    break;
-                }
-                declined.set(i);
+            row = rows[position];
+            int earlier = parts == null ? RepeatedParts.NONE : parts.positionLike(row);
+            if (earlier != RepeatedParts.NONE) {
+                outcomes.copy(earlier, position);
+            } else if (!compute(term, givesText, outcomes)) {
+                declined.set(position);
+                declines++;
+            } else if (parts != null) {
+                parts.note(position);
             }
         }
+        declined.set(position, rows.length);
         return declined.stream().toArray();
     }
 
+    /** Returns false if the current row is declined. */
+    private boolean compute(Term term, boolean givesText, Outcomes outcomes) {
+        try {
+            if (!term.evaluate()) {
+                outcomes.setNull(position);
+            } else if (givesText) {
+                outcomes.setString(position, term.bytes, term.start, term.length());
+            } else {
+                outcomes.words[position] = term.number;
+            }
+            return true;
+        } catch (Declined rare) {
+            return false;
+        }
+    }
+
+    private @Nullable RepeatedParts repeatedParts() {
+        ByteAutomaton finder = derivation.partFinder;
+        SymbolStrings symbols = finder == null ? null : symbolsOf(derivation.variables.getFirst());
+        return finder == null || symbols == null
+                ? null
+                : new RepeatedParts(finder, symbols, columns.getFirst().nulls(), rows);
+    }
+
     private @Nullable Term leaf(Scalar part, Terms terms) {
-        PatternTest test = SymbolSearch.suits(rows) ? PatternTest.of(part) : null;
-        if (test != null
-                && isInput(test.text())
-                && columnOf(test.text()) instanceof PlainColumn plain
-                && plain.stored() instanceof SymbolStrings symbols) {
-            return new Search(test.matcher(), plain, symbols);
-        } else if (!isInput(part)) {
+        if (isInput(part)) {
+            BlockColumn column = columnOf(part);
+            return column instanceof BytesColumn texts
+                    ? new Texts(texts)
+                    : new Integers((IntegerColumn) column, column.nulls());
+        }
+        PatternTest test = PatternTest.of(part);
+        Scalar text = test != null ? test.text() : Terms.measuredBy(part);
+        SymbolStrings symbols = text == null ? null : symbolsOf(text);
+        if (text == null || symbols == null) {
             return ElementLists.term(part, terms);
         }
-        BlockColumn column = columnOf(part);
-        return column instanceof BytesColumn texts ? new Texts(texts) : new Integers((IntegerColumn) column);
+        var column = (BytesColumn) columnOf(text);
+        return test != null
+                ? new Search(test.matcher(), column, symbols)
+                : new Integers(symbols.characterCounts(), column.nulls());
     }
 
     private BlockColumn columnOf(Scalar variable) {
         return columns.get(derivation.variables.indexOf(variable));
     }
 
-    /** A column at the current row. It keeps a word of the NULLs, since reading a stored one means checking it. */
-    private abstract class Input extends Term {
-        private final Nulls nulls;
-        private int wordIndex = -1;
-        private long word;
-
-        Input(BlockColumn column) {
-            this.nulls = column.nulls();
-        }
-
-        final boolean isPresent() {
-            if (row >>> 6 != wordIndex) {
-                wordIndex = row >>> 6;
-                word = nulls.word(wordIndex);
-            }
-            return (word & (1L << row)) == 0;
-        }
+    /** Null unless it is a column of symbols, and enough rows are wanted to pay for working on those. */
+    private @Nullable SymbolStrings symbolsOf(Scalar text) {
+        return rows.length >= MIN_SEARCHED_ROWS
+                        && isInput(text)
+                        && columnOf(text) instanceof PlainColumn plain
+                        && plain.stored() instanceof SymbolStrings symbols
+                ? symbols
+                : null;
     }
 
-    private final class Texts extends Input {
+    private final class Texts extends Term {
+        private final RowNulls nulls;
         private final BytesColumn.Reader cells;
 
         Texts(BytesColumn column) {
-            super(column);
+            this.nulls = new RowNulls(column.nulls());
             this.cells = column.reader();
         }
 
         @Override
         public boolean evaluate() {
-            if (!isPresent()) {
+            if (nulls.has(row)) {
                 return false;
             }
             cells.seek(row);
@@ -131,41 +156,50 @@ final class InPlace {
     }
 
     /** A pattern's test of a column that is not decoded for it. */
-    private final class Search extends Input {
+    private final class Search extends Term {
         private final TextMatcher matcher;
         private final SymbolSearch search;
         private final Texts texts;
 
-        Search(TextMatcher matcher, PlainColumn column, SymbolStrings symbols) {
-            super(column);
+        Search(TextMatcher matcher, BytesColumn column, SymbolStrings symbols) {
             this.matcher = matcher;
-            this.search = new SymbolSearch(matcher.automaton(), symbols);
+            this.search = new SymbolSearch(matcher.automaton(), symbols, rows);
             this.texts = new Texts(column);
         }
 
         @Override
         public boolean evaluate() {
-            if (!isPresent()) {
+            if (texts.nulls.has(row)) {
                 return false;
             }
-            SymbolSearch.Verdict verdict = search.verdictOf(row);
-            return verdict == SymbolSearch.Verdict.UNKNOWN
+            int finding = search.search(row);
+            return finding == SymbolSearch.UNKNOWN
                     ? texts.evaluate() && set(matcher.matches(texts.bytes, texts.start, texts.end))
-                    : set(verdict == SymbolSearch.Verdict.MATCHES);
+                    : set(finding / SymbolSearch.FOUND);
         }
     }
 
-    private final class Integers extends Input {
+    /** It reads the next rows' numbers together. */
+    private final class Integers extends Term {
+        private final RowNulls nulls;
         private final IntegerColumn column;
+        private final long[] batch = new long[Math.min(rows.length, Words.BATCH)];
+        private int batchStart;
+        private int batchEnd;
 
-        Integers(IntegerColumn column) {
-            super(column);
+        Integers(IntegerColumn column, Nulls nulls) {
+            this.nulls = new RowNulls(nulls);
             this.column = column;
         }
 
         @Override
         public boolean evaluate() {
-            return isPresent() && set(column.get(row));
+            if (position >= batchEnd) {
+                batchStart = position;
+                batchEnd = Math.min(rows.length, position + batch.length);
+                column.gather(rows, batchStart, batchEnd - batchStart, batch);
+            }
+            return !nulls.has(row) && set(batch[position - batchStart]);
         }
     }
 }

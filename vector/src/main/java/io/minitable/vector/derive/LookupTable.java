@@ -281,7 +281,7 @@ final class LookupTable {
         long least = min;
         long greatest = max;
         for (int i = 0; i < outcomes.words.length; i++) {
-            if (!outcomes.nulls.get(i)) {
+            if (!outcomes.isNull(i)) {
                 words[entries.get(i)] = outcomes.words[i];
                 least = Math.min(least, outcomes.words[i]);
                 greatest = Math.max(greatest, outcomes.words[i]);
@@ -292,7 +292,7 @@ final class LookupTable {
         outcomes.failures.forEach((position, failure) -> failures.put(entries.get(position), failure));
         VarHandle.releaseFence();
         for (int i = 0; i < outcomes.words.length; i++) {
-            states[entries.get(i)] = !outcomes.nulls.get(i) ? VALUE : outcomes.failures.containsKey(i) ? FAILED : NULL;
+            states[entries.get(i)] = !outcomes.isNull(i) ? VALUE : outcomes.failures.containsKey(i) ? FAILED : NULL;
         }
     }
 

@@ -2,6 +2,7 @@ package io.minitable.vector.derive;
 
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.EngineVector;
+import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Form;
 import io.minitable.vector.scan.Unsupported;
@@ -20,14 +21,18 @@ final class Outcomes {
 
     final long[] words;
 
-    /** The failures are among them. */
-    final BitSet nulls = new BitSet();
+    /** A bitmap of positions. The failures are among them. */
+    final long[] nulls;
 
     final Map<Integer, MinitableException> failures = new HashMap<>();
 
     private final Carrier carrier;
     private final Dictionary strings;
-    private final RecentStrings recent;
+
+    /** Short strings that repeat, such as the values of a JSON field, need neither the dictionary's hash nor its lock. */
+    private final ShortKeys recentCodes;
+
+    private int lastCode = -1;
     private IntConsumer growthListener = _ -> {};
     private int untoldBytes;
 
@@ -36,7 +41,8 @@ final class Outcomes {
         this.words = new long[count];
         this.carrier = carrier;
         this.strings = strings;
-        this.recent = new RecentStrings(strings, carrier.form() == Form.BYTES ? count : 0);
+        this.nulls = Bitmaps.none(count);
+        this.recentCodes = new ShortKeys(carrier.form() == Form.BYTES ? count : 0);
     }
 
     /** The listener is told, now and then, of the bytes that {@link #setString} was given. */
@@ -45,7 +51,9 @@ final class Outcomes {
     }
 
     void setString(int position, byte[] source, int offset, int length) {
-        words[position] = recent.codeOf(source, offset, length);
+        words[position] = ShortKeys.takes(source, offset, length)
+                ? shortCode(source, offset, length)
+                : longCode(source, offset, length);
         untoldBytes += length;
         if (untoldBytes >= BYTES_TO_TELL) {
             growthListener.accept(untoldBytes);
@@ -53,11 +61,56 @@ final class Outcomes {
         }
     }
 
+    private int shortCode(byte[] source, int offset, int length) {
+        int code = recentCodes.find(source, offset, length, 0);
+        if (code == ShortKeys.NONE) {
+            code = strings.add(source, offset, length);
+            recentCodes.putLast(code);
+        }
+        return code;
+    }
+
+    /** Texts in order of key often have the same part as the one before. */
+    private int longCode(byte[] source, int offset, int length) {
+        if (lastCode < 0 || !strings.has(lastCode, source, offset, length)) {
+            lastCode = strings.add(source, offset, length);
+        }
+        return lastCode;
+    }
+
+    boolean isNull(int position) {
+        return Bitmaps.get(nulls, position);
+    }
+
+    void setNull(int position) {
+        Bitmaps.set(nulls, position);
+    }
+
+    /** Gives a position the value or the NULL of another. */
+    void copy(int from, int to) {
+        words[to] = words[from];
+        nulls[to >>> 6] |= ((nulls[from >>> 6] >>> from) & 1) << to;
+    }
+
+    /** Gives the NULLs the word of some value, so that a loop over the words needs no test. Returns false if there is no value. */
+    boolean fillNulls(int[] nullPositions) {
+        int present = 0;
+        while (present < nullPositions.length && nullPositions[present] == present) {
+            present++;
+        }
+        for (int i = 0; present < words.length && i < nullPositions.length; i++) {
+            words[nullPositions[i]] = words[present];
+        }
+        return present < words.length;
+    }
+
     /** Takes those of some positions from others, which have the same dictionary. */
     void setAll(int[] positions, Outcomes theirs) {
         for (int i = 0; i < positions.length; i++) {
             words[positions[i]] = theirs.words[i];
-            nulls.set(positions[i], theirs.nulls.get(i));
+            if (theirs.isNull(i)) {
+                setNull(positions[i]);
+            }
         }
         theirs.failures.forEach((i, failure) -> failures.put(positions[i], failure));
     }
@@ -67,14 +120,15 @@ final class Outcomes {
     }
 
     void fail(int position, MinitableException failure) {
-        nulls.set(position);
+        setNull(position);
         // Without its cause, since it may be cached.
         failures.put(position, new MinitableException(failure.state(), failure.getMessage(), failure.hint()));
     }
 
     /** Takes the engine's results for the inputs from position {@code from}. */
     void add(int from, int count, EngineVector results) {
-        BitSet.valueOf(results.getNulls().asReadOnlyByteBuffer()).stream().forEach(row -> nulls.set(from + row));
+        BitSet.valueOf(results.getNulls().asReadOnlyByteBuffer()).get(0, count).stream()
+                .forEach(row -> setNull(from + row));
         ByteBuffer values = results.getValues().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
         if (carrier.form() == Form.BYTES) {
             addStrings(from, count, values, results.getText().toByteArray());
@@ -88,7 +142,7 @@ final class Outcomes {
                 case 4 -> values.getInt();
                 default -> values.getLong();
             };
-            if (width == Carrier.WIDE_BYTES && values.getLong() != words[position] >> 63 && !nulls.get(position)) {
+            if (width == Carrier.WIDE_BYTES && values.getLong() != words[position] >> 63 && !isNull(position)) {
                 throw new Unsupported("a numeric of many digits");
             }
         }
@@ -98,7 +152,7 @@ final class Outcomes {
         int start = 0;
         for (int position = from; position < from + count; position++) {
             int end = ends.getInt();
-            if (!nulls.get(position)) {
+            if (!isNull(position)) {
                 words[position] = codeOf(text, start, end - start);
             }
             start = end;

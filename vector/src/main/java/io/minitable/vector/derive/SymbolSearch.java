@@ -3,148 +3,179 @@ package io.minitable.vector.derive;
 import io.minitable.sql.pattern.ByteAutomaton;
 import io.minitable.vector.block.SymbolStrings;
 import io.minitable.vector.block.Symbols;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * Runs a pattern's automaton on a column's {@link Symbols}, a code at a time, so that nothing is decoded. One thread uses it.
+ * Runs an automaton on a column's {@link Symbols}, a code at a time, so that nothing is decoded. One thread uses it.
  *
- * <p>Each step waits for the one before it. So it takes a run of rows at once, and walks four parts of that side by side.
+ * <p>Each step waits for the one before it. So if most rows are wanted it takes a run of them at once, and walks four parts of that side by
+ * side. A step is worked out when a row first needs it. Until then it leads to {@link #LOST}, and such a row is walked again by itself.
  *
- * <p>Its states are those of the automaton that it meets first, each with a twin that takes an escaped byte. All others become one
- * state, and a row that ends in that has no verdict. A state is held times 256, as the offset of its steps.
+ * <p>A state's high byte is its number, which says where its steps are, and its low byte is its finding. Each even state has an odd
+ * twin that takes an escaped byte.
  */
 final class SymbolSearch {
-    enum Verdict {
-        MATCHES,
-        FAILS,
-        UNKNOWN
-    }
+    /** The findings, in the order in which they follow each other within a row. */
+    static final int NOTHING = 0;
 
-    private static final int MAX_STATES = 64;
+    static final int BEGUN = 1;
+    static final int FOUND = 2;
+    static final int UNKNOWN = 3;
+
     private static final int CODES = 256;
-
-    /** Pairs of a state and its twin. The first pair is the start, and the second stands for all the states that have none. */
     private static final int PAIR = 2 * CODES;
-
-    private static final char LOST = PAIR;
+    private static final int MAX_PAIRS = 128;
+    private static final char NUMBER = 0xFF00;
+    private static final char LOST = PAIR | UNKNOWN;
     private static final int MAX_RUN_CODES = 128 << 10;
 
-    /** Fewer rows do not pay for the table of steps. */
-    private static final int MIN_ROWS = 512;
-
-    /** Rows that lie further apart are quicker to decode one by one. */
+    /** Rows that lie further apart are quicker to walk one by one. */
     private static final int MAX_GAP = 4;
 
     private final ByteAutomaton automaton;
+    private final Symbols symbols;
     private final SymbolStrings.Cursor cursor;
-    private final List<Integer> originals = new ArrayList<>(List.of(ByteAutomaton.START, -1));
-    private final char[] renumbered;
-    private final Verdict[] verdicts;
-    private final char[] steps = new char[MAX_STATES * PAIR];
+    private final boolean walksRuns;
 
-    /** Before a walk, 0 at each row's first code and all ones elsewhere. After it, the state that each code led to. */
+    /** For each pair of states, the automaton's. The first is the start, and the second is {@link #LOST}. */
+    private final int[] originals = new int[MAX_PAIRS];
+
+    private final char[] renumbered;
+    private int pairCount = 2;
+
+    /** Its length is a power of two. */
+    private char[] steps = new char[2 * PAIR];
+
+    /** For each code, the state that it led to. Before a run is walked, 0 at each row's first code and {@link #NUMBER} elsewhere. */
     private char[] states = {};
 
     private int firstWalked;
     private int endWalked;
 
-    SymbolSearch(ByteAutomaton automaton, SymbolStrings strings) {
+    /** The last row's codes lie from {@link #start} to {@link #end}. */
+    byte[] codes = {};
+
+    int start;
+    int end;
+
+    /** It will be asked about these rows, which rise. */
+    SymbolSearch(ByteAutomaton automaton, SymbolStrings strings, int[] rows) {
         this.automaton = automaton;
+        this.symbols = strings.symbols();
         this.cursor = strings.new Cursor();
+        this.walksRuns = rows.length > MAX_GAP && rows[rows.length - 1] - rows[0] < MAX_GAP * rows.length;
         this.renumbered = new char[automaton.stateCount()];
-        fillSteps(strings.symbols());
-        this.verdicts = originals.stream()
-                .map(state -> state < 0 ? Verdict.UNKNOWN : automaton.accepts(state) ? Verdict.MATCHES : Verdict.FAILS)
-                .toArray(Verdict[]::new);
+        Arrays.fill(steps, LOST);
     }
 
-    /** Whether it is the quicker way for some rising rows. */
-    static boolean suits(int[] rows) {
-        return rows.length >= MIN_ROWS && rows[rows.length - 1] - rows[0] < MAX_GAP * rows.length;
+    /** Walks a row, and returns the finding at its end. */
+    int search(int row) {
+        if ((row < firstWalked || row >= endWalked) && !load(row)) {
+            return walkAlone(row);
+        }
+        start = cursor.startOf(row);
+        end = cursor.startOf(row + 1);
+        return start == end || states[end - 1] == LOST ? walkAlone(row) : findingAfter(end - 1);
     }
 
-    /** Symbols are common and escapes rare, so the states that symbols reach are numbered first. */
-    private void fillSteps(Symbols symbols) {
-        Arrays.fill(steps, LOST, LOST + PAIR, LOST);
-        for (int filled = 0, twins = 0; twins < originals.size(); ) {
-            boolean isTwin = filled == originals.size();
-            int pair = isTwin ? twins++ : filled++;
-            int original = originals.get(pair);
-            for (int code = 0; original >= 0 && code < CODES; code++) {
-                if (isTwin) {
-                    steps[pair * PAIR + CODES + code] = numberOf(automaton.step(original, (byte) code));
-                } else {
-                    steps[pair * PAIR + code] = code == Symbols.ESCAPE
-                            ? (char) (pair * PAIR + CODES)
-                            : numberOf(after(original, symbols, code));
-                }
+    int findingAfter(int code) {
+        return states[code] & ~NUMBER;
+    }
+
+    /** The number of the state in which a code of the last row was met. */
+    int stateBefore(int code) {
+        return code == start ? 0 : states[code - 1] >>> Byte.SIZE;
+    }
+
+    /** Returns whether the row was walked with the rest of its run. */
+    private boolean load(int row) {
+        cursor.seekRun(row);
+        boolean takesRun = walksRuns && cursor.startOf(cursor.endRow()) - cursor.startOf(row) <= MAX_RUN_CODES;
+        int endRow = takesRun ? cursor.endRow() : row + 1;
+        codes = cursor.load(row, endRow);
+        states = codes.length <= states.length ? states : new char[codes.length];
+        firstWalked = row;
+        endWalked = takesRun ? endRow : row;
+        if (takesRun) {
+            walkRun(row, endRow);
+        }
+        return takesRun;
+    }
+
+    private int walkAlone(int row) {
+        start = cursor.startOf(row);
+        end = cursor.startOf(row + 1);
+        char state = stateOf(ByteAutomaton.START);
+        for (int at = start; at < end; at++) {
+            int step = (state & NUMBER) | (codes[at] & 0xFF);
+            state = steps[step] == LOST && state != LOST ? learn(step) : steps[step];
+            states[at] = state;
+        }
+        return state & ~NUMBER;
+    }
+
+    private char learn(int step) {
+        int original = originals[step / PAIR];
+        int code = step % CODES;
+        char target;
+        if (step % PAIR >= CODES) {
+            target = stateOf(automaton.step(original, (byte) code));
+        } else if (code == Symbols.ESCAPE) {
+            target = (char) (stateOf(original) + CODES);
+        } else {
+            for (int i = 0; i < symbols.length(code); i++) {
+                original = automaton.step(original, symbols.byteOf(code, i));
             }
+            target = stateOf(original);
         }
+        steps[step] = target;
+        return target;
     }
 
-    private int after(int from, Symbols symbols, int code) {
-        int state = from;
-        for (int i = 0; i < symbols.length(code); i++) {
-            state = automaton.step(state, symbols.byteOf(code, i));
-        }
-        return state;
-    }
-
-    private char numberOf(int original) {
+    /** It is {@link #LOST} if there is no room for another. */
+    private char stateOf(int original) {
         if (original != ByteAutomaton.START && renumbered[original] == 0) {
-            if (originals.size() == MAX_STATES) {
+            if (pairCount == MAX_PAIRS) {
                 return LOST;
+            } else if (pairCount * PAIR == steps.length) {
+                steps = Arrays.copyOf(steps, 2 * steps.length);
+                Arrays.fill(steps, steps.length / 2, steps.length, LOST);
             }
-            renumbered[original] = (char) (originals.size() * PAIR);
-            originals.add(original);
+            originals[pairCount] = original;
+            renumbered[original] = (char) (pairCount++ * PAIR);
         }
-        return renumbered[original];
+        int finding = switch (automaton.findingOf(original)) {
+            case NOTHING -> NOTHING;
+            case BEGUN -> BEGUN;
+            case FOUND -> FOUND;
+            case UNKNOWN -> UNKNOWN;
+        };
+        return (char) (renumbered[original] | finding);
     }
 
-    Verdict verdictOf(int row) {
-        if (row < firstWalked || row >= endWalked) {
-            cursor.seekRun(row);
-            endWalked = 0;
-            if (cursor.startOf(cursor.endRow()) - cursor.startOf(row) > MAX_RUN_CODES) {
-                return Verdict.UNKNOWN;
-            }
-            walkRows(row, cursor.endRow());
-        }
-        int end = cursor.startOf(row + 1);
-        return verdicts[end == cursor.startOf(row) ? 0 : states[end - 1] / PAIR];
-    }
-
-    private void walkRows(int from, int to) {
-        byte[] codes = cursor.load(from, to);
-        int end = cursor.startOf(to);
-        states = end < states.length ? states : new char[end + end / 2 + 1];
-        Arrays.fill(states, cursor.startOf(from), end, Character.MAX_VALUE);
+    private void walkRun(int from, int to) {
+        Arrays.fill(states, cursor.startOf(from), cursor.startOf(to), NUMBER);
         for (int row = from; row < to; row++) {
             states[cursor.startOf(row)] = 0;
         }
-        int quarter = (to - from) / 4;
-        int[] parts = {
-            cursor.startOf(from),
-            cursor.startOf(from + quarter),
-            cursor.startOf(from + 2 * quarter),
-            cursor.startOf(from + 3 * quarter),
-            end
-        };
-        int common = Math.min(
-                Math.min(parts[1] - parts[0], parts[2] - parts[1]), Math.min(parts[3] - parts[2], end - parts[3]));
-        walkFour(steps, codes, states, parts[0], parts[1], parts[2], parts[3], common);
-        for (int part = 0; part < 4; part++) {
-            walk(steps, codes, states, parts[part] + common, parts[part + 1]);
+        int[] parts = new int[5];
+        int common = Integer.MAX_VALUE;
+        for (int part = 0; part <= 4; part++) {
+            parts[part] = cursor.startOf(from + (to - from) * part / 4);
+            common = part == 0 ? common : Math.min(common, parts[part] - parts[part - 1]);
         }
-        firstWalked = from;
-        endWalked = to;
+        walkFour(steps, codes, states, parts, common);
+        for (int part = 0; part < 4; part++) {
+            walkOn(steps, codes, states, parts[part] + common, parts[part + 1]);
+        }
     }
 
-    private static void walkFour(
-            char[] steps, byte[] codes, char[] states, int first, int second, int third, int fourth, int count) {
+    private static void walkFour(char[] steps, byte[] codes, char[] states, int[] parts, int count) {
         int mask = steps.length - 1;
+        int first = parts[0];
+        int second = parts[1];
+        int third = parts[2];
+        int fourth = parts[3];
         char inFirst = 0;
         char inSecond = 0;
         char inThird = 0;
@@ -161,7 +192,7 @@ final class SymbolSearch {
         }
     }
 
-    private static void walk(char[] steps, byte[] codes, char[] states, int from, int to) {
+    private static void walkOn(char[] steps, byte[] codes, char[] states, int from, int to) {
         char state = from == 0 ? 0 : states[from - 1];
         for (int at = from; at < to; at++) {
             state = steps[(state & states[at]) | (codes[at] & 0xFF)];

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the functions that run in the server with DuckDB's. {@code -Dtext.seed=N} tries other texts and patterns. */
 class InPlaceTest {
@@ -99,6 +100,7 @@ class InPlaceTest {
             """;
 
     private static final int ROWS = 1500;
+    private static final int ROWS_FOR_SYMBOLS = 17_000;
 
     private static Twins twins;
     private final RandomTexts random = new RandomTexts(Long.getLong("text.seed", 1));
@@ -116,6 +118,9 @@ class InPlaceTest {
     private void fill(int count, Supplier<String> urls) {
         twins.reset(Twins.ROOMY);
         twins.put(random.rows(0, count, urls));
+        var column =
+                (PlainColumn) twins.shard.view().slices().getFirst().block().column(Pages.URL);
+        assertThat(column.stored() instanceof SymbolStrings).isEqualTo(count == ROWS_FOR_SYMBOLS);
     }
 
     /** Returns whether more values were computed in place than by the engine. */
@@ -149,9 +154,10 @@ class InPlaceTest {
         (OF_JSON + OF_JSONB).replace("DOC", "url::jsonb").lines().forEach(InPlaceTest::assertAgreeInPlace);
     }
 
-    @Test
-    void aColumnOfJsonb() {
-        fill(ROWS, () -> JsonbWriter.normalize(random.json(3)));
+    @ParameterizedTest
+    @ValueSource(ints = {ROWS, ROWS_FOR_SYMBOLS})
+    void aColumnOfJsonb(int rows) {
+        fill(rows, () -> JsonbWriter.normalize(random.json(3)));
         Scalar cast = Pages.expression("url::jsonb");
         (OF_JSON + OF_JSONB + "DOC::json ->> 'a'")
                 .replace("DOC", "url::jsonb")
@@ -252,13 +258,12 @@ class InPlaceTest {
 
     @Test
     void randomPatternsOnSymbols() {
-        fill(17_000, () -> random.text() + random.rareLetter());
-        var urls = (PlainColumn) twins.shard.view().slices().getFirst().block().column(Pages.URL);
-        assertThat(urls.stored()).isInstanceOf(SymbolStrings.class);
-
+        fill(ROWS_FOR_SYMBOLS, () -> random.text() + random.rareLetter());
         assertThat(compareRandom(50, this::patternTest)).isGreaterThan(45);
         // These have more states than a search keeps.
         Stream.of("url ~ '\\w\\W\\w$'", "url ~ 'a.{7}b'").forEach(InPlaceTest::assertAgreeInPlace);
+        Stream.of("length(url) || left(url, words)", "split_part(url, 'a', 1)", "split_part(url, ' ', 3)")
+                .forEach(InPlaceTest::assertAgreeInPlace);
         for (int gap : new int[] {2, 3, 200}) {
             twins.assertAgree(
                     "some rows", Pages.expression("url ILIKE '%a_" + "%".repeat(gap) + "'"), id -> id % gap == 1);
