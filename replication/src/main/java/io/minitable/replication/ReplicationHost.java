@@ -125,6 +125,9 @@ public interface ReplicationHost<R> {
     /** Whether it is so full that the replicas fall behind. */
     boolean hasNoRoom();
 
+    /** Tells the peers to hand this node no more leaders, since it is about to stop. */
+    void declineLeadership();
+
     /** Stops every replica at once, and completes when the log says that they stopped cleanly. */
     CompletableFuture<Void> shutDown();
 }

@@ -246,6 +246,7 @@ public final class TabletRole implements Role {
     public CompletableFuture<Void> shutDown() {
         return environment.loop().submit(() -> {
             stopping = true;
+            host.declineLeadership();
             return handOver(0)
                     .thenRun(stopReporting)
                     .thenCompose(_ -> host.shutDown())

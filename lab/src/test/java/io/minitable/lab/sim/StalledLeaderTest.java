@@ -54,6 +54,16 @@ class StalledLeaderTest {
     }
 
     @Test
+    void aServerWhoseDiskStallsHandsOverItsBusyTablets() {
+        scene.churn();
+        scene.runSeconds(1);
+        scene.leader(7).hangDisk(false);
+
+        assertThat(worstAgeMillis()).isLessThan(250);
+        scene.finish();
+    }
+
+    @Test
     void aPlannedStopCostsTheWatermarkOnlyAFewQuickTicks() {
         var _ = scene.leader(7).tabletServer().shutDown();
 

@@ -25,6 +25,8 @@ public final class Contacts {
     /** About how long a busy process takes to compile its code. */
     private static final int COLD_TICKS = 1_200;
 
+    private static final int NEWCOMER_TICKS = 400;
+
     final long selfId;
     final Ticker ticker;
     final RandomGenerator random;
@@ -195,6 +197,14 @@ public final class Contacts {
         return session != null && isLive(session);
     }
 
+    /** Whether the peer has only just started, and this node has not. */
+    public boolean isNewcomer(long peerId) {
+        Session session = sessions.get(peerId);
+        return session != null
+                && COLD_TICKS - session.coldTicks < NEWCOMER_TICKS
+                && ticker.since(startTick) > 2 * NEWCOMER_TICKS;
+    }
+
     /** The other voters that are heard from, with those last that have just started. Among equals they keep their order. */
     public List<NodeRef> warmestFirst(List<NodeRef> voters) {
         return voters.stream()
@@ -212,6 +222,6 @@ public final class Contacts {
     /** Whether the peer last said nothing that would keep it from serving as a leader. */
     boolean couldLead(long peerId) {
         Session session = sessions.get(peerId);
-        return session == null || !(session.noRoom || session.stuck);
+        return session == null || !(session.noRoom || session.stuck || suspects(peerId));
     }
 }

@@ -231,6 +231,9 @@ public final class Leader implements Role {
                     && (follower.session.ended || follower.leaderGeneration != contacts.generation());
             follower.due |= unaware || (!isSettled(follower) && ticker.since(follower.sentTick) >= HEARTBEAT_TICKS);
         }
+        if (successor != null && contacts.suspects(successor.node.getId())) {
+            successor = null;
+        }
         takeOverDue |= successor != null;
     }
 

@@ -85,6 +85,7 @@ public final class Host<R> implements ReplicationHost<R> {
     private long firstNewGroupId = Long.MAX_VALUE;
     private int incomingSnapshots;
 
+    private boolean declining;
     private boolean closed;
 
     private Host(Environment environment, String name, LogRecovery recovery, StateStore<R> store) {
@@ -96,7 +97,13 @@ public final class Host<R> implements ReplicationHost<R> {
                 recovery.shared(),
                 ticker,
                 contacts,
-                new Outbox(environment, methods.batch(), methods.pulse(), contacts, recovery.shared(), store::isStuck),
+                new Outbox(
+                        environment,
+                        methods.batch(),
+                        methods.pulse(),
+                        contacts,
+                        recovery.shared(),
+                        () -> declining || store.isStuck()),
                 new Retention(ticker),
                 Math.max(8, environment.settings().count("replication.max_pending_entries", 1024)));
         this.store = store;
@@ -368,6 +375,19 @@ public final class Host<R> implements ReplicationHost<R> {
     @Override
     public boolean hasNoRoom() {
         return surroundings.sharedLog().hasNoRoom();
+    }
+
+    @Override
+    public void declineLeadership() {
+        declining = true;
+        peers.members().forEach(surroundings.outbox()::greet);
+    }
+
+    /** Whether the write under way takes so long that the leaders here had better hand over. */
+    boolean hasStalledDisk() {
+        return stalls.isWatching()
+                ? surroundings.sharedLog().isUnusuallySlow()
+                : surroundings.sharedLog().isStalled();
     }
 
     @Override

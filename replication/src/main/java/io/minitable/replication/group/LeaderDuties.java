@@ -151,7 +151,7 @@ final class LeaderDuties<R> {
         List<NodeRef> voters = log.committedMembers().getVotersList();
         if (!applier.hasState() || host.store.isStuck() || shouldYieldForRoom()) {
             voters.forEach(this::transferTo);
-        } else if (surroundings.sharedLog().isStalled() && log.syncedIndex() < log.lastIndex()) {
+        } else if (host.hasStalledDisk() && log.syncedIndex() < log.lastIndex()) {
             voters.stream().filter(leader::hasSyncedAllQuickly).forEach(this::transferTo);
         } else if (reconfiguration != null) {
             reconfiguration.tick();

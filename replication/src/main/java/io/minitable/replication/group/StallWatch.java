@@ -61,6 +61,10 @@ final class StallWatch {
         checkAfter(tickNanos);
     }
 
+    boolean isWatching() {
+        return watching;
+    }
+
     void stop() {
         watching = false;
     }
@@ -74,11 +78,20 @@ final class StallWatch {
         if (last == null) {
             last = new Heard();
             heard.put(peerId, last);
-        } else if (nowNanos - last.atNanos < STALL_TICKS * tickNanos) {
-            int slot = second % REMEMBERED_SECONDS;
-            longestSilenceNanos[slot] = Math.max(longestSilenceNanos[slot], nowNanos - last.atNanos);
+        } else {
+            noteSilence(peerId, nowNanos - last.atNanos);
         }
         last.atNanos = nowNanos;
+    }
+
+    /** A restarted peer's silences say nothing of the machine, and would blunt the watch all through a rolling restart. */
+    private void noteSilence(long peerId, long nanos) {
+        int slot = second % REMEMBERED_SECONDS;
+        if (nanos > longestSilenceNanos[slot]
+                && nanos < STALL_TICKS * tickNanos
+                && !surroundings.contacts().isNewcomer(peerId)) {
+            longestSilenceNanos[slot] = nanos;
+        }
     }
 
     private void checkAfter(long nanos) {

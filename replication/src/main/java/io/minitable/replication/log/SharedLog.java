@@ -30,6 +30,12 @@ public final class SharedLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(SharedLog.class);
     private static final Duration STALL = Duration.ofMillis(700);
 
+    private static final Duration LEAST_STALL = Duration.ofMillis(100);
+    private static final int USUAL_SYNCS_IN_A_STALL = 10;
+
+    /** About so many of the latest syncs say how long one usually takes. */
+    private static final int REMEMBERED_SYNCS = 32;
+
     private static final Duration HANG = Duration.ofSeconds(5);
     private static final Duration ROOM_NOTICED = Duration.ofMillis(2500);
     static final long NO_GROUP = -1;
@@ -72,6 +78,7 @@ public final class SharedLog {
     private long writingSinceNanos;
     private long recentSyncNanos;
     private long recentSyncs;
+    private long usualSyncNanos = STALL.toNanos();
     private long slowUntilNanos;
 
     SharedLog(Environment environment, String name, LogLimits limits, Segments segments) {
@@ -220,6 +227,12 @@ public final class SharedLog {
     /** Whether one write has been under way for so long that the disk seems to hang. */
     public boolean isStalled() {
         return writingNanos() > STALL.toNanos();
+    }
+
+    /** As {@link #isStalled}, but sooner on a disk whose syncs are usually quick. */
+    public boolean isUnusuallySlow() {
+        return writingNanos()
+                > Math.clamp(USUAL_SYNCS_IN_A_STALL * usualSyncNanos, LEAST_STALL.toNanos(), STALL.toNanos());
     }
 
     /** Whether the write under way, or a recent one, takes so long that others should be patient. */
@@ -409,6 +422,7 @@ public final class SharedLog {
                     long nanos = environment.loop().nanoTime() - writingSinceNanos;
                     recentSyncNanos += nanos;
                     recentSyncs++;
+                    usualSyncNanos += (Math.min(nanos, STALL.toNanos()) - usualSyncNanos) / REMEMBERED_SYNCS;
                     syncTimer.record(nanos, TimeUnit.NANOSECONDS);
                     if (nanos > NOTABLY_SLOW.toNanos()) {
                         slowUntilNanos = environment.loop().nanoTime() + HANG.toNanos();
