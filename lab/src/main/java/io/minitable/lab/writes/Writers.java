@@ -42,11 +42,10 @@ final class Writers implements AutoCloseable {
     /** Gives each stream its first pages, and returns their number. */
     long load(int rows, LongConsumer latencyNanos) throws InterruptedException {
         int batchesEach = Math.ceilDiv(rows, WriteTrial.BATCH * streams.size());
-        inParallel(streams.size(), client -> {
-            for (int done = 0; done < batchesEach; done++) {
-                write(client, streams.get(client).next(WriteTrial.BATCH), latencyNanos);
-            }
-        });
+        inParallel(waitingClients, client -> {
+for (int stream = client; stream < streams.size(); stream += waitingClients) {
+for (int done = 0; done < batchesEach; done++) { write(client, streams.get(stream).next(WriteTrial.BATCH), latencyNanos); }
+} });
         return (long) batchesEach * WriteTrial.BATCH * streams.size();
     }
 
