@@ -43,9 +43,12 @@ final class Writers implements AutoCloseable {
     long load(int rows, LongConsumer latencyNanos) throws InterruptedException {
         int batchesEach = Math.ceilDiv(rows, WriteTrial.BATCH * streams.size());
         inParallel(waitingClients, client -> {
-for (int stream = client; stream < streams.size(); stream += waitingClients) {
-for (int done = 0; done < batchesEach; done++) { write(client, streams.get(stream).next(WriteTrial.BATCH), latencyNanos); }
-} });
+            for (int stream = client; stream < streams.size(); stream += waitingClients) {
+                for (int done = 0; done < batchesEach; done++) {
+                    write(client, streams.get(stream).next(WriteTrial.BATCH), latencyNanos);
+                }
+            }
+        });
         return (long) batchesEach * WriteTrial.BATCH * streams.size();
     }
 
