@@ -15,10 +15,14 @@ import java.util.function.LongSupplier;
 public enum Lane {
     /** Measured at under 30 ms, as most refreshes are. */
     LIGHT(1, 50, 16),
-    /** Nothing like it has been measured. Most such queries are short, so many may run and the CPU's shares sort them out. */
+    /** On a gateway: a new shape asks whether the shards keep it already. */
+LOOK_UP(2, 50, 4),
+/** From 2 ms. A burst of new panels must not fill the light lane, however cheap each is. */
+BRIEF_BUILD(2, 100, 4),
+/** Nothing like it has been measured. Most such queries are short, so many may run and the CPU's shares sort them out. */
     UNTRIED(1, 50, 24),
     /** From 30 ms. */
-    SHORT_BUILD(1, 100, 16),
+    SHORT_BUILD(2, 100, 8),
     SHORT_REPEAT(2, 300, 4),
     /** From 300 ms. */
     LONG_BUILD(2, 300, 4),
@@ -27,7 +31,8 @@ public enum Lane {
     HUGE_BUILD(4, 3_000, 2),
     HUGE_REPEAT(8, 10_000, 2);
 
-    private static final long SHORT_NANOS = Duration.ofMillis(30).toNanos();
+    private static final long BRIEF_NANOS = Duration.ofMillis(2).toNanos();
+private static final long SHORT_NANOS = Duration.ofMillis(30).toNanos();
     private static final long LONG_NANOS = 10 * SHORT_NANOS;
     private static final long HUGE_NANOS = 10 * LONG_NANOS;
 
@@ -48,7 +53,7 @@ public enum Lane {
     /** The lane for work that keeps threads busy for this long. */
     public static Lane of(long nanos, boolean isBuild) {
         if (nanos < SHORT_NANOS) {
-            return LIGHT;
+            return (isBuild && nanos >= BRIEF_NANOS) ? BRIEF_BUILD : LIGHT;
         } else if (nanos < LONG_NANOS) {
             return isBuild ? SHORT_BUILD : SHORT_REPEAT;
         } else if (nanos < HUGE_NANOS) {
@@ -58,7 +63,7 @@ public enum Lane {
     }
 
     public boolean isForBuilds() {
-        return this == UNTRIED || this == SHORT_BUILD || this == LONG_BUILD || this == HUGE_BUILD;
+        return this == UNTRIED || this == BRIEF_BUILD || this == SHORT_BUILD || this == LONG_BUILD || this == HUGE_BUILD;
     }
 
     /** Makes the queue of this lane. The timer is as for {@link Turns}. */

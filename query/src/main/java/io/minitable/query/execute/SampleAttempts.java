@@ -57,6 +57,7 @@ final class SampleAttempts implements AutoCloseable {
     private Turns.@Nullable Turn turn;
     private @Nullable SampleView view;
     private boolean isBuilder;
+private boolean isFirstOfFamily;
 
     private enum Purpose {
         /** Nothing is known of what the shards keep. */
@@ -105,6 +106,7 @@ final class SampleAttempts implements AutoCloseable {
         }
         turn = turnsIn(lane).request(context.requester());
         await(turn.begun());
+isFirstOfFamily = lane == Lane.UNTRIED && shape.beginFirstBuild();
         chosen = choice.afterWait(waited.minus(waitedBefore), chosen, unanswered);
         return choice.viewAt(chosen, new ShardWork(terms(), isSuspect));
     }
@@ -112,12 +114,12 @@ final class SampleAttempts implements AutoCloseable {
     private Lane chooseLane() {
         Lane build = shape.buildLane();
         if (purpose == Purpose.BUILD) {
-            return build == Lane.LIGHT ? Lane.UNTRIED : build;
+            return build;
         } else if (shape.isKnown()) {
             return shape.repeatLane();
         }
         // Another gateway may have had it built, which is worth a round trip to find out before it waits.
-        return turnsIn(build).waiting() > 0 && shape.repeatLane() == Lane.LIGHT ? Lane.LIGHT : build;
+        return turnsIn(build).waiting() > 0 && shape.repeatLane() == Lane.LIGHT ? Lane.LOOK_UP : build;
     }
 
     private Turns turnsIn(Lane chosen) {
@@ -125,7 +127,7 @@ final class SampleAttempts implements AutoCloseable {
     }
 
     private ShardWork.Terms terms() {
-        boolean mayBuild = lane != Lane.LIGHT && purpose != Purpose.REFRESH;
+        boolean mayBuild = lane != Lane.LIGHT && lane != Lane.LOOK_UP && purpose != Purpose.REFRESH;
         // A dear repeat cannot be refreshed afterwards, so it must not begin with most of the staleness limit gone.
         boolean isUrgent =
                 mayBuild && !lane.isForBuilds() && !context.settings().markStale();
@@ -236,7 +238,8 @@ final class SampleAttempts implements AutoCloseable {
             turn.close();
             turn = null;
         }
-        if (isBuilder) {
+        if (isFirstOfFamily) { isFirstOfFamily = false; shape.endFirstBuild(); }
+if (isBuilder) {
             isBuilder = false;
             admission.builds().end(shape);
         }

@@ -1,5 +1,7 @@
 package io.minitable.query.execute;
 
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import com.google.common.cache.CacheBuilder;
 import io.minitable.core.Rate;
 import io.minitable.engine.query.Lane;
@@ -26,8 +28,11 @@ final class ShapeCosts {
 
     private record Key(int hash, Rate rate) {}
 
-    /** What its shapes cost when they are built, and when they are not; and the gateway's own part of those. */
-    private record Family(MeasuredCost build, MeasuredCost repeat, MeasuredCost own) {}
+    /** What its shapes cost when they are built, and when they are not; and the gateway's own part of those.
+ *
+ * @param firstBuildSince on {@link System#nanoTime}, while the build that will give the first measure is running
+ */
+    private record Family(MeasuredCost build, MeasuredCost repeat, MeasuredCost own, AtomicReference<@Nullable Long> firstBuildSince) {}
 
     static final class Shape {
         private final Family family;
@@ -51,16 +56,27 @@ final class ShapeCosts {
             return Lane.of(repeatNanos(), false);
         }
 
-        Lane buildLane() {
-            return family.build.lane(true);
-        }
+        /** A crowd of one dear family must not all pass for untried until the first of them has ended. */
+Lane buildLane() {
+Lane measured = family.build.lane(true);
+Long since = family.firstBuildSince.get();
+if (measured == Lane.UNTRIED && since != null) {
+Lane atLeast = Lane.of(System.nanoTime() - since, true);
+return (atLeast == Lane.LONG_BUILD || atLeast == Lane.HUGE_BUILD) ? atLeast : measured;
+}
+return measured == Lane.LIGHT ? Lane.BRIEF_BUILD : measured;
+}
+
+/** Says whether the caller's build is the one that is watched. If so, it calls {@link #endFirstBuild}. */
+boolean beginFirstBuild() { return family.firstBuildSince.compareAndSet(null, System.nanoTime()); }
+
+void endFirstBuild() { family.firstBuildSince.set(null); }
 
         /** Whether this gateway's cores, rather than the shards', limit how many such queries should run in the lane. */
         boolean isMostlyOnGateway(Lane lane) {
             long totalNanos = lane.isForBuilds() ? family.build.nanos().orElse(0) : repeatNanos();
-            return lane != Lane.LIGHT
-                    && lane != Lane.UNTRIED
-                    && family.own.nanos().orElse(0) > totalNanos / 2;
+            long ownNanos = family.own.nanos().orElse(0);
+return Lane.of(totalNanos, false) != Lane.LIGHT && ownNanos > totalNanos / 2;
         }
 
         /** A first build is not held against the shape. Later ones are, since then the shards are failing to keep it. */
@@ -95,7 +111,7 @@ final class ShapeCosts {
         }
         Family family = families.computeIfAbsent(
                 new Key(shape.family(), rate),
-                _ -> new Family(new MeasuredCost(), new MeasuredCost(), new MeasuredCost()));
+                _ -> new Family(new MeasuredCost(), new MeasuredCost(), new MeasuredCost(), new AtomicReference<>()));
         return shapes.computeIfAbsent(key, _ -> new Shape(family));
     }
 }
