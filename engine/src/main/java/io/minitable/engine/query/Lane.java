@@ -16,10 +16,10 @@ public enum Lane {
     /** Measured at under 30 ms, as most refreshes are. */
     LIGHT(1, 50, 16),
     /** On a gateway: a new shape asks whether the shards keep it already. */
-LOOK_UP(2, 50, 4),
-/** From 2 ms. A burst of new panels must not fill the light lane, however cheap each is. */
-BRIEF_BUILD(2, 100, 4),
-/** Nothing like it has been measured. Most such queries are short, so many may run and the CPU's shares sort them out. */
+    LOOK_UP(2, 50, 4),
+    /** From 2 ms. A burst of new panels must not fill the light lane, however cheap each is. */
+    BRIEF_BUILD(2, 100, 4),
+    /** Nothing like it has been measured. Most such queries are short, so many may run and the CPU's shares sort them out. */
     UNTRIED(1, 50, 24),
     /** From 30 ms. */
     SHORT_BUILD(2, 100, 8),
@@ -32,7 +32,7 @@ BRIEF_BUILD(2, 100, 4),
     HUGE_REPEAT(8, 10_000, 2);
 
     private static final long BRIEF_NANOS = Duration.ofMillis(2).toNanos();
-private static final long SHORT_NANOS = Duration.ofMillis(30).toNanos();
+    private static final long SHORT_NANOS = Duration.ofMillis(30).toNanos();
     private static final long LONG_NANOS = 10 * SHORT_NANOS;
     private static final long HUGE_NANOS = 10 * LONG_NANOS;
 
@@ -63,7 +63,11 @@ private static final long SHORT_NANOS = Duration.ofMillis(30).toNanos();
     }
 
     public boolean isForBuilds() {
-        return this == UNTRIED || this == BRIEF_BUILD || this == SHORT_BUILD || this == LONG_BUILD || this == HUGE_BUILD;
+        return this == UNTRIED
+                || this == BRIEF_BUILD
+                || this == SHORT_BUILD
+                || this == LONG_BUILD
+                || this == HUGE_BUILD;
     }
 
     /** Makes the queue of this lane. The timer is as for {@link Turns}. */

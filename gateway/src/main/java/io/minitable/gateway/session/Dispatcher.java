@@ -10,6 +10,7 @@ import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.gateway.copy.CopyIn;
 import io.minitable.gateway.copy.CopyOut;
 import io.minitable.gateway.settings.HandOvers;
+import io.minitable.gateway.statement.EarlyBinding;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Queries;
@@ -24,6 +25,7 @@ import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.value.PgType;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +55,9 @@ final class Dispatcher {
     private final SessionCommands sessionCommands;
     private final CursorCommands cursorCommands;
 
+    /** Of the statement that was prepared last, until something is planned. */
+    private @Nullable EarlyBinding early;
+
     Dispatcher(
             Services services,
             SessionState session,
@@ -72,16 +77,25 @@ final class Dispatcher {
     Prepared prepare(Statement statement, List<PgType> declared, String shownText, int textLength) {
         requireUsable(statement);
         Cancellation cancellation = new Cancellation();
+        Clock clock = session.clock();
         Plan plan = activity.run(
                 cancellation,
                 session.settings().statementTimeout(),
-                () -> withCurrentCatalog(
-                        statement, cancellation, context -> plan(statement, Parameters.toDescribe(declared), context)));
+                () -> withCurrentCatalog(statement, cancellation, context -> {
+                    boolean isPlain =
+                            declared.isEmpty() && textLength <= KeptPlans.MAX_TEXT_LENGTH && !shownText.contains("$1");
+                    early = (isPlain && statement instanceof Query query)
+                            ? EarlyBinding.of(query, context.namespace(), clock).orElse(null)
+                            : null;
+                    return early == null
+                            ? plan(statement, Parameters.toDescribe(declared), context)
+                            : Queries.plan(early.bound(), context);
+                }));
         List<PgType> types = new ArrayList<>(plan.parameterTypes());
         types.addAll(declared.subList(Math.min(types.size(), declared.size()), declared.size()));
         // The client sends a name for a parameter such as $1::regclass, and the cast looks it up.
         types.replaceAll(type -> type.isObjectName() ? PgType.TEXT : type);
-        return new Prepared(statement, types, plan.columns(), shownText, textLength, session.clock());
+        return new Prepared(statement, types, plan.columns(), shownText, textLength, clock);
     }
 
     /** Shows this text to other sessions, from now until the next. */
@@ -147,6 +161,11 @@ final class Dispatcher {
     }
 
     Plan plan(Statement statement, Parameters parameters, StatementContext context) {
+        EarlyBinding binding = early;
+        early = null;
+        if (binding != null && binding.holdsFor(statement, context.namespace())) {
+            return Queries.plan(binding.bound(), context);
+        }
         return switch (statement) {
             case Query query -> Queries.plan(query, parameters, context);
             case Statement.Explain explain -> Queries.explain(explain, parameters, context);

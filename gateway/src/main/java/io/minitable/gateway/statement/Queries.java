@@ -22,7 +22,10 @@ public final class Queries {
         if (signalling.isPresent()) {
             return signalling.get();
         }
-        BoundQuery bound = Binder.bindQuery(query, context.namespace(), parameters);
+        return plan(Binder.bindQuery(query, context.namespace(), parameters), context);
+    }
+
+    public static Plan plan(BoundQuery bound, StatementContext context) {
         return new Plan(
                 bound.parameterTypes(),
                 ResultColumns.of(bound.relation(), context.services().cluster().catalog()),

@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import com.google.common.cache.CacheBuilder;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
@@ -34,7 +35,23 @@ record AgeUses(Map<Integer, Scalar> columns, Set<String> needed) {
     /** Nested queries could double an expression at each level. */
     private static final int MAX_SIZE = 1_000;
 
+    /** A kept plan comes back with the same tree, so these are found by its identity. */
+    private static final Map<Relation, AgeUses> KNOWN = CacheBuilder.newBuilder()
+            .weakKeys()
+            .maximumSize(20_000)
+            .<Relation, AgeUses>build()
+            .asMap();
+
     static AgeUses in(Relation query) {
+        AgeUses uses = KNOWN.get(query);
+        if (uses == null) {
+            uses = find(query);
+            KNOWN.put(query, uses);
+        }
+        return uses;
+    }
+
+    private static AgeUses find(Relation query) {
         var uses = new AgeUses(new LinkedHashMap<>(), new HashSet<>());
         Map<Variable, Scalar> made = uses.follow(query);
         for (int i = 0; i < query.columns().size(); i++) {

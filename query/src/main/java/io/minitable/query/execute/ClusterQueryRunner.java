@@ -36,10 +36,12 @@ import io.minitable.sql.tree.Table;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final TailFetcher tailFetcher;
     private final Admission admission;
     private final PlanCache planCache;
+    private final Set<Surveyor.ValueRead> surveyed = Surveyor.newMemory();
     private final Cache<AutomaticRate.Key, AutomaticRate.Choice> choices = AutomaticRate.newChoices();
     private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
@@ -87,6 +90,7 @@ public final class ClusterQueryRunner implements QueryRunner {
                         .bytes("gateway.plan_memory", Runtime.getRuntime().maxMemory() / 16),
                 meters);
         this.runMeters = QueryRun.Meters.in(meters);
+        PlanRehearsal.beginIfWorthIt(environment, cluster, watermarks);
     }
 
     /** The most that one row of a result may take. */
@@ -255,6 +259,7 @@ public final class ClusterQueryRunner implements QueryRunner {
             SampleView view = read.view();
             return engines.start(context.cancellation(), execution -> {
                 PreparedQuery informed = Surveyor.of(view.reading())
+                        .remembering(context.fixedWatermark().isEmpty() ? surveyed : new HashSet<>())
                         .inform(
                                 read.query(),
                                 read.tails().at(view.watermark()),

@@ -28,6 +28,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Relation.Values;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -149,7 +150,7 @@ record PreparedQuery(
         if (reused != null && reused.hasPlan() && !reused.kept().isJoined()) {
             return reused.plan().plan();
         }
-        return Plan.of(fill(withCommonTables(), "minitable_watermark", watermark), variables, this::originOf);
+        return Plan.of(at(watermark), variables, this::originOf);
     }
 
     /** A plan that does more beside the rows by computing some sides first, if there is one. */
@@ -157,11 +158,7 @@ record PreparedQuery(
         if (reused != null && reused.hasPlan()) {
             return reused.kept().isJoined() ? Optional.of(reused.plan()) : Optional.empty();
         }
-        return BroadcastJoins.plan(
-                fill(withCommonTables(), "minitable_watermark", watermark),
-                variables,
-                this::originOf,
-                origins.dimensions());
+        return BroadcastJoins.plan(at(watermark), variables, this::originOf, origins.dimensions());
     }
 
     /** The reads of either plan. */
@@ -208,17 +205,20 @@ record PreparedQuery(
 
     /** The plan's final query, given what is known of the answer's age once the rows have been read. */
     static Relation withAge(Relation finalQuery, @Nullable Freshness freshness) {
-        return fill(
-                fill(finalQuery, AgeUses.AGE, freshness == null ? null : freshness.ageMillis()),
-                AgeUses.STALE,
-                freshness == null ? null : freshness.isStale());
+        return fill(finalQuery, call -> switch (call.name()) {
+            case AgeUses.AGE -> new Constant(freshness == null ? null : freshness.ageMillis(), call.type());
+            case AgeUses.STALE -> new Constant(freshness == null ? null : freshness.isStale(), call.type());
+            default -> call;
+        });
     }
 
-    private static Relation fill(Relation query, String function, @Nullable Object value) {
-        return Trees.replaceAll(
-                query,
-                scalar -> scalar instanceof Call call && call.name().equals(function)
-                        ? new Constant(value, call.type())
-                        : scalar);
+    private Relation at(@Nullable Long watermark) {
+        return fill(
+                withCommonTables(),
+                call -> call.name().equals("minitable_watermark") ? new Constant(watermark, call.type()) : call);
+    }
+
+    private static Relation fill(Relation query, Function<Call, Scalar> values) {
+        return Trees.replaceIfAny(query, scalar -> scalar instanceof Call call ? values.apply(call) : scalar);
     }
 }

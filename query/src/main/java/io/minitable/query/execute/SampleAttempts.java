@@ -57,7 +57,7 @@ final class SampleAttempts implements AutoCloseable {
     private Turns.@Nullable Turn turn;
     private @Nullable SampleView view;
     private boolean isBuilder;
-private boolean isFirstOfFamily;
+    private boolean isFirstOfFamily;
 
     private enum Purpose {
         /** Nothing is known of what the shards keep. */
@@ -106,7 +106,7 @@ private boolean isFirstOfFamily;
         }
         turn = turnsIn(lane).request(context.requester());
         await(turn.begun());
-isFirstOfFamily = lane == Lane.UNTRIED && shape.beginFirstBuild();
+        isFirstOfFamily = lane == Lane.UNTRIED && shape.beginFirstBuild();
         chosen = choice.afterWait(waited.minus(waitedBefore), chosen, unanswered);
         return choice.viewAt(chosen, new ShardWork(terms(), isSuspect));
     }
@@ -238,8 +238,11 @@ isFirstOfFamily = lane == Lane.UNTRIED && shape.beginFirstBuild();
             turn.close();
             turn = null;
         }
-        if (isFirstOfFamily) { isFirstOfFamily = false; shape.endFirstBuild(); }
-if (isBuilder) {
+        if (isFirstOfFamily) {
+            isFirstOfFamily = false;
+            shape.endFirstBuild();
+        }
+        if (isBuilder) {
             isBuilder = false;
             admission.builds().end(shape);
         }

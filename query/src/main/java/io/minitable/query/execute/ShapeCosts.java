@@ -1,13 +1,13 @@
 package io.minitable.query.execute;
 
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import com.google.common.cache.CacheBuilder;
 import io.minitable.core.Rate;
 import io.minitable.engine.query.Lane;
 import io.minitable.engine.query.MeasuredCost;
 import io.minitable.query.fetch.ShardWork;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the recent {@linkplain QueryShape shapes} have cost, and their families. Only hashes are kept, since a collision does no more
@@ -29,10 +29,14 @@ final class ShapeCosts {
     private record Key(int hash, Rate rate) {}
 
     /** What its shapes cost when they are built, and when they are not; and the gateway's own part of those.
- *
- * @param firstBuildSince on {@link System#nanoTime}, while the build that will give the first measure is running
- */
-    private record Family(MeasuredCost build, MeasuredCost repeat, MeasuredCost own, AtomicReference<@Nullable Long> firstBuildSince) {}
+     *
+     * @param firstBuildSince on {@link System#nanoTime}, while the build that will give the first measure is running
+     */
+    private record Family(
+            MeasuredCost build,
+            MeasuredCost repeat,
+            MeasuredCost own,
+            AtomicReference<@Nullable Long> firstBuildSince) {}
 
     static final class Shape {
         private final Family family;
@@ -57,26 +61,30 @@ final class ShapeCosts {
         }
 
         /** A crowd of one dear family must not all pass for untried until the first of them has ended. */
-Lane buildLane() {
-Lane measured = family.build.lane(true);
-Long since = family.firstBuildSince.get();
-if (measured == Lane.UNTRIED && since != null) {
-Lane atLeast = Lane.of(System.nanoTime() - since, true);
-return (atLeast == Lane.LONG_BUILD || atLeast == Lane.HUGE_BUILD) ? atLeast : measured;
-}
-return measured == Lane.LIGHT ? Lane.BRIEF_BUILD : measured;
-}
+        Lane buildLane() {
+            Lane measured = family.build.lane(true);
+            Long since = family.firstBuildSince.get();
+            if (measured == Lane.UNTRIED && since != null) {
+                Lane atLeast = Lane.of(System.nanoTime() - since, true);
+                return (atLeast == Lane.LONG_BUILD || atLeast == Lane.HUGE_BUILD) ? atLeast : measured;
+            }
+            return measured == Lane.LIGHT ? Lane.BRIEF_BUILD : measured;
+        }
 
-/** Says whether the caller's build is the one that is watched. If so, it calls {@link #endFirstBuild}. */
-boolean beginFirstBuild() { return family.firstBuildSince.compareAndSet(null, System.nanoTime()); }
+        /** Says whether the caller's build is the one that is watched. If so, it calls {@link #endFirstBuild}. */
+        boolean beginFirstBuild() {
+            return family.firstBuildSince.compareAndSet(null, System.nanoTime());
+        }
 
-void endFirstBuild() { family.firstBuildSince.set(null); }
+        void endFirstBuild() {
+            family.firstBuildSince.set(null);
+        }
 
         /** Whether this gateway's cores, rather than the shards', limit how many such queries should run in the lane. */
         boolean isMostlyOnGateway(Lane lane) {
             long totalNanos = lane.isForBuilds() ? family.build.nanos().orElse(0) : repeatNanos();
             long ownNanos = family.own.nanos().orElse(0);
-return Lane.of(totalNanos, false) != Lane.LIGHT && ownNanos > totalNanos / 2;
+            return Lane.of(totalNanos, false) != Lane.LIGHT && ownNanos > totalNanos / 2;
         }
 
         /** A first build is not held against the shape. Later ones are, since then the shards are failing to keep it. */

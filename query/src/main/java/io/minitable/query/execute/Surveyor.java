@@ -2,7 +2,10 @@ package io.minitable.query.execute;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
@@ -15,6 +18,7 @@ import io.minitable.sql.estimate.KeySurvey.Verdict;
 import io.minitable.sql.estimate.LoneGroups;
 import io.minitable.sql.estimate.Survey;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
@@ -26,15 +30,18 @@ import io.minitable.sql.tree.Table;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
@@ -46,8 +53,9 @@ import org.jspecify.annotations.Nullable;
  * have beyond its ends. It also finds out whether the argument of a distinct count has few values, and whether the key of a group is unique.
  *
  * @param rates the sample of each table that is surveyed, given the most rows that it may have
+ * @param withManyValues the reads that have lately found too many values to limit a count, and so are not made again
  */
-record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
+record Surveyor(BiFunction<Table.Stored, Long, Rate> rates, Set<ValueRead> withManyValues) {
     /** More rows would find only outliers that hardly any interval must reach, and make the first survey slow. */
     private static final long MOST_ROWS = 2_000_000;
 
@@ -56,8 +64,40 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
 
     private static final long ROWS_FOR_VALUES = 50_000;
 
+    /** Most distinct counts are of many values, and their surveys would cost each of them a round trip. A finding of few is never kept. */
+    private static final Duration MANY_VALUES_LAST = Duration.ofSeconds(20);
+
+    private static final int MAX_KEPT_READS = 10_000;
+
+    record ValueRead(long tableId, @Nullable Rate rate, HashCode fragment) {
+        static ValueRead of(Read.Partial read) {
+            return new ValueRead(
+                    read.table().id(),
+                    read.rate(),
+                    Hashing.murmur3_128()
+                            .hashBytes(Fragments.encode(read.fragment()).toByteArray()));
+        }
+    }
+
+    Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
+        this(rates, new HashSet<>());
+    }
+
     static Surveyor of(WatermarkReading reading) {
         return new Surveyor((table, mostRows) -> rateIn(reading, table, mostRows));
+    }
+
+    /** A set for all of a gateway's queries of the present. */
+    static Set<ValueRead> newMemory() {
+        return Collections.newSetFromMap(CacheBuilder.newBuilder()
+                .maximumSize(MAX_KEPT_READS)
+                .expireAfterWrite(MANY_VALUES_LAST)
+                .<ValueRead, Boolean>build()
+                .asMap());
+    }
+
+    Surveyor remembering(Set<ValueRead> memory) {
+        return new Surveyor(rates, memory);
     }
 
     /** The largest ready sample, or a tenth, a hundredth or less of it if it is too large. */
@@ -113,7 +153,7 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
         });
         valueReads(query).forEach((survey, read) -> {
             try {
-                fewValuesIn(fetcher.apply(read))
+                fewValuesIn(read, fetcher)
                         .ifPresent(values -> findings.fewValues().put(survey, values));
             } catch (MinitableException failure) {
                 throwUnlessOfSurvey(failure);
@@ -154,8 +194,15 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
     }
 
     /** If a value was seen only once, the table may have many more, and one group all of those. */
-    private static OptionalLong fewValuesIn(Feed feed) {
-        Map<Object, Long> rows = rowsByValue(feed, FEW_VALUES);
+    private OptionalLong fewValuesIn(Read.Partial read, Function<Read.Partial, Feed> fetcher) {
+        ValueRead key = ValueRead.of(read);
+        if (withManyValues.contains(key)) {
+            return OptionalLong.empty();
+        }
+        Map<Object, Long> rows = rowsByValue(fetcher.apply(read), FEW_VALUES);
+        if (rows.size() > FEW_VALUES) {
+            withManyValues.add(key);
+        }
         return rows.isEmpty() || rows.size() > FEW_VALUES || rows.containsValue(1L)
                 ? OptionalLong.empty()
                 : OptionalLong.of(rows.size());

@@ -12,14 +12,8 @@ import java.util.List;
 
 /** The times of one query, which it puts in the places of the parameters in what was planned for its {@link QueryShape}. */
 record Times(List<Constant> values) {
-    /** A tree without a parameter comes back as the same object, so that what was compiled for it is found at once. */
     Relation putInto(Relation generic) {
-        boolean[] isChanged = {false};
-        Relation filled = Trees.replaceAll(generic, scalar -> {
-            isChanged[0] |= scalar instanceof Scalar.Parameter;
-            return valueOf(scalar);
-        });
-        return isChanged[0] ? filled : generic;
+        return Trees.replaceIfAny(generic, this::valueOf);
     }
 
     JoinedPlan putInto(JoinedPlan generic) {

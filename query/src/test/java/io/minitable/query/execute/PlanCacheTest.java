@@ -143,6 +143,11 @@ class PlanCacheTest {
     }
 
     @Test
+    void everyPanelOfTheRehearsalIsPlanned() {
+        assertThat(PlanRehearsal.run(1)).isEqualTo(7);
+    }
+
+    @Test
     void plansThatAreNotAskedForMakeRoom() {
         for (int i = 0; i < 1_000; i++) {
             assertThat(thirdRefresh("SELECT count(*) FROM docs WHERE bytes > " + i, "50%")

@@ -111,6 +111,18 @@ public final class Trees {
         return rewrite(relation, operator -> operator.map(input -> input, scalar -> replace(scalar, replacer)));
     }
 
+    /** The same, but if no part is replaced it gives back the very relation, so that what was cached for that is found at once. */
+    @SuppressWarnings("ReferenceEquality")
+    public static Relation replaceIfAny(Relation relation, UnaryOperator<Scalar> replacer) {
+        boolean[] isChanged = {false};
+        Relation replaced = replaceAll(relation, part -> {
+            Scalar replacement = replacer.apply(part);
+            isChanged[0] |= replacement != part;
+            return replacement;
+        });
+        return isChanged[0] ? replaced : relation;
+    }
+
     /** Whether any operator passes the test. */
     public static boolean contains(Relation relation, Predicate<Relation> test) {
         return test.test(relation)
