@@ -23,6 +23,7 @@ public final class Recipe {
     static final Scalar NULL = new Constant(null, SqlType.TEXT);
 
     private static final int LONG_DIGITS = 18;
+    private static final Set<String> COSTLY_WORDS = Set.of("sqrt", "ln", "log", "exp", "power");
 
     private Recipe() {}
 
@@ -57,6 +58,13 @@ public final class Recipe {
                 .filter(operand -> Numbers.isExact(operand.type()))
                 .toList();
         return parts.size() == 3 && parts.getLast().equals(word("/")) && operands.size() == 2 ? operands : List.of();
+    }
+
+    /** Whether its last step is a root, a power or a logarithm. */
+    public static boolean isCostly(Scalar recipe) {
+        return !partsOf(recipe).isEmpty()
+                && partsOf(recipe).getLast() instanceof Constant(String word, var _)
+                && COSTLY_WORDS.contains(word);
     }
 
     /** The number, if the recipe was made {@link #of} one. */

@@ -5,7 +5,6 @@ import io.minitable.sql.estimate.ValueKind.Bound;
 import io.minitable.sql.estimate.ValueKind.Estimate;
 import io.minitable.sql.estimate.ValueKind.Exact;
 import io.minitable.sql.estimate.ValueKind.Unknown;
-import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.Role;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
@@ -156,7 +155,7 @@ record CheckDecisions(ScalarReader reader) {
                 mustBeKnown(call.arguments().subList(1, call.arguments().size()));
             // The parts of a confidence bound decide nothing.
             case String _ when Scalars.isOfRewrite(call) -> List.of();
-            default -> Builtins.of(call).role() == Role.UNLISTED ? mustBeKnown(call.arguments()) : List.of();
+            default -> call.function().role() == Role.UNLISTED ? mustBeKnown(call.arguments()) : List.of();
         };
     }
 

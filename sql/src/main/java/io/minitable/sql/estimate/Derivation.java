@@ -2,7 +2,6 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.estimate.ValueKind.Estimate;
 import io.minitable.sql.estimate.ValueKind.Exact;
-import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.Monotonicity;
 import io.minitable.sql.function.Role;
 import io.minitable.sql.rewrite.Numbers;
@@ -77,7 +76,7 @@ record Derivation(Scalar formula, Map<Scalar, ValueKind> inputs) {
 
     private boolean keepsEstimate(int position) {
         return Logic.isCall(formula, "case")
-                || (formula instanceof Call call && Builtins.of(call).role() == Role.ARITHMETIC)
+                || (formula instanceof Call call && call.function().role() == Role.ARITHMETIC)
                 || monotonicityIn(formula, position) != Monotonicity.NONE;
     }
 
@@ -86,7 +85,7 @@ record Derivation(Scalar formula, Map<Scalar, ValueKind> inputs) {
         SqlType to = expression.type();
         // A time of day starts again at midnight.
         return switch (expression) {
-            case Call call when !to.is(PgType.TIME) -> Builtins.of(call).monotonicity(call.arguments(), position);
+            case Call call when !to.is(PgType.TIME) -> call.function().monotonicity(call.arguments(), position);
             case Cast(Scalar value, var _) when keepsOrder(value.type(), to) -> Monotonicity.INCREASING;
             default -> Monotonicity.NONE;
         };

@@ -2,7 +2,6 @@ package io.minitable.sql.estimate;
 
 import com.google.common.collect.Sets;
 import io.minitable.sql.compute.FieldBodies;
-import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
@@ -77,7 +76,7 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
 
     private static boolean isStrict(Scalar value) {
         return value instanceof Cast
-                || (value instanceof Call call && Builtins.of(call).isStrict());
+                || (value instanceof Call call && call.function().isStrict());
     }
 
     private static Optional<Scalar> varyingPart(Scalar value) {

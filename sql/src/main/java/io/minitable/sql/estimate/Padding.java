@@ -34,7 +34,7 @@ record Padding(ScalarReader reader) {
             case "is false" -> kind(false, isNull(first));
             case "or", "coalesce", "greatest", "least" -> oneOf(operands);
             case "case" -> oneOf(reachableResults(operands));
-            default -> kind(hasNull && Builtins.of(call).isStrict(), false);
+            default -> kind(hasNull && call.function().isStrict(), false);
         };
     }
 

@@ -59,11 +59,6 @@ public final class Builtins {
                 .map(first -> first.body() instanceof Folded folded ? folded.kind() : FunctionKind.SCALAR);
     }
 
-    /** The function of a bound call. */
-    public static Builtin of(Scalar.Call call) {
-        return call.function();
-    }
-
     /** Every overload that a query may call, in the order of their names. */
     public static List<Builtin> all() {
         return REGISTRY.all();

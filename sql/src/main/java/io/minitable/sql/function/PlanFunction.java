@@ -12,7 +12,6 @@ import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -103,16 +102,13 @@ public enum PlanFunction {
 
     private final String callName = "plan " + name().toLowerCase(Locale.ROOT).replace('_', ' ');
     private final Function<Invocation, String> sql;
-    private final @Nullable String template;
 
     PlanFunction(String template) {
-        this.sql = call -> call.fill(template);
-        this.template = template;
+        this(call -> call.fill(template));
     }
 
     PlanFunction(Function<Invocation, String> sql) {
         this.sql = sql;
-        this.template = null;
     }
 
     /** Fills a template in which # is the one argument, or each of its elements if it is an array. */
@@ -141,35 +137,6 @@ public enum PlanFunction {
 
     public Call call(SqlType type, List<Scalar> arguments) {
         return new Call(callName, arguments, type);
-    }
-
-    /** The call as its template, if it is of a function here. */
-    public static Optional<Scalar.Raw> asTemplate(Call call) {
-        if (call.function().needsGateway()) {
-            return Optional.of(new Scalar.Raw(
-                    Builtins.sql(new Invocation(
-                                    call.name(),
-                                    call.arguments(),
-                                    call.type(),
-                                    argument -> "{" + call.arguments().indexOf(argument) + "}"))
-                            .replace("invoke(lambda chosen: chosen, ", "("),
-                    call.arguments(),
-                    call.type()));
-        }
-        for (PlanFunction function : values()) {
-            if (function.is(call)) {
-                return Optional.of(new Scalar.Raw(function.templateOf(call), call.arguments(), call.type()));
-            }
-        }
-        return Optional.empty();
-    }
-
-    private String templateOf(Call call) {
-        List<Scalar> arguments = call.arguments();
-        return template != null
-                ? template
-                : sql.apply(new Invocation(
-                        callName, arguments, call.type(), argument -> "{" + arguments.indexOf(argument) + "}"));
     }
 
     /** The function that the expression calls, if it is one of these. */

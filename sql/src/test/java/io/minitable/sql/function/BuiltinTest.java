@@ -12,12 +12,12 @@ class BuiltinTest {
 
     @Test
     void theCallsOfOneOverloadHaveOneObject() {
-        Builtin plus = Builtins.of(call("+", X, X));
-        assertThat(Builtins.of(call("+", X, Scalars.integer(1)))).isSameAs(plus);
-        assertThat(Builtins.of(call("-", X, X))).isNotSameAs(plus);
+        Builtin plus = call("+", X, X).function();
+        assertThat(call("+", X, Scalars.integer(1)).function()).isSameAs(plus);
+        assertThat(call("-", X, X).function()).isNotSameAs(plus);
         assertThat(plus.isStrict()).isTrue();
         assertThat(plus.isVolatile()).isFalse();
-        assertThat(Builtins.of(call("random")).isVolatile()).isTrue();
+        assertThat(call("random").function().isVolatile()).isTrue();
         assertThat(Builtins.of(Scalars.aggregate("max", X)).role()).isEqualTo(Role.GREATEST);
     }
 
@@ -32,12 +32,12 @@ class BuiltinTest {
     @Test
     void nothingIsAssumedOfAnUnlistedFunction() {
         Call bits = call("&", X, X);
-        assertThat(Builtins.of(bits).role()).isEqualTo(Role.UNLISTED);
+        assertThat(bits.function().role()).isEqualTo(Role.UNLISTED);
         assertThat(inFirst(bits)).isEqualTo(Monotonicity.NONE);
     }
 
     private static Monotonicity inFirst(Call call) {
-        return Builtins.of(call).monotonicity(call.arguments(), 0);
+        return call.function().monotonicity(call.arguments(), 0);
     }
 
     private static Call call(String name, Scalar... arguments) {

@@ -8,9 +8,9 @@ import java.nio.ByteBuffer;
  * The cell of an interval: its length, as whole days and the microseconds left over, and then its months and days. So cells sort as
  * their intervals do, except that equal intervals such as a day and 24 hours have cells of their own, next to each other.
  */
-public final class IntervalCells {
+final class IntervalCells {
     /** Equal intervals have this many bytes in common. */
-    public static final int LENGTH_BYTES = Long.BYTES + Short.BYTES;
+    private static final int LENGTH_BYTES = Long.BYTES + Short.BYTES;
 
     /** Each half of the length has five bytes. The first eight bytes have so many bits of the second half. */
     private static final int LEADING_MICROS_BITS = 24;

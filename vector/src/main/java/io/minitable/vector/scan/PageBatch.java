@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a page that a {@link Projection} or a {@link RowFilter} is at, which all its expressions share. */
+/** The rows of a page that a {@link Projection}  is at, which all its expressions share. */
 final class PageBatch {
 
     /** Expressions over pages read {@link #inputs}, and never their selection's frame. */

@@ -64,25 +64,17 @@ public final class Projection {
 
     /** Whether it can be computed from its variables and subqueries alone. */
     public static boolean isComputable(Scalar expression) {
-        return lacking(expression) == null;
-    }
 
-    /** The first part that has no Java body, if there is one. */
-    public static @Nullable Scalar lacking(Scalar expression) {
         Scalar scalar = FinalFunction.expanded(expression);
         List<Scalar> operands = scalar.children();
         if (!(scalar instanceof Variable || scalar instanceof Subquery || Compiler.isLazy(scalar))) {
             JavaBody body = Bodies.of(scalar);
             if (body == null) {
-                return scalar;
+                return false;
             }
             operands = body.operandsOf(scalar);
         }
-        Scalar lacking = null;
-        for (int i = 0; lacking == null && i < operands.size(); i++) {
-            lacking = lacking(operands.get(i));
-        }
-        return lacking;
+        return operands.stream().allMatch(Projection::isComputable);
     }
 
     /** A column for each expression, with a row for each that the bitmap has. */

@@ -3,6 +3,7 @@ package io.minitable.vector.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.compute.BoxedArguments;
+import io.minitable.sql.digits.Recipe;
 import io.minitable.sql.function.Arguments;
 import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.tree.Scalar;
@@ -50,7 +51,7 @@ final class RowFunction implements Expression, Arguments {
 
     RowFunction(Scalar call, JavaBody body, Compiler compiler) {
         List<Scalar> scalars = body.operandsOf(call);
-        this.body = body;
+        this.body = Recipe.isCostly(call) ? new RememberedBody(body, compiler.newShare()) : body;
         this.held = compiler.newShare();
         this.isStrict = !(call instanceof Call called) || called.function().isStrict();
         this.type = call.type();

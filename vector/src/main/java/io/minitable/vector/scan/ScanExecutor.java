@@ -10,6 +10,7 @@ import io.minitable.protocol.Subscription;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Shape;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
 import java.nio.file.Path;
@@ -233,6 +234,13 @@ public final class ScanExecutor {
                 throw new Unsupported("volatile");
             }
             if (fragment.results().stream().anyMatch(result -> Domain.of(result) == Domain.UNSUPPORTED)) {
+                throw Domain.unsupported();
+            }
+            // A day and 24 hours are two groups here. The gateway makes them one, so neither may be dropped by itself.
+            if (fragment.aggregated()
+                    && (fragment.top() != null || !fragment.having().isEmpty())
+                    && fragment.outputs().stream()
+                            .anyMatch(key -> key.type().is(PgType.INTERVAL) && !TimeCompiler.isElapsed(key))) {
                 throw Domain.unsupported();
             }
         }

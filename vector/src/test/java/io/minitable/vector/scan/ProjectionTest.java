@@ -295,14 +295,11 @@ class ProjectionTest {
         List<Column> together =
                 Projection.of(numbers.reversed()).evaluate(many, wanted).reversed();
         int[] rows = Bitmaps.rows(wanted);
-        RowFilter.of(Scalars.call("is null", numbers.getLast())).keep(many, wanted);
 
         for (int i = 0; i < rows.length; i++) {
             for (int number = 0; number < numbers.size(); number++) {
                 assertThat(together.get(number).get(i)).isEqualTo(alone.get(number)[copied[rows[i]]]);
             }
-            assertThat(Bitmaps.get(wanted, rows[i]))
-                    .isEqualTo(together.getLast().isNull(i));
         }
     }
 

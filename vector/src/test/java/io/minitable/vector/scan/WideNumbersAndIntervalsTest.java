@@ -1,12 +1,16 @@
 package io.minitable.vector.scan;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.LoneTable;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.digits.ExactDigits;
+import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.plan.FirstRead;
+import io.minitable.sql.tree.SortKey;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -49,6 +53,7 @@ class WideNumbersAndIntervalsTest {
                 "SELECT id, huge FROM t ORDER BY flag, 2, 1 LIMIT 2000",
                 "SELECT small % 5, sum(price / small), sum(big / (whole * 1.0)), avg(wide / price) FROM t WHERE small <> 0 AND whole <> 0 AND price <> 0 GROUP BY 1",
                 "SELECT sum(huge / 7), sum(wide / 0.003), sum(price / small * 100), stddev(price / small), sum(sqrt(abs(price))) FROM t WHERE small <> 0",
+                "SELECT floor(log(2, small)), sum(ln(small::numeric)) FROM t WHERE small > 0 GROUP BY 1",
                 "SELECT count(*) FROM t WHERE small <> 0 AND price / small >= 0.025",
                 "SELECT flag, min(at - local), max(at - local), avg(at - local), max(age(at, local)), sum(small * interval '1 day 1 hour') FROM t GROUP BY 1",
                 "SELECT date_trunc('day', at - local), extract(hour FROM at - local), count(*) FROM t WHERE at - local < interval '3 days' GROUP BY 1, 2",
@@ -62,5 +67,19 @@ class WideNumbersAndIntervalsTest {
                 Parser.parseQuery(sql), new LoneTable(RandomTable.SCHEMA, Instant.EPOCH), Parameters.NONE);
         twin.check(
                 FirstRead.of(ExactDigits.of(query.relation(), query.variables()).relation(), query.variables()), false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT %s, count(*) FROM t GROUP BY 1", "SELECT %s, id FROM t"})
+    void equalIntervalsThatAreWrittenDifferentlyAreNotCutApart(String sql) {
+        Fragment all = RandomTable.fragmentOf(
+                sql.formatted("CASE WHEN flag THEN interval '1 day' ELSE interval '24 hours' END"));
+        List<SortKey> order = all.results().stream()
+                .limit(all.outputs().size())
+                .map(key -> new SortKey(key, false, false))
+                .toList();
+
+        assertThatThrownBy(() -> twin.actual(all.withTop(new Fragment.Top(List.of(), order, 1)), false))
+                .isInstanceOf(Unsupported.class);
     }
 }
