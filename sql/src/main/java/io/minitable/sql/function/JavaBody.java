@@ -5,7 +5,7 @@ import io.minitable.sql.tree.Scalar.Call;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Computes a call for one row, with the answer or the SQLSTATE that its DuckDB SQL has. It keeps no state. */
+/** Computes a call for one row, with the answer or the SQLSTATE that its DuckDB SQL has. One thread uses it. */
 @FunctionalInterface
 public interface JavaBody {
     /**

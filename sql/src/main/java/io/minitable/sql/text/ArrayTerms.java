@@ -2,9 +2,11 @@ package io.minitable.sql.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +63,7 @@ public final class ArrayTerms {
         return array;
     }
 
-    static boolean fill(List<?> elements, Applied array) {
+    static void fill(List<?> elements, Applied array) {
         array.clear();
         for (Object element : elements) {
             if (element == null) {
@@ -71,7 +73,17 @@ public final class ArrayTerms {
                 add(text, 0, text.length, array);
             }
         }
-        return true;
+    }
+
+    static List<@Nullable String> texts(Term array) {
+        List<@Nullable String> texts = new ArrayList<>();
+        for (int at = array.start; at < array.end; at = next(array, at)) {
+            texts.add(
+                    isNull(array, at)
+                            ? null
+                            : new String(array.bytes, textOf(at), next(array, at) - textOf(at), UTF_8));
+        }
+        return texts;
     }
 
     /** Null for any other function. */

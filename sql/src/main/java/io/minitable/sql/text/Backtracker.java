@@ -1,5 +1,6 @@
 package io.minitable.sql.text;
 
+import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.pattern.Regular;
 import io.minitable.sql.pattern.Regular.Anchor;
 import io.minitable.sql.pattern.Regular.Either;

@@ -3,6 +3,7 @@ package io.minitable.sql.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.math.LongMath;
+import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.math.RoundingMode;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import io.minitable.core.json.Json;
+import io.minitable.sql.function.JavaBody.Declined;
 import java.util.Arrays;
 import java.util.stream.Stream;
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.minitable.core.MinitableException;
 import io.minitable.core.json.Json;
 import io.minitable.core.json.JsonbWriter;
+import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.function.TextFunctions;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;

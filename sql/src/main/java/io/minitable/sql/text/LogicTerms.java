@@ -1,5 +1,6 @@
 package io.minitable.sql.text;
 
+import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;

@@ -3,6 +3,7 @@ package io.minitable.sql.text;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.function.Regex;
 import io.minitable.sql.function.TextFunctions;
 import io.minitable.sql.pattern.Regular;

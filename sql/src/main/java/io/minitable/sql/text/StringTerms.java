@@ -1,5 +1,6 @@
 package io.minitable.sql.text;
 
+import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.function.TextFunctions;
 import io.minitable.sql.tree.Scalar.Call;
 import java.util.Set;

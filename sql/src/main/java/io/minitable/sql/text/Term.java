@@ -2,6 +2,7 @@ package io.minitable.sql.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.minitable.sql.function.JavaBody.Declined;
 import java.util.Arrays;
 
 /**

@@ -2,6 +2,7 @@ package io.minitable.sql.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -118,7 +119,7 @@ public final class Terms {
     }
 
     /** Whether values of the type are equal and ordered as their bytes are. */
-    public static boolean isText(SqlType type) {
+    static boolean isText(SqlType type) {
         return type.is(PgType.TEXT) || type.is(PgType.VARCHAR);
     }
 

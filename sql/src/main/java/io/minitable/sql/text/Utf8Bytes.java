@@ -1,5 +1,6 @@
 package io.minitable.sql.text;
 
+import io.minitable.sql.function.JavaBody.Declined;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

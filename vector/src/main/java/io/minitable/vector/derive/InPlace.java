@@ -2,8 +2,8 @@ package io.minitable.vector.derive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.pattern.ByteAutomaton;
-import io.minitable.sql.text.Declined;
 import io.minitable.sql.text.PatternTest;
 import io.minitable.sql.text.Term;
 import io.minitable.sql.text.Terms;

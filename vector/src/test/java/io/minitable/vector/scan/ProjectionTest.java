@@ -233,6 +233,24 @@ class ProjectionTest {
                 .map(call -> DynamicTest.dynamicTest(call.toString(), () -> check(call, table)));
     }
 
+    @TestFactory
+    Stream<DynamicTest> patternsAndJsonAgreeWithTheirSql() {
+        var text = new Variable(0, "v", SqlType.TEXT);
+        Table table = new Table(
+                List.of(text),
+                Stream.of("{\"a\": {\"b\": 1e2}}", "[\"a\"]", "\"" + "Éa".repeat(2000) + "\"", "{}", null)
+                        .map(value -> List.<Scalar>of(new Constant(value, SqlType.TEXT)))
+                        .toList());
+        Scalar json = new Cast(text, SqlType.of(PgType.JSONB));
+        return Stream.of(
+                        Scalars.call("~~*", text, Constant.text("%é_%")),
+                        Scalars.call("regexp_match", text, Constant.text("(x)?(a.)")),
+                        Scalars.call("->>", Scalars.call("->", json, Constant.text("a")), Constant.text("b")),
+                        Scalars.call("?", json, Constant.text("a")))
+                .map(call -> DynamicTest.dynamicTest(
+                        call.toString(), () -> assertThat(check(call, table)).noneMatch(Exception.class::isInstance)));
+    }
+
     @Test
     void aTextThatDoublesAtEachLevelIsLeftToDuckDb() {
         Table table = new Table(List.of(new Variable(0, "v", SqlType.TEXT)), List.of(List.of(Constant.text("a"))));

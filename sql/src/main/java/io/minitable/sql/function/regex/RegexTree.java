@@ -1,5 +1,6 @@
 package io.minitable.sql.function.regex;
 
+import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.function.regex.RegexShape.Greed;
 import io.minitable.sql.function.regex.RegexShape.Piece;
 import io.minitable.sql.pattern.Regular;
@@ -9,7 +10,6 @@ import io.minitable.sql.pattern.Regular.Group;
 import io.minitable.sql.pattern.Regular.OneOf;
 import io.minitable.sql.pattern.Regular.Repeat;
 import io.minitable.sql.pattern.Regular.Sequence;
-import io.minitable.sql.text.Declined;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
