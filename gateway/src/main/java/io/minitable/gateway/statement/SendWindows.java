@@ -24,8 +24,11 @@ public final class SendWindows {
     private static final long LEAST_WINDOW_BYTES = 32 << 20;
     private static final long HALF_LIFE_NANOS = Duration.ofSeconds(3).toNanos();
 
-    /** A statement that gets no answer for this long may be waiting for a tablet that is down. It leaves its room to others. */
-    private static final long STUCK_NANOS = Duration.ofSeconds(15).toNanos();
+    /**
+     * A statement is probably waiting for a tablet that is down if the table has answered nothing for this long, or has answered rows that were
+     * sent this much later. It then leaves its room to others. A table that is merely slow answers all the time, and about in order.
+     */
+    private static final long STUCK_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final Duration WAIT_LIMIT = Duration.ofSeconds(90);
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -40,9 +43,20 @@ public final class SendWindows {
         private final Set<Place> sending = new HashSet<>();
         private double writtenBytes;
         private long decayedNanos;
+        private long answeredNanos;
+
+        /** When the latest of the rows that have been answered were sent. */
+        private long reachedNanos;
 
         Window(long nowNanos) {
             this.decayedNanos = nowNanos;
+            this.answeredNanos = nowNanos;
+            this.reachedNanos = nowNanos;
+        }
+
+        boolean isStuck(Place place, long nowNanos) {
+            return reachedNanos - place.heardNanos >= STUCK_NANOS
+                    || Math.min(nowNanos - answeredNanos, nowNanos - place.heardNanos) >= STUCK_NANOS;
         }
     }
 
@@ -63,7 +77,7 @@ public final class SendWindows {
         window.writtenBytes *= Math.pow(0.5, (double) (now - window.decayedNanos) / HALF_LIFE_NANOS);
         window.decayedNanos = now;
         long heldBytes = window.sending.stream()
-                .filter(place -> now - place.heardNanos < STUCK_NANOS)
+                .filter(place -> !window.isStuck(place, now))
                 .mapToLong(place -> place.bytes)
                 .sum();
         while (!window.waiting.isEmpty() && heldBytes < Math.max(LEAST_WINDOW_BYTES, (long) window.writtenBytes)) {
@@ -109,7 +123,9 @@ public final class SendWindows {
         /** Notes that the tablets have answered for so many bytes. */
         public void wrote(long moreBytes) {
             synchronized (SendWindows.this) {
+                window.reachedNanos += Math.max(0, heardNanos - window.reachedNanos);
                 heardNanos = nanoTime.getAsLong();
+                window.answeredNanos = heardNanos;
                 window.writtenBytes += (double) moreBytes;
                 admit(window);
             }

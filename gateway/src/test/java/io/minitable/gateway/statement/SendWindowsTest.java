@@ -21,7 +21,7 @@ class SendWindowsTest {
 
     @Test
     void aSlowTableTakesItsCrowdInOrderAFewAtATimeAndHoldsUpNoOther() {
-        for (int ended = 0; ended < 10; ended++) {
+        for (int ended = 0; ended < 100; ended++) {
             assertThat(begun()).isEqualTo(32 + ended);
             nanos += Duration.ofSeconds(1).toNanos();
             crowd.get(ended).wrote(MEGABYTE);
@@ -44,5 +44,9 @@ class SendWindowsTest {
         crowd.getLast().close();
 
         assertThat(begun()).isEqualTo(64);
+
+        crowd.get(32).wrote(MEGABYTE);
+        crowd.get(32).close();
+        assertThat(begun()).isEqualTo(65);
     }
 }
