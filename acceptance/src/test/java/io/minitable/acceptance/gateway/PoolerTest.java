@@ -49,6 +49,21 @@ class PoolerTest {
     }
 
     @Test
+    void theAutomaticRateAndItsErrorFollowTheirClient() throws IOException {
+        try (Wire session = new Wire(TestCluster.shared())) {
+            session.send(query("SET minitable.sample = 'auto'; SET minitable.max_error = '2.5%'"))
+                    .readThrough('Z');
+            String analyst = session.reported("DateStyle");
+
+            handOver(session, "ISO");
+            assertThat(session.value("SHOW minitable.max_error")).isEqualTo("5%");
+            handOver(session, analyst);
+            assertThat(session.value("SHOW minitable.sample")).isEqualTo("auto");
+            assertThat(session.value("SHOW minitable.max_error")).isEqualTo("2.5%");
+        }
+    }
+
+    @Test
     void aPersonWhoSpellsItAsPgBouncerDoesIsWarned() throws IOException {
         try (Wire psql = new Wire(TestCluster.shared())) {
             assertThat(psql.send(query("SET DateStyle='ISO';")).readThrough('Z'))

@@ -98,6 +98,21 @@ class AutomaticRateTest {
     }
 
     @Test
+    void aSourceThatIsTooSlowForTheStalenessLimitIsStopped() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE unsampled (id int PRIMARY KEY)",
+                "INSERT INTO unsampled SELECT generate_series(1, 20000)");
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            assertThat(rateOf(analyst, "SELECT count(*) FROM unsampled")).isEqualTo("off");
+
+            analyst.run("SET minitable.max_staleness = '2s'");
+            analyst.assertFails(
+                    "SELECT count(*) FROM unsampled WHERE md5(repeat(id::text, 1000)) IN (SELECT md5(a.id::text || b.id) FROM unsampled a, unsampled b WHERE md5(a.id::text || b.id) LIKE 'x%')",
+                    "53000", "the query has run for");
+        }
+    }
+
+    @Test
     void aFewKeysAreReadAtTheSourceThoughASampleWouldDo() throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
             assertThat(analyst.number("SELECT kind FROM numbers WHERE id = 10")).isEqualTo(3);

@@ -167,9 +167,10 @@ final class QueryRun implements AutoCloseable {
             }
             case OUTLASTED, UNANSWERED -> {
                 releaseSource();
-                if (!(setback == Setback.OUTLASTED
-                        ? attempts().retriesOutlasted()
-                        : attempts().retriesUnanswered(failure))) {
+                if (samples == null
+                        || !(setback == Setback.OUTLASTED
+                                ? attempts().retriesOutlasted()
+                                : attempts().retriesUnanswered(failure))) {
                     return false;
                 }
                 meters.retries.increment();

@@ -427,7 +427,7 @@ final class LocalTables implements AutoCloseable {
         };
     }
 
-    private Feed partial(Read.Partial read, int parts) {
+    Feed partial(Read.Partial read, int parts) {
         return Feed.of(answers(read, parts));
     }
 

@@ -11,6 +11,7 @@ import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.sql.estimate.Caveat;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -168,6 +169,26 @@ class SurveyorTest {
                         .inquiry()
                         .columns())
                 .isEmpty();
+    }
+
+    @Test
+    void manyValuesAreSurveyedOnceAndFewEveryTime() {
+        Surveyor surveyor = new Surveyor((_, _) -> Rate.parse(RATE)).remembering(Surveyor.newMemory());
+        List<String> surveyed = new ArrayList<>();
+
+        for (String value : List.of("id % 2000", "shop", "id % 2000", "shop")) {
+            PreparedQuery query = tables.prepare("SELECT count(DISTINCT " + value + ") FROM sales", RATE);
+            surveyor.inform(
+                    query,
+                    tables.tails(query),
+                    read -> {
+                        surveyed.add(value);
+                        return tables.partial(read, 2);
+                    },
+                    tables::runLocally);
+        }
+
+        assertThat(surveyed).containsExactly("id % 2000", "shop", "shop");
     }
 
     @Test
