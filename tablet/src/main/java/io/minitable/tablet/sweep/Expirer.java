@@ -140,12 +140,12 @@ public final class Expirer {
         if (clock.lowerMicros() == 0 || !LoggedExpiry.allows(record, rule)) {
             return Futures.done();
         }
-        if (!record.hasExpiryMark()) {
-            return log(replica, ExpiryTime.first(clock, environment.wallClockMicros()));
+        if (!record.getExpiryMark().getRule().equals(rule)) {
+            return log(replica, rule, ExpiryTime.first(clock, environment.wallClockMicros()));
         }
         ExpiryMark last = record.getExpiryMark();
         if (last.getClockEra() != clock.era()) {
-            return log(replica, ExpiryTime.carriedOver(last, clock));
+            return log(replica, rule, ExpiryTime.carriedOver(last, clock));
         }
         ExpiryMark next = ExpiryTime.next(last, clock, environment.wallClockMicros());
         if (next.getTrustedMicros() - last.getTrustedMicros() < rule.getEveryMicros()) {
@@ -156,11 +156,11 @@ public final class Expirer {
                         replica.range().start(),
                         0)
                 .thenCompose(_ ->
-                        LoggedExpiry.allows(replica.tablet().record(), rule) ? log(replica, next) : Futures.done());
+                        log(replica, rule, next));
     }
 
-    private static CompletableFuture<Void> log(Replica replica, ExpiryMark mark) {
-        return replica.proposer().command(TabletCommand.newBuilder().setExpiryMark(mark));
+    private static CompletableFuture<Void> log(Replica replica, ExpiryRule rule, ExpiryMark mark) {
+        return replica.proposer().command(TabletCommand.newBuilder().setExpiryMark(mark.toBuilder().setRule(rule)));
     }
 
     private static Page.Picker expiredAt(TableSchema schema, long nowMicros) {

@@ -1,5 +1,9 @@
 package io.minitable.tablet.state;
 
+import io.minitable.protocol.ExpiryMark;
+import io.minitable.protocol.ExpiryRule;
+import io.minitable.protocol.KnownColumns;
+import io.minitable.protocol.SchemaDescriptor;
 import static io.minitable.tablet.Requests.TABLET;
 import static io.minitable.tablet.Requests.delete;
 import static io.minitable.tablet.Requests.describeRows;
@@ -73,7 +77,26 @@ class TabletTest {
         assertThat(driver.valueOf(3)).isEqualTo(value("a"));
     }
 
-    /** A null stands for an absent cell. */
+    private void logColumns(long catalogVersion, long alteredVersion, SchemaDescriptor.Builder schema) {
+driver.apply(TabletCommand.newBuilder().setColumns(KnownColumns.newBuilder().setCatalogVersion(catalogVersion).setAlteredVersion(alteredVersion).setSchema(schema)));
+}
+
+@Test
+void onlyANewRuleEndsTheExpiryMarkAndRestoredControllersBringNoOldRuleBack() {
+ExpiryRule rule = ExpiryRule.newBuilder().setEveryMicros(1).build();
+driver.apply(TabletCommand.newBuilder().setExpiryMark(ExpiryMark.newBuilder().setRule(rule)));
+logColumns(1, 1, SchemaDescriptor.newBuilder().setExpiry(rule));
+assertThat(tablet.record().hasExpiryMark()).isTrue();
+
+logColumns(2, 2, SchemaDescriptor.newBuilder());
+assertThat(tablet.record().hasExpiryMark()).isFalse();
+logColumns(100, 1, SchemaDescriptor.newBuilder().setExpiry(rule));
+assertThat(LoggedExpiry.allows(tablet.record(), rule)).isFalse();
+logColumns(101, 101, SchemaDescriptor.newBuilder().setExpiry(rule));
+assertThat(LoggedExpiry.allows(tablet.record(), rule)).isTrue();
+}
+
+/** A null stands for an absent cell. */
     private static ByteString cells(String... texts) {
         var row = new RowValue.Builder(16);
         for (String text : texts) {
