@@ -5,11 +5,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
@@ -22,6 +22,7 @@ final class Writers implements AutoCloseable {
     private final List<EditStream> streams = new ArrayList<>();
     private final List<Contender.Session> sessions = new ArrayList<>();
 
+    private final List<RandomGenerator> schedules = new ArrayList<>();
     private int waitingClients;
 
     void open(Contender contender, Crawl crawl, WriteBenchCommand plan) throws SQLException {
@@ -29,6 +30,7 @@ final class Writers implements AutoCloseable {
         for (int session = 0; session < plan.clients; session++) {
             streams.add(new EditStream(crawl, plan.seed, session, plan.clients, plan.rows / plan.clients));
             sessions.add(contender.openSession());
+            schedules.add(new SplittableRandom(~plan.seed + session));
         }
     }
 
@@ -58,7 +60,7 @@ final class Writers implements AutoCloseable {
         long startNanos = System.nanoTime();
         var written = new LongAdder();
         inParallel(sessions.size(), client -> {
-            RandomGenerator random = ThreadLocalRandom.current();
+            RandomGenerator random = schedules.get(client);
             for (long due = 0; (due += (long) (meanGapNanos * random.nextExponential())) < time.toNanos(); ) {
                 List<Edit> edit = streams.get(client).next(1);
                 TimeUnit.NANOSECONDS.sleep(startNanos + due - System.nanoTime());

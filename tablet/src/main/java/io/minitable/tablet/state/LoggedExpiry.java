@@ -19,10 +19,14 @@ public final class LoggedExpiry {
     /** The record with newer columns. Under a new rule it has no mark, so that the first sweep waits a whole interval. */
     static TabletRecord withColumns(TabletRecord record, KnownColumns columns) {
         TabletRecord.Builder next = record.toBuilder().setColumns(columns);
-        if (!ruleOf(columns).equals(record.getExpiryMark().getRule())) { next.clearExpiryMark(); }
-// Controllers that were restored from old disks must not bring back a rule that a user has since changed.
-if (columns.getAlteredVersion() < record.getColumns().getAlteredVersion() && !allows(record, ruleOf(columns))) { next.getColumnsBuilder().getSchemaBuilder().clearExpiry(); }
-return next.build();
+        if (!ruleOf(columns).equals(record.getExpiryMark().getRule())) {
+            next.clearExpiryMark();
+        }
+        // Controllers that were restored from old disks must not bring back a rule that a user has since changed.
+        if (columns.getAlteredVersion() < record.getColumns().getAlteredVersion() && !allows(record, ruleOf(columns))) {
+            next.getColumnsBuilder().getSchemaBuilder().clearExpiry();
+        }
+        return next.build();
     }
 
     private static ExpiryRule ruleOf(KnownColumns columns) {

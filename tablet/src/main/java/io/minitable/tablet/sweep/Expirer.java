@@ -155,12 +155,13 @@ public final class Expirer {
                         new Pass(replica, rule, expiredAt(table.schema(), next.getJudgedMicros())),
                         replica.range().start(),
                         0)
-                .thenCompose(_ ->
-                        log(replica, rule, next));
+                .thenCompose(_ -> log(replica, rule, next));
     }
 
     private static CompletableFuture<Void> log(Replica replica, ExpiryRule rule, ExpiryMark mark) {
-        return replica.proposer().command(TabletCommand.newBuilder().setExpiryMark(mark.toBuilder().setRule(rule)));
+        return replica.proposer()
+                .command(TabletCommand.newBuilder()
+                        .setExpiryMark(mark.toBuilder().setRule(rule)));
     }
 
     private static Page.Picker expiredAt(TableSchema schema, long nowMicros) {

@@ -1,9 +1,5 @@
 package io.minitable.tablet.state;
 
-import io.minitable.protocol.ExpiryMark;
-import io.minitable.protocol.ExpiryRule;
-import io.minitable.protocol.KnownColumns;
-import io.minitable.protocol.SchemaDescriptor;
 import static io.minitable.tablet.Requests.TABLET;
 import static io.minitable.tablet.Requests.delete;
 import static io.minitable.tablet.Requests.describeRows;
@@ -24,7 +20,11 @@ import io.minitable.core.Rate;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.ExpiryMark;
+import io.minitable.protocol.ExpiryRule;
+import io.minitable.protocol.KnownColumns;
 import io.minitable.protocol.Mutation;
+import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.tablet.Requests;
@@ -78,25 +78,30 @@ class TabletTest {
     }
 
     private void logColumns(long catalogVersion, long alteredVersion, SchemaDescriptor.Builder schema) {
-driver.apply(TabletCommand.newBuilder().setColumns(KnownColumns.newBuilder().setCatalogVersion(catalogVersion).setAlteredVersion(alteredVersion).setSchema(schema)));
-}
+        driver.apply(TabletCommand.newBuilder()
+                .setColumns(KnownColumns.newBuilder()
+                        .setCatalogVersion(catalogVersion)
+                        .setAlteredVersion(alteredVersion)
+                        .setSchema(schema)));
+    }
 
-@Test
-void onlyANewRuleEndsTheExpiryMarkAndRestoredControllersBringNoOldRuleBack() {
-ExpiryRule rule = ExpiryRule.newBuilder().setEveryMicros(1).build();
-driver.apply(TabletCommand.newBuilder().setExpiryMark(ExpiryMark.newBuilder().setRule(rule)));
-logColumns(1, 1, SchemaDescriptor.newBuilder().setExpiry(rule));
-assertThat(tablet.record().hasExpiryMark()).isTrue();
+    @Test
+    void onlyANewRuleEndsTheExpiryMarkAndRestoredControllersBringNoOldRuleBack() {
+        ExpiryRule rule = ExpiryRule.newBuilder().setEveryMicros(1).build();
+        driver.apply(
+                TabletCommand.newBuilder().setExpiryMark(ExpiryMark.newBuilder().setRule(rule)));
+        logColumns(1, 1, SchemaDescriptor.newBuilder().setExpiry(rule));
+        assertThat(tablet.record().hasExpiryMark()).isTrue();
 
-logColumns(2, 2, SchemaDescriptor.newBuilder());
-assertThat(tablet.record().hasExpiryMark()).isFalse();
-logColumns(100, 1, SchemaDescriptor.newBuilder().setExpiry(rule));
-assertThat(LoggedExpiry.allows(tablet.record(), rule)).isFalse();
-logColumns(101, 101, SchemaDescriptor.newBuilder().setExpiry(rule));
-assertThat(LoggedExpiry.allows(tablet.record(), rule)).isTrue();
-}
+        logColumns(2, 2, SchemaDescriptor.newBuilder());
+        assertThat(tablet.record().hasExpiryMark()).isFalse();
+        logColumns(100, 1, SchemaDescriptor.newBuilder().setExpiry(rule));
+        assertThat(LoggedExpiry.allows(tablet.record(), rule)).isFalse();
+        logColumns(101, 101, SchemaDescriptor.newBuilder().setExpiry(rule));
+        assertThat(LoggedExpiry.allows(tablet.record(), rule)).isTrue();
+    }
 
-/** A null stands for an absent cell. */
+    /** A null stands for an absent cell. */
     private static ByteString cells(String... texts) {
         var row = new RowValue.Builder(16);
         for (String text : texts) {
