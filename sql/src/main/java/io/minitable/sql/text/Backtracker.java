@@ -46,7 +46,7 @@ final class Backtracker {
         Node other = this;
         int mark;
 
-        /** Whether the set has each ASCII character. */
+        /** Whether each byte is an ASCII character of the set. */
         boolean[] ascii = {};
 
         /** Where its ranges start and end, by turns. */
@@ -73,8 +73,11 @@ final class Backtracker {
 
     private final Node first;
 
-    /** Whether a match can start with each byte, other than at the start of the text. */
-    private final boolean[] canStart = new boolean[256];
+    /** The bytes with which no match starts, other than at the start of the text. */
+    private final boolean[] cannotStart = new boolean[256];
+
+    /** The other byte, if there is only one. */
+    private final byte[] onlyStart;
 
     private final int[] marks;
     private final List<Node> choices = new ArrayList<>();
@@ -89,7 +92,12 @@ final class Backtracker {
     Backtracker(Regular pattern) {
         this.first = compile(pattern, new Node(Action.ACCEPT));
         this.marks = new int[2 * groups + 2];
+        Arrays.fill(cannotStart, true);
         noteStarts(first, new HashSet<>());
+        int[] starts = IntStream.range(0, cannotStart.length)
+                .filter(unit -> !cannotStart[unit])
+                .toArray();
+        this.onlyStart = starts.length == 1 ? new byte[] {(byte) starts[0]} : new byte[0];
     }
 
     private Node compile(Regular pattern, Node next) {
@@ -161,20 +169,21 @@ final class Backtracker {
         node.edges = set.codePoints().asRanges().stream()
                 .flatMapToInt(range -> IntStream.of(range.lowerEndpoint(), range.upperEndpoint()))
                 .toArray();
-        node.ascii = new boolean[0x80];
+        node.ascii = new boolean[256];
         for (int i = 0; i < node.edges.length && node.edges[i] < 0x80; i += 2) {
             Arrays.fill(node.ascii, node.edges[i], Math.min(node.edges[i + 1], 0x80), true);
         }
         return node;
     }
 
+    /** A pattern that can match nothing, and needs no anchor for that, matches at the first place that is tried. */
     private void noteStarts(Node node, Set<Node> seen) {
         if (!seen.add(node) || node.action == Action.AT_START || node.action == Action.AT_END) {
             return;
         }
-        for (int unit = 0; unit < canStart.length; unit++) {
-            canStart[unit] |=
-                    node.action == Action.ACCEPT || (node.ascii.length > 0 && (unit >= 0x80 || node.ascii[unit]));
+        boolean goesBeyondAscii = node.edges.length > 0 && node.edges[node.edges.length - 1] > 0x80;
+        for (int unit = 0; unit < node.ascii.length; unit++) {
+            cannotStart[unit] &= !node.ascii[unit] && !(goesBeyondAscii && unit >= 0xC0);
         }
         if (node.action != Action.TAKE) {
             noteStarts(node.next, seen);
@@ -207,16 +216,33 @@ final class Backtracker {
 
     private boolean find(Term text, int from) {
         Arrays.fill(marks, -1);
-        byte[] bytes = text.bytes;
-        for (int at = from, end = text.end; at <= end; at++) {
-            boolean mayStart =
-                    at == from || at == end || (canStart[bytes[at] & 0xFF] && !Utf8Bytes.continues(bytes[at]));
-            if (mayStart && matchesAt(text, at)) {
-                marks[0] = at;
-                return true;
+        int at = from;
+        while (!matchesAt(text, at)) {
+            if (at == text.end) {
+                return false;
+            }
+            at = nextStart(text.bytes, at + 1, text.end);
+        }
+        marks[0] = at;
+        return true;
+    }
+
+    /** The next place at which a match can start, or else the end. */
+    private int nextStart(byte[] text, int from, int end) {
+        if (onlyStart.length == 1) {
+            int place = Utf8Bytes.indexOf(onlyStart, 0, 1, 0, text, from, end);
+            return place < 0 ? end : place;
+        }
+        return skip(cannotStart, text, from, end);
+    }
+
+    private static int skip(boolean[] isSkipped, byte[] text, int from, int end) {
+        for (int at = from; at < end; at++) {
+            if (!isSkipped[text[at] & 0xFF]) {
+                return at;
             }
         }
-        return false;
+        return end;
     }
 
     private boolean matchesAt(Term text, int start) {
@@ -277,9 +303,9 @@ final class Backtracker {
     }
 
     private int takeAll(Node node, byte[] text, int from, int end) {
-        int at = from;
+        int at = skip(node.ascii, text, from, end);
         while (at < end && node.takes(text, at) > 0) {
-            at += Utf8Bytes.widthOf(text[at]);
+            at = skip(node.ascii, text, at + Utf8Bytes.widthOf(text[at]), end);
         }
         if (at > from) {
             push(node.mark, at, from);

@@ -23,13 +23,16 @@ final class JsonBytes {
         return at;
     }
 
+    /** The high bit of each of eight bytes that is a quote or a backslash. */
+    static long specialsOf(long word) {
+        return Utf8Bytes.zerosOf(word ^ ('"' * Utf8Bytes.ONES)) | Utf8Bytes.zerosOf(word ^ ('\\' * Utf8Bytes.ONES));
+    }
+
     /** The next quote or backslash. */
     static int nextSpecial(byte[] json, int from) {
         int at = from;
         for (; at <= json.length - Long.BYTES; at += Long.BYTES) {
-            long word = Utf8Bytes.wordAt(json, at);
-            long found = Utf8Bytes.zerosOf(word ^ ('"' * Utf8Bytes.ONES))
-                    | Utf8Bytes.zerosOf(word ^ ('\\' * Utf8Bytes.ONES));
+            long found = specialsOf(Utf8Bytes.wordAt(json, at));
             if (found != 0) {
                 return at + (Long.numberOfTrailingZeros(found) >>> 3);
             }

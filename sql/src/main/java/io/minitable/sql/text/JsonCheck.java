@@ -82,7 +82,7 @@ final class JsonCheck {
 
     private void string(boolean mayEscape) {
         Declined.unless(takes('"'));
-        for (int next = peek(); next != '"'; next = peek()) {
+        for (int next = nextSpecial(); next != '"'; next = nextSpecial()) {
             Declined.unless(next >= ' ');
             at++;
             if (next == '\\') {
@@ -91,6 +91,19 @@ final class JsonCheck {
             }
         }
         at++;
+    }
+
+    /** Skips whole words up to a quote, a backslash or a control character, and returns the next byte. */
+    private int nextSpecial() {
+        for (; at <= end - Long.BYTES; at += Long.BYTES) {
+            long word = Utf8Bytes.wordAt(json, at);
+            long found = JsonBytes.specialsOf(word) | Utf8Bytes.zerosOf(word & ~(0x1F * Utf8Bytes.ONES));
+            if (found != 0) {
+                at += Long.numberOfTrailingZeros(found) >>> 3;
+                break;
+            }
+        }
+        return peek();
     }
 
     private void escape() {

@@ -29,7 +29,7 @@ public final class PartFinders {
 
     private PartFinders() {}
 
-    /** That of a path of keys into a {@code jsonb} column, or of a {@code split_part} of a column at one byte. Its operands are constants. */
+    /** That of a path of keys into a {@code jsonb} column, of a {@code ?} or {@code @>} that tests one such path, or of a {@code split_part} of a column at one byte. Its operands are constants. */
     public static Optional<ByteAutomaton> of(Scalar expression) {
         if (expression instanceof Call call
                 && call.name().equals("split_part")
@@ -43,13 +43,25 @@ public final class PartFinders {
         }
         List<byte[]> keys = new ArrayList<>();
         Scalar document = expression;
+        State atValue = InValue.BEFORE;
+        if (expression instanceof Call test
+                && test.arguments().getLast() instanceof Constant(String operand, var _)
+                && test.arguments().getFirst() instanceof Variable) {
+            if (test.name().equals("?")) {
+                keys.add(keyOf(operand));
+                atValue = new Settled(Finding.FOUND);
+            } else if (test.name().equals("@>")) {
+                keys.addAll(onlyPathOf(Json.of(operand)));
+            }
+            document = keys.isEmpty() ? test : test.arguments().getFirst();
+        }
         while (document instanceof Call link && JsonTerms.isPath(link)) {
             for (Scalar step :
                     link.arguments().subList(1, link.arguments().size()).reversed()) {
                 if (!(step instanceof Constant(String key, var _)) || Json.index(key) != null) {
                     return Optional.empty();
                 }
-                keys.addFirst((Json.quoted(key) + ": ").getBytes(UTF_8));
+                keys.addFirst(keyOf(key));
             }
             document = link.arguments().getFirst();
         }
@@ -59,8 +71,24 @@ public final class PartFinders {
                         && column.type().is(PgType.JSONB)
                         && pathBytes > 0
                         && pathBytes <= MAX_PATH_BYTES
-                ? Optional.of(ByteAutomaton.from(new InJson(keys, 0, Place.BEFORE_OBJECT, 0)))
+                ? Optional.of(ByteAutomaton.from(new InJson(keys, atValue, 0, Place.BEFORE_OBJECT, 0)))
                 : Optional.empty();
+    }
+
+    private static byte[] keyOf(String name) {
+        return (Json.quoted(name) + ": ").getBytes(UTF_8);
+    }
+
+    /** The keys a and b of <code>{"a": {"b": 1}}</code>. None unless they lead to its one scalar. */
+    private static List<byte[]> onlyPathOf(Json constant) {
+        List<byte[]> keys = new ArrayList<>();
+        Json rest = constant;
+        while (rest.kind() == Json.Kind.OBJECT && rest.members().size() == 1) {
+            Json.Member only = rest.members().getFirst();
+            keys.add(keyOf(only.key()));
+            rest = only.value();
+        }
+        return rest.isScalar() ? keys : List.of();
     }
 
     /** No byte changes it. */
@@ -103,15 +131,16 @@ public final class PartFinders {
      * @param level how many of those have been passed
      * @param count in a key, the bytes that have matched; in a skipped member, the brackets that are open
      */
-    private record InJson(List<byte[]> keys, int level, Place place, int count) implements State {
+    private record InJson(List<byte[]> keys, State atValue, int level, Place place, int count) implements State {
         private InJson at(Place next, int nextCount) {
-            return new InJson(keys, level, next, nextCount);
+            return new InJson(keys, atValue, level, next, nextCount);
         }
 
         @Override
         public State after(byte next) {
             return switch (place) {
-                case BEFORE_OBJECT -> next == '{' ? at(Place.IN_KEY, 0) : new Settled(Finding.NOTHING);
+                // For ?, an array or a string can have a key too.
+                case BEFORE_OBJECT -> next == '{' ? at(Place.IN_KEY, 0) : new Settled(Finding.UNKNOWN);
                 case IN_KEY -> inKey(keys.get(level), next);
                 case SKIPPING -> skipping(next);
                 case IN_STRING ->
@@ -131,7 +160,7 @@ public final class PartFinders {
             } else if (count + 1 < key.length) {
                 return at(Place.IN_KEY, count + 1);
             }
-            return level + 1 == keys.size() ? InValue.BEFORE : new InJson(keys, level + 1, Place.BEFORE_OBJECT, 0);
+            return level + 1 == keys.size() ? atValue : new InJson(keys, atValue, level + 1, Place.BEFORE_OBJECT, 0);
         }
 
         private State skipping(byte next) {

@@ -42,7 +42,7 @@ final class RegexTerms {
     /** The text of an argument that may be left out. Empty if it is not a constant text. */
     static Optional<String> flags(Call call, int position) {
         Scalar argument = position < call.arguments().size() ? call.arguments().get(position) : Constant.text("");
-        return argument instanceof Constant(String flags, var _) ? Optional.ofNullable(flags) : Optional.empty();
+        return argument instanceof Constant(String flags, var _) ? Optional.of(flags) : Optional.empty();
     }
 
     private static String constant(Call call, int position) {

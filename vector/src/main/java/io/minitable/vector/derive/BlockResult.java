@@ -3,6 +3,7 @@ package io.minitable.vector.derive;
 import com.google.common.primitives.Longs;
 import io.minitable.core.MinitableException;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.ByteValues;
 import io.minitable.vector.block.BytesColumn;
@@ -87,15 +88,21 @@ final class BlockResult implements DerivedCache.Entry {
             }
             // Threads would queue for the shared dictionary at every row.
             var distinct = new Dictionary(Memory.HEAP);
-            Outcomes outcomes = evaluator.evaluate(derivation, inputs, added, distinct, making::add);
+            ByteValues unique = derivation.givesUniqueStrings && added.length >= MIN_ROWS_TO_JUDGE
+                    ? new ByteValues(rowCount)
+                    : null;
+            Outcomes outcomes = evaluator.evaluate(derivation, inputs, added, distinct, unique, making::add);
+            if (added.length >= Block.MAX_ROWS / 2 && distinct.size() > MAX_DISTINCT_SHARE * added.length) {
+                derivation.givesUniqueStrings = true;
+            }
             long[] rows = wanted.clone();
             for (int word = 0; old != null && word < rows.length; word++) {
                 rows[word] |= old.rows[word];
             }
             Map<Integer, MinitableException> failures = new HashMap<>(old == null ? Map.of() : old.failures);
             outcomes.failures.forEach((position, failure) -> failures.put(added[position], failure));
-            BlockColumn column = isPlain(old, added.length, distinct)
-                    ? plain(old, added, outcomes, distinct)
+            BlockColumn column = unique != null || isPlain(old, added.length, distinct)
+                    ? plain(old, added, outcomes, distinct, unique != null ? unique : new ByteValues(rowCount))
                     : ofWords(old, added, outcomes, distinct);
             Known extended = new Known(rows, column, failures);
             known = extended;
@@ -112,8 +119,8 @@ final class BlockResult implements DerivedCache.Entry {
                         || derivation.sizeBytes() + distinct.valueBytes() > maxDictionaryBytes);
     }
 
-    private BlockColumn plain(@Nullable Known old, int[] added, Outcomes outcomes, Dictionary distinct) {
-        var values = new ByteValues(rowCount);
+    private BlockColumn plain(
+            @Nullable Known old, int[] added, Outcomes outcomes, Dictionary distinct, ByteValues values) {
         if (old != null) {
             BytesColumn.Reader cells = ((BytesColumn) old.column).reader();
             for (int row : Bitmaps.rows(old.rows)) {
@@ -124,7 +131,7 @@ final class BlockResult implements DerivedCache.Entry {
             }
         }
         for (int i = 0; i < added.length; i++) {
-            if (!outcomes.isNull(i)) {
+            if (!outcomes.isNull(i) && outcomes.words[i] != Outcomes.NO_CODE) {
                 values.set(added[i], distinct.get((int) outcomes.words[i]));
             }
         }

@@ -48,6 +48,9 @@ final class Derivation implements DerivedCache.Entry {
 
     final Dictionary strings = new Dictionary(Memory.HEAP);
 
+    /** Whether the strings of a whole block have hardly repeated, so that looking for repeats in the next would be wasted. */
+    volatile boolean givesUniqueStrings;
+
     Derivation(Scalar expression) {
         this(expression, null);
     }

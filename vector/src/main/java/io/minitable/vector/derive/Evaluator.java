@@ -9,6 +9,7 @@ import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.EngineVector;
 import io.minitable.protocol.VectorExpression;
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.block.ByteValues;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Form;
 import io.minitable.vector.scan.Unsupported;
@@ -72,7 +73,7 @@ final class Evaluator {
 
     /** The outcome for each of the rows, with strings as codes in the dictionary. */
     Outcomes evaluate(Derivation derivation, List<BlockColumn> inputs, int[] rows, Dictionary strings) {
-        return evaluate(derivation, inputs, rows, strings, _ -> {});
+        return evaluate(derivation, inputs, rows, strings, null, _ -> {});
     }
 
     /** For one column, until it is complete. */
@@ -80,13 +81,21 @@ final class Evaluator {
         return longResults.new Making(this::throwIfCancelled);
     }
 
-    /** As the other {@code evaluate}, and tells the listener of the bytes of results as they come. */
+    /** As the other {@code evaluate}, and tells the listener of the bytes of results as they come. Strings that are computed in place go to their rows of {@code plain}, if that is given. */
     Outcomes evaluate(
-            Derivation derivation, List<BlockColumn> inputs, int[] rows, Dictionary strings, IntConsumer listener) {
+            Derivation derivation,
+            List<BlockColumn> inputs,
+            int[] rows,
+            Dictionary strings,
+            @Nullable ByteValues plain,
+            IntConsumer listener) {
         if (!derivation.isInPlace) {
             return inEngine(derivation, inputs, rows, strings, listener);
         }
         var outcomes = new Outcomes(rows.length, derivation.result, strings);
+        if (plain != null) {
+            outcomes.keepPlain(plain, rows);
+        }
         outcomes.onGrowth(bytes -> {
             listener.accept(bytes);
             requireShort(outcomes);

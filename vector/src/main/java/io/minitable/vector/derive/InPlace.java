@@ -60,7 +60,7 @@ final class InPlace {
         Term term = requireNonNull(Terms.compile(derivation.expression, this::leaf));
         boolean givesText = derivation.result.form() == Form.BYTES;
         var declined = new BitSet();
-        RepeatedParts parts = repeatedParts();
+        RepeatedParts parts = outcomes.keepsPlain() ? null : repeatedParts();
         int declines = 0;
         for (position = 0; position < rows.length && declines <= FREE_DECLINES + position / 4; position++) {
             checkpoint.run();

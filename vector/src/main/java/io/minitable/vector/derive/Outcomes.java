@@ -3,6 +3,7 @@ package io.minitable.vector.derive;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.EngineVector;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.block.ByteValues;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Form;
 import io.minitable.vector.scan.Unsupported;
@@ -14,9 +15,12 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What an expression gave for each of a list of inputs: a word, NULL or a failure. */
 final class Outcomes {
+    static final long NO_CODE = -1;
+
     private static final int BYTES_TO_TELL = 64 << 10;
 
     final long[] words;
@@ -35,6 +39,9 @@ final class Outcomes {
     private int lastCode = -1;
     private IntConsumer growthListener = _ -> {};
     private int untoldBytes;
+    private @Nullable ByteValues plain;
+    private int[] plainRows = {};
+    private long plainBytes;
 
     /** Strings are added to the dictionary. */
     Outcomes(int count, Carrier carrier, Dictionary strings) {
@@ -45,15 +52,31 @@ final class Outcomes {
         this.recentCodes = new ShortKeys(carrier.form() == Form.BYTES ? count : 0);
     }
 
+    /** Makes {@link #setString} keep each string at its position's row, with no code. */
+    void keepPlain(ByteValues values, int[] rows) {
+        plain = values;
+        plainRows = rows;
+    }
+
+    boolean keepsPlain() {
+        return plain != null;
+    }
+
     /** The listener is told, now and then, of the bytes that {@link #setString} was given. */
     void onGrowth(IntConsumer listener) {
         growthListener = listener;
     }
 
     void setString(int position, byte[] source, int offset, int length) {
-        words[position] = ShortKeys.takes(source, offset, length)
-                ? shortCode(source, offset, length)
-                : longCode(source, offset, length);
+        if (plain != null) {
+            plain.set(plainRows[position], source, offset, length);
+            plainBytes += length;
+            words[position] = NO_CODE;
+        } else {
+            words[position] = ShortKeys.takes(source, offset, length)
+                    ? shortCode(source, offset, length)
+                    : longCode(source, offset, length);
+        }
         untoldBytes += length;
         if (untoldBytes >= BYTES_TO_TELL) {
             growthListener.accept(untoldBytes);
@@ -86,7 +109,7 @@ final class Outcomes {
         Bitmaps.set(nulls, position);
     }
 
-    /** Gives a position the value or the NULL of another. */
+    /** Gives a position the word or the NULL of another. */
     void copy(int from, int to) {
         words[to] = words[from];
         nulls[to >>> 6] |= ((nulls[from >>> 6] >>> from) & 1) << to;
@@ -115,8 +138,8 @@ final class Outcomes {
         theirs.failures.forEach((i, failure) -> failures.put(positions[i], failure));
     }
 
-    int stringBytes() {
-        return strings.valueBytes();
+    long stringBytes() {
+        return strings.valueBytes() + plainBytes;
     }
 
     void fail(int position, MinitableException failure) {

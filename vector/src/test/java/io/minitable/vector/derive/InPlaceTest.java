@@ -15,6 +15,7 @@ import io.minitable.vector.block.PlainColumn;
 import io.minitable.vector.block.SymbolStrings;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -83,6 +84,7 @@ class InPlaceTest {
 
     private static final String OF_JSONB = """
             DOC ? 'a'
+            DOC -> 'a' ? 'b'
             DOC ?| ARRAY['b', '例']
             DOC ?& ARRAY['a', 'b']
             DOC @> '{"a": 1}'
@@ -185,6 +187,22 @@ class InPlaceTest {
                 .forEach(sql -> assertAgreeInPlace(
                         sql.replaceAll("\\bA\\b", "url::text[]"),
                         part -> part.equals(cast) ? Columns.read(Pages.URL, cast.type()) : part));
+    }
+
+    @Test
+    void uniqueResultsOfLaterBlocksAreNotCoded() {
+        twins.reset(Twins.ROOMY);
+        var count = new AtomicInteger();
+        List<List<Object>> unique = random.rows(0, 33_000, () -> "");
+        unique.forEach(row -> row.set(Pages.URL, "page/" + count.incrementAndGet()));
+        twins.put(unique);
+        twins.put(random.rows(33_000, ROWS_FOR_SYMBOLS, () -> "page/" + random.oneOf("1", "2", "3", "4", "5", "+6")));
+
+        for (String sql : List.of("split_part(url, '/', 2)", "substr(url, 6)::int::text")) {
+            twins.assertAgree(sql, Pages.expression(sql), id -> id < 33_100);
+            assertAgreeInPlace(sql);
+        }
+        assertThat(twins.evaluated()).isPositive();
     }
 
     @Test
