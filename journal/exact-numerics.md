@@ -64,8 +64,7 @@ of the last three runs, and in brackets the first run of a second session. `a` i
 The rounded average was exact on the source before, so its row shows what one evaluation a row gains by itself. The other gains were not timed apart.
 
 The first run on a 100% sample is the worst cost. The sample's executor derives each limb as a column of its own, so it works a row out seven times or more, and then caches it; each replica pays that once, and
-the power did in three runs of four. Sending such a query to DuckDB would make every run cost about what the source's does. That was not built, since dashboards repeat their panels. The real cure is to derive
-several columns in one call.
+the power did in three runs of four. Sending such a query to DuckDB would make every run cost about what the source's does. That was not built, since dashboards repeat their panels. [Shards now work each row out once](scalars-in-java.md), and one quotient without any text.
 
 ## How much is still answered
 

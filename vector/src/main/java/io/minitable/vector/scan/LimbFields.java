@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -7,8 +8,11 @@ import io.minitable.engine.function.Arithmetic;
 import io.minitable.engine.function.Limbs;
 import io.minitable.engine.function.Recipes;
 import io.minitable.sql.digits.Recipe;
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -17,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@linkplain Limbs limbs} and the scale of each addend of an exact sum. Each is an aggregate's argument, and a batch is worked out
  * once for them all. A quotient of two ordinary numbers is worked out in {@code long}s, and any other recipe in decimals.
+ * A logarithm or the like takes microseconds a row, so its digits are derived, and are then kept for other queries.
  */
 final class LimbFields {
     private static final long[] TENS =
@@ -49,7 +54,9 @@ final class LimbFields {
                 Integer.parseInt(String.valueOf(((Constant) limbs.children().get(1)).value()));
         this.fraction =
                 Integer.parseInt(String.valueOf(((Constant) limbs.children().get(2)).value()));
-        this.first = compiler.value(operands.isEmpty() ? recipe : operands.getFirst());
+        this.first = operands.isEmpty() && Scalars.contains(recipe, Recipe::isCostly)
+                ? new Strings(PlanFunction.RECIPE_VALUE.call(SqlType.TEXT, recipe))
+                : compiler.value(operands.isEmpty() ? recipe : operands.getFirst());
         this.divisor = operands.isEmpty() ? null : compiler.value(operands.getLast());
         this.dividendScale = operands.isEmpty() ? 0 : operands.getFirst().type().scale();
         this.divisorScale = operands.isEmpty() ? 0 : operands.getLast().type().scale();
@@ -91,7 +98,7 @@ final class LimbFields {
             }
             Limbs.cut(
                     divisor == null
-                            ? Recipes.evaluate(requireNonNull(values.objects[i]))
+                            ? Recipes.evaluate(recipeAt(values, i))
                             : Arithmetic.divide(values.decimal(i, dividendScale), divisors.decimal(i, divisorScale)),
                     fraction,
                     row);
@@ -99,6 +106,12 @@ final class LimbFields {
                 fields[field].values[i] = row[field];
             }
         }
+    }
+
+    private Object recipeAt(Vector recipes, int position) {
+        return first instanceof Strings digits
+                ? new String(Strings.copy(digits.at(recipes.values[position])), UTF_8)
+                : requireNonNull(recipes.objects[position]);
     }
 
     /** Long division, a limb at a time. It is false, and does nothing, if the numbers are too large for that. */
