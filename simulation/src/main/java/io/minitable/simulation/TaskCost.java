@@ -4,7 +4,7 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 
 /**
- * What a task took of the real machine. Tests bound the bytes, which grow with the items that it visits, and are the same
+ * The CPU time and the memory that a task really took. Tests bound the bytes, which grow with the items that it visits, and are the same
  * on a slow machine as on a fast one.
  */
 public record TaskCost(long nanos, long allocatedBytes) {
@@ -12,7 +12,7 @@ public record TaskCost(long nanos, long allocatedBytes) {
 
     /** A reading, of which only differences mean anything. */
     static TaskCost ofThisThread() {
-        return new TaskCost(System.nanoTime(), THREADS.getCurrentThreadAllocatedBytes());
+        return new TaskCost(THREADS.getCurrentThreadCpuTime(), THREADS.getCurrentThreadAllocatedBytes());
     }
 
     TaskCost since(TaskCost earlier) {

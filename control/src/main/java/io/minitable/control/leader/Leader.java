@@ -61,6 +61,7 @@ public final class Leader {
     private static final Duration PLACEMENT_PAUSE = Duration.ofMillis(6);
 
     private static final Duration LISTING_PAUSE = Duration.ofMillis(12);
+private static final Duration ROUTES_PAUSE = Duration.ofMillis(20);
 
     private final Term term;
 
@@ -107,7 +108,7 @@ public final class Leader {
         risks = new ZoneRisks(term);
         survey = new Survey(term, PLACEMENT_PAUSE);
         listingSurvey = new Survey(term, LISTING_PAUSE);
-        routeSurvey = new Survey(term, LISTING_PAUSE);
+        routeSurvey = new Survey(term, ROUTES_PAUSE);
         Totals totals = new Totals(term, survey, tablets);
         copies = new Copies(term, nodes, tablets);
 

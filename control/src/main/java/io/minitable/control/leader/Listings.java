@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import java.time.Duration;
 import com.google.common.collect.Streams;
 import io.minitable.control.agent.NodeMemory;
 import io.minitable.control.placement.Server;
@@ -42,7 +43,11 @@ final class Listings {
     /** With more, a page would outlast its caller's patience. */
     private static final int MAX_PAGES_AT_ONCE = 32;
 
-    private static final int MAX_WAITING_FOR_ROUTES = 64;
+    /** Beyond so many, a client would give up before its turn. It gets a few routes instead, late enough to keep it from asking often. */
+private static final int MAX_WAITING_FOR_ROUTES = 32;
+
+private static final Duration CROWDED_WAIT = Duration.ofMillis(200);
+private static final int CROWDED_ROUTES = 16;
 
     private static final String READY = "ready";
 
@@ -78,9 +83,11 @@ final class Listings {
                 .table(request.getTableId())
                 .map(table -> table.tablets().size())
                 .orElse(0);
-        if (Math.min(count, inTable) <= FEW_ROUTES || routeSurvey.walksUnderWay() >= MAX_WAITING_FOR_ROUTES) {
-            return locate(request, Math.min(count, FEW_ROUTES));
-        }
+        if (Math.min(count, inTable) <= FEW_ROUTES) {
+return locate(request, Math.min(count, FEW_ROUTES));
+} else if (routeSurvey.walksUnderWay() >= MAX_WAITING_FOR_ROUTES) {
+return term.environment().loop().after(CROWDED_WAIT).thenCompose(_ -> locate(request, CROWDED_ROUTES));
+}
         return routeSurvey.turn().thenCompose(_ -> locate(request, count));
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import io.minitable.protocol.TablePlacement;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.plugin.ControlPlugin;
@@ -379,14 +380,16 @@ public final class ControlState {
                 .setCatalog(catalog().state())
                 .addAllNodes(nodes.all())
                 .addAllOrders(orders.all())
-                .addAllTables(directory.save());
+                ;
+List<Supplier<TablePlacement>> tables = directory.capture();
         catalog.annals().save().ifPresent(snapshot::setAnnals);
         requests.forEach(
                 (id, result) -> snapshot.addRequestsBuilder().setRequestId(id).setResult(result));
         Map<String, Supplier<ByteString>> saved = new LinkedHashMap<>();
         plugins.forEach((name, plugin) -> saved.put(name, plugin.snapshot()));
         return () -> {
-            saved.forEach((name, bytes) ->
+            tables.forEach(table -> snapshot.addTables(table.get()));
+saved.forEach((name, bytes) ->
                     snapshot.addPluginsBuilder().setPlugin(name).setBytes(bytes.get()));
             return snapshot;
         };

@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import java.util.function.Supplier;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
@@ -296,8 +297,10 @@ public final class TableTablets {
         }
     }
 
-    TablePlacement save() {
-        return TablePlacement.newBuilder()
+    /** Copies only references. Any thread may have the supplier do the rest, once. */
+Supplier<TablePlacement> capture() {
+List<Key> pinnedKeys = new ArrayList<>(pinned);
+TablePlacement.Builder placement = TablePlacement.newBuilder()
                 .setTableId(id)
                 .setName(name)
                 .setRetired(retired)
@@ -305,8 +308,7 @@ public final class TableTablets {
                 .setPredecessorId(predecessorId)
                 .addAllTablets(byStart.values())
                 .addAllAbandonedTabletIds(abandoned.keySet())
-                .addAllPinnedKeys(pinned.stream().map(Key::toByteString).toList())
-                .addAllInheritedUntil(abandoned.values())
-                .build();
+                .addAllInheritedUntil(abandoned.values());
+return () -> placement.addAllPinnedKeys(pinnedKeys.stream().map(Key::toByteString).toList()).build();
     }
 }

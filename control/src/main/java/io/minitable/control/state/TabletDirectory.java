@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import java.util.function.Supplier;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -420,8 +421,8 @@ public final class TabletDirectory {
         }
     }
 
-    List<TablePlacement> save() {
-        return tables.values().stream().map(TableTablets::save).toList();
+    List<Supplier<TablePlacement>> capture() {
+        return tables.values().stream().map(TableTablets::capture).toList();
     }
 
     void restore(List<TablePlacement> saved) {

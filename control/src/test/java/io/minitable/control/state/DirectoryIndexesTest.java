@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
@@ -43,7 +44,7 @@ class DirectoryIndexesTest {
         switch (random.nextInt(40)) {
             case 0 -> directory.forget(table.id());
             case 1 -> directory.retire(table.id(), true);
-            case 2 -> directory.restore(directory.save());
+            case 2 -> directory.restore(directory.capture().stream().map(Supplier::get).toList());
             case 3, 4, 5 -> directory.reclaim(table.tabletAt(anyKey()).getTablet());
             default -> put(table, anyKey());
         }
