@@ -1,6 +1,5 @@
 package io.minitable.control;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Counts what the controllers receive. {@code -Dcontrol.servers=1000} runs it at the size that they are designed for. */
@@ -94,32 +94,36 @@ class ControlScaleTest {
     }
 
     @Test
-void clientsThatAllWantEveryRouteAreServedAtOnePaceAndOneThatWantsAFewAtOnce() {
-cluster.createTable("docs", SERVERS * TABLETS_PER_SERVER);
-ControllerChannel leader = new ControllerChannel(cluster.gateway.process, cluster.gateway.agent);
-LocateRequest few = LocateRequest.newBuilder().setTableId(cluster.table("docs").getId()).setMaxRoutes(16).build();
-long[] routes = new long[50];
-for (int client = 0; client < routes.length; client++) {
-askAgainAndAgain(leader, few.toBuilder().setMaxRoutes(2_000).build(), routes, client);
-}
+    void clientsThatAllWantEveryRouteAreServedAtOnePaceAndOneThatWantsAFewAtOnce() {
+        cluster.createTable("docs", SERVERS * TABLETS_PER_SERVER);
+        ControllerChannel leader = new ControllerChannel(cluster.gateway.process, cluster.gateway.agent);
+        LocateRequest few = LocateRequest.newBuilder()
+                .setTableId(cluster.table("docs").getId())
+                .setMaxRoutes(16)
+                .build();
+        long[] routes = new long[50];
+        for (int client = 0; client < routes.length; client++) {
+            askAgainAndAgain(leader, few.toBuilder().setMaxRoutes(2_000).build(), routes, client);
+        }
 
-cluster.runSeconds(2);
-var answer = leader.call(RoutingMethods.LOCATE, few, Duration.ofSeconds(2));
-cluster.world.runFor(Duration.ofMillis(10));
+        cluster.runSeconds(2);
+        var answer = leader.call(RoutingMethods.LOCATE, few, Duration.ofSeconds(2));
+        cluster.world.runFor(Duration.ofMillis(10));
 
-assertThat(answer).isCompleted();
-assertThat(routes).doesNotContain(0);
-assertThat(LongStream.of(routes).sum()).isBetween(50_000L, 120_000L);
-}
+        assertThat(answer).isCompleted();
+        assertThat(routes).doesNotContain(0);
+        assertThat(LongStream.of(routes).sum()).isBetween(50_000L, 120_000L);
+    }
 
-private static void askAgainAndAgain(ControllerChannel leader, LocateRequest request, long[] routes, int client) {
-var _ = leader.call(RoutingMethods.LOCATE, request, Duration.ofSeconds(2)).thenAccept(response -> {
-routes[client] += response.getRoutesCount();
-askAgainAndAgain(leader, request, routes, client);
-});
-}
+    private static void askAgainAndAgain(ControllerChannel leader, LocateRequest request, long[] routes, int client) {
+        var _ = leader.call(RoutingMethods.LOCATE, request, Duration.ofSeconds(2))
+                .thenAccept(response -> {
+                    routes[client] += response.getRoutesCount();
+                    askAgainAndAgain(leader, request, routes, client);
+                });
+    }
 
-@Test
+    @Test
     void aBurstOfChangesReachesEveryNodeInFewerCatalogsThanChanges() {
         VirtualCluster large = new VirtualCluster(4, 300);
         large.runSeconds(5);

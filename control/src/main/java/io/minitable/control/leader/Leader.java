@@ -61,7 +61,7 @@ public final class Leader {
     private static final Duration PLACEMENT_PAUSE = Duration.ofMillis(6);
 
     private static final Duration LISTING_PAUSE = Duration.ofMillis(12);
-private static final Duration ROUTES_PAUSE = Duration.ofMillis(20);
+    private static final Duration ROUTES_PAUSE = Duration.ofMillis(20);
 
     private final Term term;
 

@@ -1,6 +1,5 @@
 package io.minitable.control.leader;
 
-import java.time.Duration;
 import com.google.common.collect.Streams;
 import io.minitable.control.agent.NodeMemory;
 import io.minitable.control.placement.Server;
@@ -21,6 +20,7 @@ import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletReplicaReport;
 import io.minitable.protocol.TabletReport;
 import io.minitable.protocol.TabletRoute;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -44,10 +44,10 @@ final class Listings {
     private static final int MAX_PAGES_AT_ONCE = 32;
 
     /** Beyond so many, a client would give up before its turn. It gets a few routes instead, late enough to keep it from asking often. */
-private static final int MAX_WAITING_FOR_ROUTES = 32;
+    private static final int MAX_WAITING_FOR_ROUTES = 32;
 
-private static final Duration CROWDED_WAIT = Duration.ofMillis(200);
-private static final int CROWDED_ROUTES = 16;
+    private static final Duration CROWDED_WAIT = Duration.ofMillis(200);
+    private static final int CROWDED_ROUTES = 16;
 
     private static final String READY = "ready";
 
@@ -84,10 +84,10 @@ private static final int CROWDED_ROUTES = 16;
                 .map(table -> table.tablets().size())
                 .orElse(0);
         if (Math.min(count, inTable) <= FEW_ROUTES) {
-return locate(request, Math.min(count, FEW_ROUTES));
-} else if (routeSurvey.walksUnderWay() >= MAX_WAITING_FOR_ROUTES) {
-return term.environment().loop().after(CROWDED_WAIT).thenCompose(_ -> locate(request, CROWDED_ROUTES));
-}
+            return locate(request, Math.min(count, FEW_ROUTES));
+        } else if (routeSurvey.walksUnderWay() >= MAX_WAITING_FOR_ROUTES) {
+            return term.environment().loop().after(CROWDED_WAIT).thenCompose(_ -> locate(request, CROWDED_ROUTES));
+        }
         return routeSurvey.turn().thenCompose(_ -> locate(request, count));
     }
 

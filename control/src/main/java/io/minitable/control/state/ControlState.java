@@ -1,6 +1,5 @@
 package io.minitable.control.state;
 
-import io.minitable.protocol.TablePlacement;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.plugin.ControlPlugin;
@@ -14,6 +13,7 @@ import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
 import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.PluginBytes;
+import io.minitable.protocol.TablePlacement;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -379,9 +379,8 @@ public final class ControlState {
                 .setSpreadVersion(spreadVersion)
                 .setCatalog(catalog().state())
                 .addAllNodes(nodes.all())
-                .addAllOrders(orders.all())
-                ;
-List<Supplier<TablePlacement>> tables = directory.capture();
+                .addAllOrders(orders.all());
+        List<Supplier<TablePlacement>> tables = directory.capture();
         catalog.annals().save().ifPresent(snapshot::setAnnals);
         requests.forEach(
                 (id, result) -> snapshot.addRequestsBuilder().setRequestId(id).setResult(result));
@@ -389,7 +388,7 @@ List<Supplier<TablePlacement>> tables = directory.capture();
         plugins.forEach((name, plugin) -> saved.put(name, plugin.snapshot()));
         return () -> {
             tables.forEach(table -> snapshot.addTables(table.get()));
-saved.forEach((name, bytes) ->
+            saved.forEach((name, bytes) ->
                     snapshot.addPluginsBuilder().setPlugin(name).setBytes(bytes.get()));
             return snapshot;
         };

@@ -1,6 +1,5 @@
 package io.minitable.control.state;
 
-import java.util.function.Supplier;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -298,9 +298,9 @@ public final class TableTablets {
     }
 
     /** Copies only references. Any thread may have the supplier do the rest, once. */
-Supplier<TablePlacement> capture() {
-List<Key> pinnedKeys = new ArrayList<>(pinned);
-TablePlacement.Builder placement = TablePlacement.newBuilder()
+    Supplier<TablePlacement> capture() {
+        List<Key> pinnedKeys = new ArrayList<>(pinned);
+        TablePlacement.Builder placement = TablePlacement.newBuilder()
                 .setTableId(id)
                 .setName(name)
                 .setRetired(retired)
@@ -309,6 +309,8 @@ TablePlacement.Builder placement = TablePlacement.newBuilder()
                 .addAllTablets(byStart.values())
                 .addAllAbandonedTabletIds(abandoned.keySet())
                 .addAllInheritedUntil(abandoned.values());
-return () -> placement.addAllPinnedKeys(pinnedKeys.stream().map(Key::toByteString).toList()).build();
+        return () -> placement
+                .addAllPinnedKeys(pinnedKeys.stream().map(Key::toByteString).toList())
+                .build();
     }
 }

@@ -1,6 +1,5 @@
 package io.minitable.control.state;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +44,9 @@ class DirectoryIndexesTest {
         switch (random.nextInt(40)) {
             case 0 -> directory.forget(table.id());
             case 1 -> directory.retire(table.id(), true);
-            case 2 -> directory.restore(directory.capture().stream().map(Supplier::get).toList());
+            case 2 ->
+                directory.restore(
+                        directory.capture().stream().map(Supplier::get).toList());
             case 3, 4, 5 -> directory.reclaim(table.tabletAt(anyKey()).getTablet());
             default -> put(table, anyKey());
         }

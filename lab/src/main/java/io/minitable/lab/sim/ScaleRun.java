@@ -113,7 +113,7 @@ public final class ScaleRun {
     /** Gives the phase in which nothing fails. */
     public Phase run() {
         // At the full size, the controllers take about 8 s over a round and its pause.
-return run(STEADY.plusMillis(size.tablets() / 10));
+        return run(STEADY.plusMillis(size.tablets() / 10));
     }
 
     /** The same over a longer time, in which the clients' random choices even out. */
@@ -158,7 +158,9 @@ return run(STEADY.plusMillis(size.tablets() / 10));
         var _ = world.await(Futures.all(started));
         List<String> names =
                 cluster.catalog().tables().stream().map(Catalog.Table::name).toList();
-        var _ = world.await(Futures.all(names.stream().map(name -> cluster.control().createSample(name, Rate.parse("50%"))).toList()));
+        var _ = world.await(Futures.all(names.stream()
+                .map(name -> cluster.control().createSample(name, Rate.parse("50%")))
+                .toList()));
         names.forEach(workload::awaitFresh);
     }
 

@@ -99,22 +99,24 @@ class StalledLeaderTest {
         assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
     }
 
-    @Test
-    void whereShortStallsAreCommonTheyDeposeNobody() {
-        stallInTurn(12);
+    @ParameterizedTest
+    @ValueSource(ints = {170, 450})
+    void whereStallsAreCommonTheyDeposeNobody(int millis) {
+        scene.churn();
+        stallInTurn(12, millis);
         long elections = scene.count(ELECTIONS);
 
-        stallInTurn(40);
+        stallInTurn(24, millis);
 
         assertThat(scene.count(ELECTIONS)).isEqualTo(elections);
     }
 
-    private void stallInTurn(int stalls) {
+    private void stallInTurn(int stalls, int millis) {
         List<SimulatedNode> servers = scene.cluster.nodes(NodeRole.TABLET);
         for (int i = 0; i < stalls; i++) {
             SimulatedNode server = servers.get(i % servers.size());
             server.process().pause();
-            scene.world.runFor(Duration.ofMillis(170));
+            scene.world.runFor(Duration.ofMillis(millis));
             server.process().resume();
             scene.world.runFor(Duration.ofMillis(330));
         }

@@ -385,9 +385,8 @@ public final class Host<R> implements ReplicationHost<R> {
 
     /** Whether the write under way takes so long that the leaders here had better hand over. */
     boolean hasStalledDisk() {
-        return stalls.isWatching()
-                ? surroundings.sharedLog().isUnusuallySlow()
-                : surroundings.sharedLog().isStalled();
+        return surroundings.sharedLog().isStalled()
+                || (stalls.isSteady() && surroundings.sharedLog().isUnusuallySlow());
     }
 
     @Override

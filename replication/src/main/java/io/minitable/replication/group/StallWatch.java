@@ -29,8 +29,15 @@ final class StallWatch {
 
     private static final int LEAST_PATIENCE_TICKS = 2;
 
-    /** A silence this long was worth an election, so it is no reason to be more patient. */
+    /** A silence this long was worth an election, so it is no reason to be more patient, unless it soon follows another. */
     private static final int STALL_TICKS = 8;
+
+    private static final long RECURRENCE_NANOS = 2 * SECOND_NANOS;
+
+    /** A node that was held up for over a tick is unsteady for ten times as long, up to 5 s. */
+    private static final int UNSTEADY_FACTOR = 10;
+
+    private static final long LONGEST_UNSTEADY_NANOS = 5 * SECOND_NANOS;
 
     private final Surroundings surroundings;
     private final Loop loop;
@@ -41,6 +48,9 @@ final class StallWatch {
     private Map<Long, Heard> heard = new HashMap<>();
     private int second;
     private long secondBeganNanos;
+    private long dueNanos;
+    private long unsteadyUntilNanos;
+    private long stallsRecurUntilNanos;
     private boolean watching;
 
     private static final class Heard {
@@ -57,12 +67,16 @@ final class StallWatch {
 
     void start() {
         watching = true;
+        unsteadyUntilNanos = loop.nanoTime();
+        stallsRecurUntilNanos = loop.nanoTime();
         secondBeganNanos = loop.nanoTime();
         checkAfter(tickNanos);
     }
 
-    boolean isWatching() {
-        return watching;
+    /** Whether this node has lately run on time. One that has not is no judge of others or of its disk, and no better a leader. */
+    boolean isSteady() {
+        long nowNanos = loop.nanoTime();
+        return watching && nowNanos - dueNanos < tickNanos && nowNanos - unsteadyUntilNanos >= 0;
     }
 
     void stop() {
@@ -86,16 +100,21 @@ final class StallWatch {
 
     /** A restarted peer's silences say nothing of the machine, and would blunt the watch all through a rolling restart. */
     private void noteSilence(long peerId, long nanos) {
+        boolean isLoneStall = false;
+        if (nanos >= STALL_TICKS * tickNanos) {
+            isLoneStall = loop.nanoTime() - stallsRecurUntilNanos > 0;
+            stallsRecurUntilNanos = loop.nanoTime() + RECURRENCE_NANOS;
+        }
         int slot = second % REMEMBERED_SECONDS;
         if (nanos > longestSilenceNanos[slot]
-                && nanos < STALL_TICKS * tickNanos
+                && !isLoneStall
                 && !surroundings.contacts().isNewcomer(peerId)) {
             longestSilenceNanos[slot] = nanos;
         }
     }
 
     private void checkAfter(long nanos) {
-        long dueNanos = loop.nanoTime() + nanos;
+        dueNanos = loop.nanoTime() + nanos;
         loop.schedule(Duration.ofNanos(nanos), () -> {
             if (watching) {
                 check(loop.nanoTime() - dueNanos);
@@ -106,6 +125,10 @@ final class StallWatch {
     /** A late timer means that this node stood still itself. It then reads what has arrived meanwhile before it judges others. */
     private void check(long lateNanos) {
         countSeconds();
+        if (lateNanos > tickNanos) {
+            long nanos = Math.min(UNSTEADY_FACTOR * lateNanos, LONGEST_UNSTEADY_NANOS);
+            unsteadyUntilNanos = loop.nanoTime() + Math.max(nanos, unsteadyUntilNanos - loop.nanoTime());
+        }
         long untilGreetingNanos = surroundings.outbox().greetAfter(tickNanos * 6 / 5, members.get());
         long untilJudgingNanos = lateNanos > tickNanos / 4 ? lateNanos : suspectTheSilent();
         checkAfter(Math.max(tickNanos / 10, Math.min(untilGreetingNanos, untilJudgingNanos)));
@@ -130,7 +153,7 @@ final class StallWatch {
     }
 
     private long patienceNanos() {
-        if (second < STARTING_SECONDS) {
+        if (second < STARTING_SECONDS || !isSteady()) {
             return 2 * STALL_TICKS * tickNanos;
         }
         long[] sorted = longestSilenceNanos.clone();

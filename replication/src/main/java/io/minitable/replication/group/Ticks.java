@@ -16,6 +16,8 @@ final class Ticks {
     /** A hurry wakes all replicas. After the first of a tick, there are more only up to this many wakings. */
     private static final int HURRIED_REPLICAS = 2_048;
 
+    private static final int MAX_HURRIES = 8;
+
     private final Surroundings surroundings;
     private final Contacts contacts;
     private final NavigableMap<Long, ? extends Replica<?>> replicas;
@@ -73,7 +75,7 @@ final class Ticks {
         }
         hurries = hurriedTick == surroundings.ticker().now() ? hurries : 0;
         hurriedTick = surroundings.ticker().now();
-        if (hurries * replicas.size() < HURRIED_REPLICAS) {
+        if (hurries < MAX_HURRIES && hurries * replicas.size() < HURRIED_REPLICAS) {
             hurries++;
             hurrying = true;
             surroundings.outbox().atEndOfTurn(() -> {

@@ -15,6 +15,8 @@ final class TickTimer {
     private static final Duration NOTABLY_LATE = Duration.ofMillis(250);
     private static final Duration HURRY = Duration.ofMillis(200);
     private static final long LATE_PARTS = 400;
+    private static final int REMEMBERED_TICKS = 64;
+    private static final int DELAYS_IN_AN_INTERVAL = 3;
 
     private final Loop loop;
     private final ClusterClock clock;
@@ -24,6 +26,7 @@ final class TickTimer {
     private long wantedMicros;
     private long intervalMicros;
     private long hurryUntilNanos;
+    private long usualDelayNanos;
     private long worstDelayNanos;
 
     TickTimer(Loop loop, ClusterClock clock, TickRates rates, Runnable onTick) {
@@ -52,14 +55,15 @@ final class TickTimer {
     /** Ticks as quickly as it can for a moment. */
     void hurry() {
         hurryUntilNanos = loop.nanoTime() + HURRY.toNanos();
-        if (timer != null && intervalMicros > rates.intervalFor(1)) {
+        if (timer != null && intervalMicros > quickestMicros()) {
             timer.cancel();
             start();
         }
     }
 
     void start() {
-        intervalMicros = hurryUntilNanos - loop.nanoTime() > 0 ? rates.intervalFor(1) : wantedMicros;
+        intervalMicros =
+                hurryUntilNanos - loop.nanoTime() > 0 ? quickestMicros() : Math.max(wantedMicros, quickestMicros());
         long untilTick = intervalMicros - clock.lowerBoundMicros() % intervalMicros;
         // A clock that was just set back a little, or that stands still, must not give the same tick twice.
         long micros = untilTick < intervalMicros / 4 ? untilTick + intervalMicros : untilTick;
@@ -74,7 +78,14 @@ final class TickTimer {
         });
     }
 
+    /** Where timers are late for want of CPU, more ticks would only make answers older. */
+    private long quickestMicros() {
+        return rates.intervalFor(1 + DELAYS_IN_AN_INTERVAL * TimeUnit.NANOSECONDS.toMicros(usualDelayNanos));
+    }
+
     private void noteDelay(long nanos) {
+        usualDelayNanos += (Math.clamp(nanos, 0, TimeUnit.MICROSECONDS.toNanos(rates.usualMicros())) - usualDelayNanos)
+                / REMEMBERED_TICKS;
         worstDelayNanos = Math.max(worstDelayNanos, nanos);
         if (nanos > NOTABLY_LATE.toNanos()) {
             LOG.warn(
