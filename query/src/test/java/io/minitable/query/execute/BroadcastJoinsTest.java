@@ -41,6 +41,8 @@ class BroadcastJoinsTest extends OnCrawlTables {
                 SELECT url, count(*) OVER (), score / sum(score) OVER () FROM docs # ORDER BY score DESC, url LIMIT 5
                 SELECT url, rank() OVER (ORDER BY score DESC) r, dense_rank() OVER (ORDER BY score DESC) FROM docs # ORDER BY r, url LIMIT 9 OFFSET 2
                 SELECT url, row_number() OVER (ORDER BY cost, url), max(bytes) OVER () FROM docs # WHERE ok ORDER BY cost, url LIMIT 9
+                SELECT lang, (array_agg(url ORDER BY score DESC, url))[1], (array_agg(bytes ORDER BY score DESC, url))[3], (array_agg(fetched ORDER BY url))[2], sum(cost) FROM docs # GROUP BY 1 HAVING count(*) > 1
+                SELECT (array_agg(host ORDER BY url DESC))[1] FROM docs # WHERE bytes < 0
                 SELECT family, code, count(*), count(code) FROM docs # LEFT JOIN langs ON lang = code WHERE family IS DISTINCT FROM 'other' GROUP BY 1, 2
                 SELECT family, sum(cost) FROM langs RIGHT JOIN docs # ON lang = code AND ok AND family <> 'other' GROUP BY 1
                 SELECT upper(family), count(*), max(url) FROM langs JOIN docs # ON upper(code) = upper(lang) AND length(family) < bytes / 100 GROUP BY 1

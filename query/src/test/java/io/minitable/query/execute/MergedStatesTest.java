@@ -42,6 +42,19 @@ class MergedStatesTest extends OnCrawlTables {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "percentile_disc(0.3) WITHIN GROUP (ORDER BY cost - 50)",
+                "percentile_disc(0.3) WITHIN GROUP (ORDER BY fetched - timestamptz '2026-01-03')",
+                "percentile_cont(0.37) WITHIN GROUP (ORDER BY fetched - timestamptz '2026-01-02 07:00' DESC)"
+            })
+    void percentilesOfPricesAndDurationsAreSummariesToo(String percentile) {
+        String sql = "SELECT host, " + percentile + " FROM docs GROUP BY 1 ORDER BY 1";
+        assertThat(summarized(tables.prepare(sql, "100%").plan(1L))).isNotEmpty();
+        assertThat(tables.run(sql, "100%", 3)).isEqualTo(tables.unsplit(sql));
+    }
+
+    @ParameterizedTest
     @EnumSource
     void eachHalfOfAProbedSampleHasSummariesOfItsOwn(Variant variant) {
         String sql = "SELECT avg(hosts), avg(median), avg(spread) FROM (SELECT count(DISTINCT host) hosts, " + MEDIAN

@@ -35,7 +35,10 @@ record RandomPanels(RandomGenerator random) {
                 "visitor",
                 "score",
                 "cost",
-                "host, ok", "wei", "date_trunc('hour', at)::time", "date_trunc('hour', at - timestamptz '2026-01-02')", "at > timestamptz '{now}' - interval '9 hours'",
+                "host, ok",
+                "date_trunc('hour', at)::time",
+                "date_trunc('hour', at - timestamptz '2026-01-02')",
+                "at > timestamptz '{now}' - interval '9 hours'",
                 "bytes");
         String groups = "SELECT " + keys + ", " + aggregates + from + " GROUP BY " + keys;
         String rank = pick("count(*)", "sum(cost)", "max(bytes)", "avg(score)", "count(DISTINCT visitor)");
@@ -57,14 +60,26 @@ record RandomPanels(RandomGenerator random) {
             case 0 -> pick("count(*)", "count(kind)");
             case 1 -> "count(DISTINCT " + pick("host", "visitor", "kind", "at", number) + ")";
             case 2 -> pick("sum(wei", "sum(id * 4000000000000000", "sum(" + number, "avg(" + number) + ")";
-            case 3 -> pick("min(", "max(") + pick(number, "host", "at", "wei", "at - timestamptz '2026-01-02'", "timestamptz '{now}' - at") + ")";
+            case 3 ->
+                pick("min(", "max(")
+                        + pick(number, "host", "at", "wei", "at - timestamptz '2026-01-02'", "timestamptz '{now}' - at")
+                        + ")";
             case 4, 5 ->
                 "percentile_" + pick("cont(", "disc(") + pick("0", "0.25", "0.5", "0.99", "1")
                         + ") WITHIN GROUP (ORDER BY "
-                        + pick("bytes", "score", "bytes % 7", "bytes::bigint * 2000000000000") + pick("", " DESC")
+                        + pick(
+                                "bytes",
+                                "score",
+                                "bytes % 7",
+                                "cost",
+                                "at - timestamptz '2026-01-02 05:00'",
+                                "bytes::bigint * 2000000000000")
+                        + pick("", " DESC")
                         + ")";
             default -> pick("stddev(bytes)", "var_pop(score)");
         };
-        return random.nextInt(5) == 0 ? call + " FILTER (WHERE " + pick("NOT ok", "kind = 'k2'", "at < '{now}'") + ")" : call;
+        return random.nextInt(5) == 0
+                ? call + " FILTER (WHERE " + pick("NOT ok", "kind = 'k2'", "at < '{now}'") + ")"
+                : call;
     }
 }

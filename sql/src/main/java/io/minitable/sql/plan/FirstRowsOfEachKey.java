@@ -12,7 +12,9 @@ import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
@@ -28,6 +30,14 @@ import java.util.function.Predicate;
  */
 final class FirstRowsOfEachKey {
     private FirstRowsOfEachKey() {}
+
+    /** So many rows of each key, in the form that {@link SplitAtTables} leaves to the servers. */
+    static Relation of(Relation rows, List<Scalar> keys, List<SortKey> order, long count, Variables variables) {
+        Binding place = variables.bind(
+                "place", new Window(Aggregates.call("row_number", null, SqlType.BIGINT), keys, order, null));
+        return new Filter(
+                new Windowing(rows, List.of(place)), Scalars.call("<=", place.variable(), Numbers.whole(count)));
+    }
 
     static Optional<Relation> apply(Limit limit, Sort sort, Predicate<Scan> isSampled, Variables variables) {
         Decorrelated parted = Decorrelated.of(sort.input())
@@ -45,12 +55,7 @@ final class FirstRowsOfEachKey {
                         .isEmpty()) {
             return Optional.empty();
         }
-        Binding place = variables.bind(
-                "place",
-                new Window(Aggregates.call("row_number", null, SqlType.BIGINT), on.partners(), sort.keys(), null));
-        var first = new Filter(
-                new Windowing(parted.rows(), List.of(place)),
-                Scalars.call("<=", place.variable(), Numbers.whole(limit.count() + limit.offset())));
+        Relation first = of(parted.rows(), on.partners(), sort.keys(), limit.count() + limit.offset(), variables);
         var matching = new Project(Conditions.filter(first, parted.conditions()), Binding.passThrough(sort.columns()));
         return Optional.of(new Limit(new Sort(matching, sort.keys()), limit.count(), limit.offset()));
     }

@@ -15,9 +15,10 @@ public record Plan(List<Read> reads, Relation finalQuery) {
     /** Plans a query whose filters were pushed down and whose estimates were rewritten. */
     public static Plan of(Relation query, Variables variables, Function<Scan, Origin> origins) {
         var reads = new Reads(variables, origins);
+        Relation cut = Trees.rewrite(
+                query, operator -> new FirstElements(reads).apply(new LimitBeforeWindows(reads).apply(operator)));
         Relation separate = Trees.rewrite(
-                Trees.rewrite(query, new LimitBeforeWindows(reads)::apply),
-                operator -> new SeparateAggregates(reads).apply(new AggregateEachBranch(reads).apply(operator)));
+                cut, operator -> new SeparateAggregates(reads).apply(new AggregateEachBranch(reads).apply(operator)));
         Relation split = SplitAtTables.apply(separate, reads);
         Plan shared = ShareReads.apply(reads.all(), split, variables);
         Relation finalQuery = MergeProjections.apply(Trees.replaceAll(

@@ -142,7 +142,7 @@ record SeparateAggregates(Reads reads) {
     }
 
     /** Each part has a row for every group, with some of its aggregates. */
-    private Relation together(Aggregation groups, List<Relation> parts) {
+    Relation together(Aggregation groups, List<Relation> parts) {
         List<Variable> columns = groups.columns().stream()
                 .map(column -> reads.variables().create(column.name(), column.type()))
                 .toList();

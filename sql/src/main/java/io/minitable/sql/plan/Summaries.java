@@ -4,6 +4,8 @@ import io.minitable.sql.estimate.SampleAggregates;
 import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.plan.Summary.Quantile.Kind;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Merge;
 import io.minitable.sql.rewrite.Numbers;
@@ -20,6 +22,7 @@ import io.minitable.sql.value.PgType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +53,8 @@ final class Summaries {
         if (!isQuantile(aggregate)) {
             return false;
         }
-        SqlType type = aggregate.order().getFirst().value().type();
-        return Numbers.isNumber(type) && !type.isFixedNumeric();
+        Scalar value = aggregate.order().getFirst().value();
+        return (Numbers.isNumber(value.type()) && !value.type().isFixedNumeric()) || WholeUnits.canCount(value);
     }
 
     static boolean isDistinctCount(Aggregate aggregate) {
@@ -66,8 +69,32 @@ final class Summaries {
 
     /** The value of an aggregate that it {@link #covers}, in terms of merges. */
     Scalar merged(Aggregate aggregate, Aggregates merges) {
-        boolean isCount = isDistinctCount(aggregate);
-        Summary summary = isCount ? distinct(aggregate) : quantile(aggregate);
+        if (isDistinctCount(aggregate)) {
+            return Numbers.stored(Numbers.orZero(merged(distinct(aggregate), merges)), aggregate.type());
+        }
+        Scalar value = aggregate.order().getFirst().value();
+        Function<Kind, Scalar> found = kind -> {
+            Scalar number = merged(quantile(aggregate, kind), merges);
+            return kind != Kind.WEIGHT && WholeUnits.canCount(value)
+                    ? WholeUnits.valueOf(number, value.type())
+                    : number;
+        };
+        Kind kind = switch (aggregate.name()) {
+            case "percentile_disc" -> Kind.DISCRETE;
+            case "percentile_cont" -> Kind.CONTINUOUS;
+            default -> aggregate.side() == Side.LOW ? Kind.LOW_BOUND : Kind.HIGH_BOUND;
+        };
+        if (!value.type().is(PgType.INTERVAL)) {
+            return Numbers.stored(found.apply(kind), aggregate.type());
+        } else if (kind != Kind.CONTINUOUS) {
+            return found.apply(kind);
+        }
+        // Days and hours are interpolated apart, as in PostgreSQL.
+        Scalar span = Scalars.call("-", found.apply(Kind.AFTER), found.apply(Kind.BEFORE));
+        return Scalars.call("+", Scalars.call("*", span, found.apply(Kind.WEIGHT)), found.apply(Kind.BEFORE));
+    }
+
+    private Scalar merged(Summary summary, Aggregates merges) {
         List<Variable> merged = columns
                 .computeIfAbsent(
                         summary,
@@ -77,8 +104,7 @@ final class Summaries {
                 .stream()
                 .map(column -> merges.add(Merge.MAX.of(column)))
                 .toList();
-        Scalar value = merged.size() > 1 ? Variant.ofSubset(merged) : merged.getFirst();
-        return Numbers.stored(isCount ? Numbers.orZero(value) : value, aggregate.type());
+        return merged.size() > 1 ? Variant.ofSubset(merged) : merged.getFirst();
     }
 
     private Summary distinct(Aggregate count) {
@@ -94,21 +120,16 @@ final class Summaries {
                 count.distinct() ? 0 : (int) number(count.arguments().getLast()));
     }
 
-    private Summary quantile(Aggregate percentile) {
+    private Summary quantile(Aggregate percentile, Kind kind) {
         SortKey order = percentile.order().getFirst();
-        Scalar value = order.value();
-        SqlType type = value.type().isInteger() ? SqlType.BIGINT : SqlType.DOUBLE;
+        Scalar value = WholeUnits.canCount(order.value()) ? WholeUnits.of(order.value()) : order.value();
+        SqlType type = kind != Kind.WEIGHT && value.type().isInteger() ? SqlType.BIGINT : SqlType.DOUBLE;
         if (value instanceof Cast cast
                 && cast.type().is(PgType.FLOAT8)
                 && cast.value().type().isInteger()) {
             value = cast.value();
         }
-        Summary.Quantile.Kind kind = switch (percentile.name()) {
-            case "percentile_disc" -> Summary.Quantile.Kind.DISCRETE;
-            case "percentile_cont" -> Summary.Quantile.Kind.CONTINUOUS;
-            default ->
-                percentile.side() == Side.LOW ? Summary.Quantile.Kind.LOW_BOUND : Summary.Quantile.Kind.HIGH_BOUND;
-        };
+
         List<Scalar> arguments = percentile.arguments();
         return new Summary.Quantile(
                 state(value.type().isInteger() ? value : Numbers.asDouble(value), percentile, true),

@@ -28,6 +28,10 @@ public sealed interface Summary {
         public enum Kind {
             DISCRETE,
             CONTINUOUS,
+            /** The two values between which a continuous percentile lies, and how far it lies from the first toward the second. */
+            BEFORE,
+            AFTER,
+            WEIGHT,
             LOW_BOUND,
             HIGH_BOUND
         }

@@ -15,7 +15,6 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +32,6 @@ import java.util.Set;
  * </pre>
  */
 final class TimeGrids {
-    private static final long DAY_MICROS = Duration.ofDays(1).toNanos() / 1_000;
 
     private final Map<Variable, Scalar> definitions = new HashMap<>();
 
@@ -44,7 +42,7 @@ final class TimeGrids {
                     || micros == Long.MIN_VALUE) {
                 return Optional.empty();
             }
-            long step = LongMath.gcd(Math.abs(micros), months == 0 && days == 0 ? 0 : DAY_MICROS);
+            long step = LongMath.gcd(Math.abs(micros), months == 0 && days == 0 ? 0 : Interval.DAY_MICROS);
             return Optional.of(new Grid(origin, LongMath.gcd(stepMicros, step)));
         }
     }
@@ -103,7 +101,8 @@ final class TimeGrids {
     /** Every date lies on the grid of days. */
     private Optional<Grid> gridOf(Scalar time) {
         if (time.type().is(PgType.DATE)) {
-            return Optional.of(new Grid(new Constant(LocalDate.EPOCH.atStartOfDay(), SqlType.TIMESTAMP), DAY_MICROS));
+            return Optional.of(
+                    new Grid(new Constant(LocalDate.EPOCH.atStartOfDay(), SqlType.TIMESTAMP), Interval.DAY_MICROS));
         }
         return switch (time) {
             case Variable variable ->

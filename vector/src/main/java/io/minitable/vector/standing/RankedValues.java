@@ -48,7 +48,8 @@ final class RankedValues implements CountedValues {
         double place = fraction * (double) (rows - 1);
         double rank = switch (quantile.kind()) {
             case DISCRETE -> Math.max(1, Math.ceil(fraction * (double) rows));
-            case CONTINUOUS -> Math.floor(place) + 1;
+            case CONTINUOUS, BEFORE, WEIGHT -> Math.floor(place) + 1;
+            case AFTER -> Math.ceil(place) + 1;
             case LOW_BOUND ->
                 Quantiles.ranks((double) rows, fraction, quantile.sampled() * share)
                         .low();
@@ -85,9 +86,12 @@ final class RankedValues implements CountedValues {
             double place = quantile.fraction() * (double) (rows - 1);
             double first = doubleOf(values[0]);
             double second = doubleOf(values[values.length - 1]);
-            double between =
-                    Double.compare(first, second) == 0 ? first : first + (second - first) * (place - Math.floor(place));
-            column.set(row, Double.doubleToRawLongBits(between), 0);
+            double weight = place - Math.floor(place);
+            double between = Double.compare(first, second) == 0 ? first : first + (second - first) * weight;
+            column.set(
+                    row,
+                    Double.doubleToRawLongBits(quantile.kind() == Summary.Quantile.Kind.WEIGHT ? weight : between),
+                    0);
         }
         return true;
     }

@@ -7,6 +7,7 @@ import io.minitable.core.SqlState;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
@@ -41,7 +42,7 @@ final class TotalMerger {
     static boolean canMerge(PartialAggregate aggregate) {
         SqlType type = aggregate.type();
         return aggregate.function() != PartialAggregate.Function.CO_MOMENT
-                && (Encoding.of(type) != Encoding.CODE || ValueCounts.hasWideCodes(type));
+                && (Encoding.of(type) != Encoding.CODE || ValueCounts.hasWideCodes(type) || type.is(PgType.INTERVAL));
     }
 
     /** Adds one shard's parts. For each row of the batch, {@code groups} has its place in the column, or -1. */
