@@ -1,5 +1,6 @@
 package io.minitable.query.gather;
 
+import com.google.common.primitives.Ints;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.RowBatches;
@@ -27,8 +28,11 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
     /** The default of {@code gateway.two_round_rows}. */
     public static final int DEFAULT_FEW_ROWS = 20_000;
 
-    /** Rounds that fetch over this share of {@code fewRows} cost more than the changes of all the groups would, if those can be kept. */
-    private static final int DEAR_ROUNDS_SHARE = 4;
+    /** A row that rounds fetch at each refresh costs about as much as the changes of so many kept groups. */
+private static final long GROUPS_FOR_A_ROW = 20;
+
+/** A read that rounds can answer keeps no more than this share of the groups that another may. */
+private static final int LEADERS_SHARE = 8;
 
     /** The rows of the read, in a sample of about so many rows. */
     public Feed fetch(Read.Partial read, long sampleRows) {
@@ -63,9 +67,9 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
         StandingResult result = visit.result();
         Fragment opening = searchOf(read).opening(fragment, leaders);
         int few = maxGroups(read.with(opening));
-        int many = maxGroups(read) / (result.copy == null ? shards.partsOf(read).size() : 1);
+        int many = Math.min(maxGroups(read), Ints.saturatedCast(result.groupsWorthKeeping / (result.copy == null ? shards.partsOf(read).size() : 1)));
         Optional<Feed> opened = LeaderSearch.unlessOverflow(
-                () -> Optional.of(visit.groups(opening, result.takesAllGroups ? Math.max(few, many) : few)));
+                () -> Optional.of(visit.groups(opening, Math.max(few, many))));
         if (opened.isPresent() && result.copy != null) {
             return opened.get();
         }
@@ -75,10 +79,8 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
                 fewRows,
                 round -> counted(unread.isEmpty() ? shards.rowsOf(read.with(round)) : unread.remove(), rowsFetched));
         Optional<Chosen> chosen = search.choose(fragment, leaders);
-        if (!result.takesAllGroups && (chosen.isEmpty() || rowsFetched.get() > fewRows / DEAR_ROUNDS_SHARE)) {
-            result.takesAllGroups = true;
-            result.rowsPauseLeft = 0;
-        }
+        long worth = chosen.isEmpty() ? maxGroups(read) : Math.min(maxGroups(read) / LEADERS_SHARE, GROUPS_FOR_A_ROW * rowsFetched.get());
+if (worth > 2 * result.groupsWorthKeeping) { result.groupsWorthKeeping = worth; result.rowsPauseLeft = 0; }
         if (chosen.isPresent()) {
             List<String> types = fragment.results().stream()
                     .map(column -> DuckDbSql.type(column.type()))

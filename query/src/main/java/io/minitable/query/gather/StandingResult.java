@@ -23,7 +23,10 @@ final class StandingResult {
     /** Of the states that have quantiles, by their numbers. It is empty before the first fetch. */
     Map<Integer, Resolution> resolutions = Map.of();
 
-    /** Whether rounds that look for the leading groups have proved not to pay. */
+    /** So many groups of a top list are cheaper to keep than its rounds have been. */
+long groupsWorthKeeping;
+
+/** Whether it has proved not to pay to count the values of only the leading groups. */
     boolean takesAllGroups;
 
     /** Whether the values of all the groups have once been too many. */
@@ -58,7 +61,9 @@ final class StandingResult {
 
     record Fetch(Table.Stored table, Fragment fragment, long watermark, long endNanos) {}
 
-    /** The next fetch will be whole. */
+    void noteLackOfRoom() { lackedRoom = true; takesAllGroups = false; forgetGroups(); }
+
+/** The next fetch will be whole. */
     void forgetGroups() {
         if (copy != null) {
             copy.loan.disown(copy.groups.sizeBytes());

@@ -103,7 +103,10 @@ public final class StandingResults {
                         + (long) BYTES_FOR_A_VALUE * fragment.results().size()));
     }
 
-    MemoryAccount memory() {
+    /** No result may push all the others out. */
+boolean canKeep(long bytes) { return bytes <= maxBytes / 4 * 3; }
+
+MemoryAccount memory() {
         return memory;
     }
 

@@ -76,9 +76,7 @@ final class Summarizer {
             if (!Rounds.NoRoom.isCause(failure) || !result.takesAllGroups) {
                 throw failure;
             }
-            result.lackedRoom = true;
-            result.takesAllGroups = false;
-            result.forgetGroups();
+            result.noteLackOfRoom();
             return visit.lend(ofLeaders(leaders).orElseThrow(() -> failure));
         }
     }

@@ -229,7 +229,7 @@ final class Visit implements AutoCloseable {
     public void close() {
         try (growth) {
             Copy copy = result.copy;
-            if (copy != null && !copy.groups.isWorthKeeping()) {
+            if (!owner.canKeep(result.sizeBytes())) { result.noteLackOfRoom(); } else if (copy != null && !copy.groups.isWorthKeeping()) {
                 result.forgetGroups();
             }
             entry.weigh(result.sizeBytes() + overheadBytes(), System.nanoTime() - startNanos);
