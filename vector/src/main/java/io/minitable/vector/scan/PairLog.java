@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * The latest rows that were added to a state of counted values or removed from it, in order. A reader that has the pairs as they were
- * at some length of the log replays the rest. The log forgets what would be more to send than all the pairs.
+ * at some length of the log replays the rest. 
  */
 final class PairLog {
     private static final int MIN_ENTRIES = 2 * Selection.BATCH_ROWS;
@@ -21,9 +21,9 @@ final class PairLog {
     private int size;
     private long forgotten;
 
-    /** Notes up to a batch of rows, for a state that has so many pairs. */
-    void append(int[] moreGroups, long[] moreValues, int sign, int count, long pairCount) {
-        if (size + count > Math.clamp(pairCount, MIN_ENTRIES, MAX_ENTRIES)) {
+    /** Notes up to a batch of rows, and forgets the older half of the log once that has about so many. */
+    void append(int[] moreGroups, long[] moreValues, int sign, int count, long limit) {
+        if (size + count > Math.clamp(limit, MIN_ENTRIES, MAX_ENTRIES)) {
             int dropped = size / 2;
             size -= dropped;
             forgotten += dropped;

@@ -13,19 +13,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class ValueTallies implements Accumulator {
     /** A run with a value in one place of this many takes as much memory as the hash table would. */
-    private static final int MAX_GAP = 16;
+    private static final int MAX_GAP = 32;
 
     /** While the runs are small they may start emptier, which spares the hashing until they have filled. */
     private static final int MAX_EARLY_GAP = 256;
 
     private static final int MAX_EARLY_BYTES = 8 << 20;
     private static final int MIN_RUN_VALUES = 32;
-    private static final int MAX_RUN_LENGTH = 1 << 24;
+    private static final int MAX_RUN_LENGTH = 1 << 26;
 
     /** Groups come in the order of their first rows, so the later ones are mostly small. */
     private static final int MAX_RUNS = 1 << 14;
 
-    private final boolean floats;
+    private static final int FEW_ROWS = 1 << 14; private static final int LOGGED_SHARE = 16;
+
+private final boolean floats;
     private final @Nullable Supplier<Widener> wideners;
     private PairCounts pairs = new PairCounts(0);
 
@@ -50,48 +52,16 @@ final class ValueTallies implements Accumulator {
     private record ByGroup(int[] starts, long[] values, int[] counts) {}
 
     /** {@code values} is about how many of the counts are not 0. */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Run(long first, int[] counts, int values) {
-        static final Run NONE = new Run(0, new int[0], 0);
-        private static final int[] ZEROS = new int[1024];
+    private record Run(long first, DenseCounts counts, int values) {
+static final Run NONE = new Run(0, new DenseCounts(0), 0);
 
-        /** How many of the counts are not 0. */
-        int size() {
-            int size = 0;
-            for (int count : counts) {
-                size += -count >>> 31;
-            }
-            return size;
-        }
+long last() { return first + counts.length() - 1; }
 
-        long last() {
-            return first + counts.length - 1;
-        }
+boolean covers(Run other) { return other.counts.length() == 0 || (first <= other.first && other.last() <= last()); }
 
-        boolean covers(Run other) {
-            return other.counts.length == 0 || (first <= other.first && other.last() <= last());
-        }
-
-        /** Adds one that it covers. */
-        void add(Run other) {
-            int start = (int) (other.first - first);
-            for (int i = 0; i < other.counts.length; i++) {
-                counts[start + i] += other.counts[i];
-            }
-        }
-
-        /** The first place from one on whose count is not 0, or else the end. */
-        int next(int from) {
-            for (int at = from; at < counts.length; at += ZEROS.length) {
-                int length = Math.min(ZEROS.length, counts.length - at);
-                int found = Arrays.mismatch(counts, at, at + length, ZEROS, 0, length);
-                if (found >= 0) {
-                    return at + found;
-                }
-            }
-            return counts.length;
-        }
-    }
+/** Adds one that it covers. */
+void add(Run other) { counts.addAll(other.counts, (int) (other.first - first)); }
+}
 
     /** The pairs of a batch that no run has taken. */
     private static final class Pending {
@@ -134,15 +104,13 @@ final class ValueTallies implements Accumulator {
         }
         Arrays.fill(batch.counts, 0, rows.count(), sign);
         if (log != null) {
-            log.append(rows.groups(), floats ? batch.values : values, sign, rows.count(), mostPairs());
+            log.append(rows.groups(), floats ? batch.values : values, sign, rows.count(), logLimit());
         }
         add(rows.groups(), floats ? batch.values : values, batch.counts, rows.count());
     }
 
-    /** At least as many as there are. */
-    long mostPairs() {
-        return Math.min(rowCount, pairs.taken() + runBytes / Integer.BYTES);
-    }
+    /** More changes than there are pairs are not worth sending, nor are those of many minutes worth keeping. */
+private long logLimit() { return Math.min(pairs.taken() + runBytes, Math.min(rowCount, Math.max(FEW_ROWS, rowCount / LOGGED_SHARE))); }
 
     /** The changes since the first call. */
     PairLog log() {
@@ -193,8 +161,7 @@ final class ValueTallies implements Accumulator {
         for (int i = 0; i < size; i++) {
             Run run = groups[i] < known.length ? known[groups[i]] : Run.NONE;
             long place = values[i] - run.first;
-            if (place >= 0 && place < run.counts.length) {
-                run.counts[(int) place] += counts[i];
+            if (place >= 0 && place < run.counts.length()) { run.counts.add((int) place, counts[i]);
             } else if (left > 0 && rest.values[left - 1] == values[i] && rest.groups[left - 1] == groups[i]) {
                 // Rows in order of key often repeat the one before.
                 rest.counts[left - 1] += counts[i];
@@ -210,7 +177,7 @@ final class ValueTallies implements Accumulator {
     private void rebuild(int more, Run[] coming) {
         PairCounts old = pairs;
         int staying = widenRuns(coming);
-        pairs = new PairCounts(Math.max(staying + staying / 2, 2 * groupsWithRuns() + (int) (runBytes / 1024)) + more);
+        pairs = new PairCounts(Math.max(staying + staying / 2, 2 * groupsWithRuns() + (int) (runBytes / 256)) + more);
         var rest = new Pending();
         old.forEach((groups, values, counts, size) ->
                 pairs.add(rest.groups, rest.values, rest.counts, addToRuns(groups, values, counts, size, rest)));
@@ -273,17 +240,14 @@ final class ValueTallies implements Accumulator {
         long margin = (last - first) / 8;
         first -= old.values > 0 && first == old.first ? 0 : Math.min(margin, Math.abs(first));
         last += old.values > 0 && greatest < last ? 0 : margin;
-        var run = new Run(first, new int[(int) (last - first + 1)], values);
-        if (old.values > 0) {
-            System.arraycopy(old.counts, 0, run.counts, (int) (old.first - first), old.counts.length);
-        }
+        var run = new Run(first, new DenseCounts((int) (last - first + 1)), values); run.add(old);
         if (group >= runs.length) {
             int before = runs.length;
             runs = Arrays.copyOf(runs, Math.min(2 * group + 1, MAX_RUNS));
             Arrays.fill(runs, before, runs.length, Run.NONE);
         }
         runs[group] = run;
-        runBytes += (long) Integer.BYTES * (run.counts.length - old.counts.length);
+        runBytes += run.counts.length() - old.counts.length();
         return true;
     }
 
@@ -325,13 +289,9 @@ final class ValueTallies implements Accumulator {
 
     private void forEach(int group, Run run, PairCounts.Batches batches) {
         Pending batch = pending();
-        for (int place = run.next(0); place < run.counts.length; place = run.next(place)) {
-            int found = 0;
-            for (int end = Math.min(run.counts.length, place + Selection.BATCH_ROWS); place < end; place++) {
-                batch.values[found] = run.first + place;
-                batch.counts[found] = run.counts[place];
-                found += Integer.signum(run.counts[place]);
-            }
+        for (int stretch = 0; stretch < run.counts.stretchCount(); stretch++) {
+int found = run.counts.list(stretch, batch.values, batch.counts);
+for (int i = 0; i < found; i++) { batch.values[i] += run.first; }
             Arrays.fill(batch.groups, 0, found, group);
             batches.accept(batch.groups, batch.values, batch.counts, found);
         }
@@ -353,30 +313,23 @@ final class ValueTallies implements Accumulator {
             int group = groups[i];
             entries += Bitmaps.get(nulls, i)
                     ? 0
-                    : starts[group + 1] - starts[group] + runOf(group).size();
+                    : starts[group + 1] - starts[group] + valuesInRun(group);
         }
         return 3 * entries * (wideners == null ? Long.BYTES + 1 : 2 * Long.BYTES + 1);
     }
 
-    private byte[] encode(int group, ByGroup hashed, @Nullable Widener widener) {
-        Run run = runOf(group);
-        int start = hashed.starts[group];
-        int size = hashed.starts[group + 1] - start;
-        int most = size + run.size() + 1;
-        long[] values = new long[most];
-        long[] counts = new long[most];
-        for (int i = 0; i < size; i++) {
-            values[i] = hashed.values[start + i];
-            counts[i] = hashed.counts[start + i];
-        }
-        for (int place = 0; place < run.counts.length; place++) {
-            values[size] = run.first + place;
-            counts[size] = run.counts[place];
-            size += Integer.signum(run.counts[place]);
-        }
-        return ValueCounts.encode(
-                widener == null ? values : widener.widen(values, size), widener != null, counts, 0, size);
-    }
+    private int valuesInRun(int group) { return runOf(group).counts.nonZeroCount(); }
+
+private byte[] encode(int group, ByGroup hashed, @Nullable Widener widener) {
+Run run = runOf(group);
+int start = hashed.starts[group];
+int size = hashed.starts[group + 1] - start;
+int most = size + valuesInRun(group) + 1;
+long[] values = new long[most];
+long[] counts = new long[most];
+for (int i = 0; i < size; i++) { values[i] = hashed.values[start + i]; counts[i] = hashed.counts[start + i]; }
+for (int place = 0; place < run.counts.length(); place++) { values[size] = run.first + place; counts[size] = run.counts.get(place); size += Long.signum(counts[size]); }
+return ValueCounts.encode(widener == null ? values : widener.widen(values, size), widener != null, counts, 0, size); }
 
     private synchronized ByGroup sorted() {
         sorted = sorted == null ? sort() : sorted;
@@ -393,8 +346,7 @@ final class ValueTallies implements Accumulator {
         for (int group = 1; group < starts.length; group++) {
             starts[group] += starts[group - 1];
         }
-        var entries = new ByGroup(starts, new long[pairs.taken()], new int[pairs.taken()]);
-        pairs.forEach((groups, values, counts, size) -> {
+        var entries = new ByGroup(starts, new long[pairs.taken()], new int[pairs.taken()]); pairs.forEach((groups, values, counts, size) -> {
             for (int i = 0; i < size; i++) {
                 int place = starts[groups[i] + 1]++;
                 entries.values[place] = values[i];
@@ -411,10 +363,7 @@ final class ValueTallies implements Accumulator {
     }
 
     @Override
-    public long sizeBytes() {
-        return pairs.sizeBytes()
-                + runBytes
-                + (long) (Long.BYTES + Integer.BYTES) * pairs.taken()
+    public long sizeBytes() { long bytes = 0; for (Run run : runs) { bytes += run.counts.sizeBytes(); } return bytes + pairs.sizeBytes() + (long) (Long.BYTES + Integer.BYTES) * pairs.taken()
                 + (log == null ? 0 : log.sizeBytes());
     }
 }

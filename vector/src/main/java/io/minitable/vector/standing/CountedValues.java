@@ -12,7 +12,7 @@ sealed interface CountedValues permits DistinctCounts, RankedValues {
     void makeRoom(int scopeCount);
 
     /** Prepares for so many more pairs. */
-    default void expect(long count, LongConsumer room) {}
+    default void expect(long count) {}
 
     /** Tells {@code room} of a large allocation before it is made. */
     void add(Pairs pairs, LongConsumer room);

@@ -104,7 +104,7 @@ public final class MergedGroups {
             copy.moveTo(changes.getVersion());
         }
         if (summaries != null && changes.getIsWhole()) {
-            summaries.expect(changes.getPairCountsList(), room);
+            summaries.expect(changes.getPairCountsList());
         }
         Column number = Column.ofNumbers(SqlType.BIGINT, 0, new long[0], null);
         for (ByteString page : changes.getKeysList()) {

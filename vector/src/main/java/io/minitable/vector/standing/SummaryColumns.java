@@ -72,9 +72,9 @@ public final class SummaryColumns {
         columns.forEach(column -> column.makeRoom(scopes.rowCount()));
     }
 
-    void expect(List<Long> pairCounts, LongConsumer room) {
+    void expect(List<Long> pairCounts) {
         for (int state = 0; state < pairCounts.size(); state++) {
-            states.get(state).expect(pairCounts.get(state), room);
+            states.get(state).expect(pairCounts.get(state));
         }
     }
 
