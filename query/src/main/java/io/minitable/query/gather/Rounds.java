@@ -29,10 +29,10 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
     public static final int DEFAULT_FEW_ROWS = 20_000;
 
     /** A row that rounds fetch at each refresh costs about as much as the changes of so many kept groups. */
-private static final long GROUPS_FOR_A_ROW = 20;
+    private static final long GROUPS_FOR_A_ROW = 20;
 
-/** A read that rounds can answer keeps no more than this share of the groups that another may. */
-private static final int LEADERS_SHARE = 8;
+    /** A read that rounds can answer keeps no more than this share of the groups that another may. */
+    private static final int LEADERS_SHARE = 8;
 
     /** The rows of the read, in a sample of about so many rows. */
     public Feed fetch(Read.Partial read, long sampleRows) {
@@ -67,9 +67,12 @@ private static final int LEADERS_SHARE = 8;
         StandingResult result = visit.result();
         Fragment opening = searchOf(read).opening(fragment, leaders);
         int few = maxGroups(read.with(opening));
-        int many = Math.min(maxGroups(read), Ints.saturatedCast(result.groupsWorthKeeping / (result.copy == null ? shards.partsOf(read).size() : 1)));
-        Optional<Feed> opened = LeaderSearch.unlessOverflow(
-                () -> Optional.of(visit.groups(opening, Math.max(few, many))));
+        int many = Math.min(
+                maxGroups(read),
+                Ints.saturatedCast(result.groupsWorthKeeping
+                        / (result.copy == null ? shards.partsOf(read).size() : 1)));
+        Optional<Feed> opened =
+                LeaderSearch.unlessOverflow(() -> Optional.of(visit.groups(opening, Math.max(few, many))));
         if (opened.isPresent() && result.copy != null) {
             return opened.get();
         }
@@ -79,8 +82,13 @@ private static final int LEADERS_SHARE = 8;
                 fewRows,
                 round -> counted(unread.isEmpty() ? shards.rowsOf(read.with(round)) : unread.remove(), rowsFetched));
         Optional<Chosen> chosen = search.choose(fragment, leaders);
-        long worth = chosen.isEmpty() ? maxGroups(read) : Math.min(maxGroups(read) / LEADERS_SHARE, GROUPS_FOR_A_ROW * rowsFetched.get());
-if (worth > 2 * result.groupsWorthKeeping) { result.groupsWorthKeeping = worth; result.rowsPauseLeft = 0; }
+        long worth = chosen.isEmpty()
+                ? maxGroups(read)
+                : Math.min(maxGroups(read) / LEADERS_SHARE, GROUPS_FOR_A_ROW * rowsFetched.get());
+        if (worth > 2 * result.groupsWorthKeeping) {
+            result.groupsWorthKeeping = worth;
+            result.rowsPauseLeft = 0;
+        }
         if (chosen.isPresent()) {
             List<String> types = fragment.results().stream()
                     .map(column -> DuckDbSql.type(column.type()))

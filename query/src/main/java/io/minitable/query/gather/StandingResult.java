@@ -24,9 +24,9 @@ final class StandingResult {
     Map<Integer, Resolution> resolutions = Map.of();
 
     /** So many groups of a top list are cheaper to keep than its rounds have been. */
-long groupsWorthKeeping;
+    long groupsWorthKeeping;
 
-/** Whether it has proved not to pay to count the values of only the leading groups. */
+    /** Whether it has proved not to pay to count the values of only the leading groups. */
     boolean takesAllGroups;
 
     /** Whether the values of all the groups have once been too many. */
@@ -61,9 +61,13 @@ long groupsWorthKeeping;
 
     record Fetch(Table.Stored table, Fragment fragment, long watermark, long endNanos) {}
 
-    void noteLackOfRoom() { lackedRoom = true; takesAllGroups = false; forgetGroups(); }
+    void noteLackOfRoom() {
+        lackedRoom = true;
+        takesAllGroups = false;
+        forgetGroups();
+    }
 
-/** The next fetch will be whole. */
+    /** The next fetch will be whole. */
     void forgetGroups() {
         if (copy != null) {
             copy.loan.disown(copy.groups.sizeBytes());

@@ -104,9 +104,11 @@ public final class StandingResults {
     }
 
     /** No result may push all the others out. */
-boolean canKeep(long bytes) { return bytes <= maxBytes / 4 * 3; }
+    boolean canKeep(long bytes) {
+        return bytes <= maxBytes / 4 * 3;
+    }
 
-MemoryAccount memory() {
+    MemoryAccount memory() {
         return memory;
     }
 

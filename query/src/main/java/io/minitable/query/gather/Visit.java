@@ -229,7 +229,9 @@ final class Visit implements AutoCloseable {
     public void close() {
         try (growth) {
             Copy copy = result.copy;
-            if (!owner.canKeep(result.sizeBytes())) { result.noteLackOfRoom(); } else if (copy != null && !copy.groups.isWorthKeeping()) {
+            if (!owner.canKeep(result.sizeBytes())) {
+                result.noteLackOfRoom();
+            } else if (copy != null && !copy.groups.isWorthKeeping()) {
                 result.forgetGroups();
             }
             entry.weigh(result.sizeBytes() + overheadBytes(), System.nanoTime() - startNanos);
@@ -244,16 +246,13 @@ final class Visit implements AutoCloseable {
         }
     }
 
-    /** A shape holds on to two copies of the fragment, and to the sides of its joins. */
+    /** A shape holds on to two copies of the fragment. */
     private long overheadBytes() {
         Fragment fragment = read.fragment();
         int shardCount = result.copy == null ? 0 : result.copy.parts.size();
         return 2 * Trees.heapBytes(fragment.scalars())
                 + (long) COLUMN_BYTES
                         * (shardCount + 2)
-                        * (fragment.outputs().size() + fragment.aggregates().size() + 1)
-                + fragment.joins().stream()
-                        .mapToLong(join -> join.side().bytes())
-                        .sum();
+                        * (fragment.outputs().size() + fragment.aggregates().size() + 1);
     }
 }

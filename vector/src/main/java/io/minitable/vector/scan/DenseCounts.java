@@ -1,9 +1,9 @@
 package io.minitable.vector.scan;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 
 /**
  * A count for each place of a range, in one byte. What overflows is carried into a wider array, which only those stretches have that
@@ -77,9 +77,15 @@ public final class DenseCounts {
         }
     }
 
-    int nonZeroCount() { int count = 0; for (int place = 0; place < length; place++) { count += Long.signum(get(place)); } return count; }
+    int nonZeroCount() {
+        int count = 0;
+        for (int place = 0; place < length; place++) {
+            count += Long.signum(get(place));
+        }
+        return count;
+    }
 
-int stretchCount() {
+    int stretchCount() {
         return carries.length;
     }
 

@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * The latest rows that were added to a state of counted values or removed from it, in order. A reader that has the pairs as they were
- * at some length of the log replays the rest. 
+ * at some length of the log replays the rest.
  */
 final class PairLog {
     private static final int MIN_ENTRIES = 2 * Selection.BATCH_ROWS;

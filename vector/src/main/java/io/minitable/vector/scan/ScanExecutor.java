@@ -161,11 +161,11 @@ public final class ScanExecutor {
         private Results fromKept(
                 Fragment fragment, @Nullable Leaders leaders, long queryBytes, Subscription subscription) {
             Shape shape = Shape.of(fragment);
-            GroupCache.Entry claim = cache.claim(shape, leaders, view);
-            claim.kept().lock(checkpoint);
+            ShapeCache<Kept<?>>.Entry claim = cache.claim(shape, leaders, view);
+            claim.value().lock(checkpoint);
             try {
                 isScanned = false;
-                return switch (claim.kept()) {
+                return switch (claim.value()) {
                     case KeptGroups kept -> {
                         Groups groups = kept.get(scan, shape, view, this::noteScan);
                         if (leaders == null && groups.size() >= GroupLimit.MANY_GROUPS && !cache.hasRoomFor(kept)) {
@@ -183,7 +183,7 @@ public final class ScanExecutor {
                 };
             } finally {
                 claim.weigh(queryBytes, scan.spentNanos());
-                claim.kept().unlock();
+                claim.value().unlock();
             }
         }
 

@@ -1,10 +1,12 @@
 package io.minitable.vector.scan;
 
+import io.minitable.protocol.RowBatch;
 import io.minitable.sql.fragment.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShapeCache<V> {
     static final Duration IDLE_LIMIT = Duration.ofMinutes(15);
 
-    /** The windows that one form is kept for: the last hour, the last day, the day before it, and so on. */
-    private static final int MAX_WINDOWS = 16;
+    /** The windows that one form is kept for: the last hour, the last day, each with every side of a join, and so on. */
+    private static final int MAX_WINDOWS = 256;
 
     private static final int ENTRY_BYTES = 2048;
     private static final long MINUTE_NANOS = Duration.ofMinutes(1).toNanos();
@@ -29,7 +31,12 @@ public final class ShapeCache<V> {
 
     private final long maxBytes;
     private final Map<Key, List<Entry>> entries = new HashMap<>();
+
+    /** A shape holds on to the sides of its joins, and many hold the same. This has how many entries count each batch of them. */
+    private final IdentityHashMap<RowBatch, Integer> sideHolders = new IdentityHashMap<>();
+
     private long usedBytes;
+    private long sideBytes;
     private long evictions;
     private long trimmedNanos = System.nanoTime();
 
@@ -40,6 +47,7 @@ public final class ShapeCache<V> {
         private final Key key;
         private final V value;
         private volatile Shape shape;
+        private List<RowBatch> sides = List.of();
         private long sizeBytes;
         private long buildNanos;
         private long usedNanos;
@@ -75,18 +83,47 @@ public final class ShapeCache<V> {
                 buildNanos = Math.max(buildNanos, spentNanos);
                 usedBytes += dropped ? 0 : ENTRY_BYTES + valueBytes - sizeBytes;
                 sizeBytes = ENTRY_BYTES + valueBytes;
+                if (!dropped) {
+                    hold(shape.fragment().joins().stream()
+                            .flatMap(join -> join.side().batches().stream())
+                            .toList());
+                }
                 if (sizeBytes > maxBytes && !dropped) {
                     drop(this);
-                } else if (usedBytes > maxBytes || now - trimmedNanos > MINUTE_NANOS) {
+                }
+                // A side's shares grow as its other holders go, so one pass may not be enough.
+                while (sizeBytes() > maxBytes || now - trimmedNanos > MINUTE_NANOS) {
                     trim(now);
                 }
             }
         }
 
+        private void hold(List<RowBatch> batches) {
+            for (RowBatch batch : batches) {
+                sideBytes += sideHolders.merge(batch, 1, Integer::sum) == 1 ? batch.getSerializedSize() : 0;
+            }
+            for (RowBatch batch : sides) {
+                sideBytes -=
+                        sideHolders.computeIfPresent(batch, (_, holders) -> holders == 1 ? null : holders - 1) == null
+                                ? batch.getSerializedSize()
+                                : 0;
+            }
+            sides = batches;
+        }
+
+        /** With its share of its sides. */
+        private long weight() {
+            long bytes = sizeBytes;
+            for (RowBatch batch : sides) {
+                bytes += Math.ceilDiv(batch.getSerializedSize(), sideHolders.getOrDefault(batch, 1));
+            }
+            return bytes;
+        }
+
         /** Dashboards repeat about once a minute, so one that has been idle for several is likely closed. */
         private double worth(long now) {
             double idleMinutes = Math.max(1, (double) (now - usedNanos) / MINUTE_NANOS);
-            return Math.min(uses, 4) * (double) buildNanos / sizeBytes / Math.pow(idleMinutes, 4);
+            return Math.min(uses, 4) * (double) buildNanos / weight() / Math.pow(idleMinutes, 4);
         }
     }
 
@@ -143,18 +180,18 @@ public final class ShapeCache<V> {
                 .filter(entry -> entry.uses > 0)
                 .sorted(Comparator.comparingDouble(entry -> -entry.worth(now)))
                 .toList();
-        long room = usedBytes > maxBytes ? maxBytes - maxBytes / 10 : maxBytes;
+        long room = sizeBytes() > maxBytes ? maxBytes - maxBytes / 10 : maxBytes;
         List<Entry> rest = new ArrayList<>();
         for (Entry entry : best) {
-            if (now - entry.usedNanos < ROUND_NANOS && room - entry.sizeBytes > maxBytes / 2) {
-                room -= entry.sizeBytes;
+            if (now - entry.usedNanos < ROUND_NANOS && room - entry.weight() > maxBytes / 2) {
+                room -= entry.weight();
             } else {
                 rest.add(entry);
             }
         }
         for (Entry entry : rest) {
-            if (entry.sizeBytes <= room && now - entry.usedNanos < IDLE_LIMIT.toNanos()) {
-                room -= entry.sizeBytes;
+            if (entry.weight() <= room && now - entry.usedNanos < IDLE_LIMIT.toNanos()) {
+                room -= entry.weight();
             } else {
                 drop(entry);
             }
@@ -164,13 +201,14 @@ public final class ShapeCache<V> {
     private void drop(Entry entry) {
         entry.dropped = true;
         usedBytes -= entry.sizeBytes;
+        entry.hold(List.of());
         evictions++;
         entries.computeIfPresent(
                 entry.key, (_, windows) -> windows.remove(entry) && windows.isEmpty() ? null : windows);
     }
 
     public synchronized long sizeBytes() {
-        return usedBytes;
+        return usedBytes + sideBytes;
     }
 
     public synchronized long evictions() {

@@ -31,7 +31,7 @@ final class TimeIndexes {
         this.maxBytes = maxBytes;
         this.indexes = Caffeine.newBuilder()
                 .executor(Runnable::run)
-                .expireAfterAccess(GroupCache.IDLE_LIMIT)
+                .expireAfterAccess(ShapeCache.IDLE_LIMIT)
                 .maximumWeight(maxBytes)
                 .<Place, TimeIndex>weigher((_, index) -> index.sizeBytes())
                 .build();

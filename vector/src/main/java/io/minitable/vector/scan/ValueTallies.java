@@ -25,9 +25,10 @@ final class ValueTallies implements Accumulator {
     /** Groups come in the order of their first rows, so the later ones are mostly small. */
     private static final int MAX_RUNS = 1 << 14;
 
-    private static final int FEW_ROWS = 1 << 14; private static final int LOGGED_SHARE = 16;
+    private static final int FEW_ROWS = 1 << 14;
+    private static final int LOGGED_SHARE = 16;
 
-private final boolean floats;
+    private final boolean floats;
     private final @Nullable Supplier<Widener> wideners;
     private PairCounts pairs = new PairCounts(0);
 
@@ -53,15 +54,21 @@ private final boolean floats;
 
     /** {@code values} is about how many of the counts are not 0. */
     private record Run(long first, DenseCounts counts, int values) {
-static final Run NONE = new Run(0, new DenseCounts(0), 0);
+        static final Run NONE = new Run(0, new DenseCounts(0), 0);
 
-long last() { return first + counts.length() - 1; }
+        long last() {
+            return first + counts.length() - 1;
+        }
 
-boolean covers(Run other) { return other.counts.length() == 0 || (first <= other.first && other.last() <= last()); }
+        boolean covers(Run other) {
+            return other.counts.length() == 0 || (first <= other.first && other.last() <= last());
+        }
 
-/** Adds one that it covers. */
-void add(Run other) { counts.addAll(other.counts, (int) (other.first - first)); }
-}
+        /** Adds one that it covers. */
+        void add(Run other) {
+            counts.addAll(other.counts, (int) (other.first - first));
+        }
+    }
 
     /** The pairs of a batch that no run has taken. */
     private static final class Pending {
@@ -110,7 +117,9 @@ void add(Run other) { counts.addAll(other.counts, (int) (other.first - first)); 
     }
 
     /** More changes than there are pairs are not worth sending, nor are those of many minutes worth keeping. */
-private long logLimit() { return Math.min(pairs.taken() + runBytes, Math.min(rowCount, Math.max(FEW_ROWS, rowCount / LOGGED_SHARE))); }
+    private long logLimit() {
+        return Math.min(pairs.taken() + runBytes, Math.min(rowCount, Math.max(FEW_ROWS, rowCount / LOGGED_SHARE)));
+    }
 
     /** The changes since the first call. */
     PairLog log() {
@@ -161,7 +170,8 @@ private long logLimit() { return Math.min(pairs.taken() + runBytes, Math.min(row
         for (int i = 0; i < size; i++) {
             Run run = groups[i] < known.length ? known[groups[i]] : Run.NONE;
             long place = values[i] - run.first;
-            if (place >= 0 && place < run.counts.length()) { run.counts.add((int) place, counts[i]);
+            if (place >= 0 && place < run.counts.length()) {
+                run.counts.add((int) place, counts[i]);
             } else if (left > 0 && rest.values[left - 1] == values[i] && rest.groups[left - 1] == groups[i]) {
                 // Rows in order of key often repeat the one before.
                 rest.counts[left - 1] += counts[i];
@@ -240,7 +250,8 @@ private long logLimit() { return Math.min(pairs.taken() + runBytes, Math.min(row
         long margin = (last - first) / 8;
         first -= old.values > 0 && first == old.first ? 0 : Math.min(margin, Math.abs(first));
         last += old.values > 0 && greatest < last ? 0 : margin;
-        var run = new Run(first, new DenseCounts((int) (last - first + 1)), values); run.add(old);
+        var run = new Run(first, new DenseCounts((int) (last - first + 1)), values);
+        run.add(old);
         if (group >= runs.length) {
             int before = runs.length;
             runs = Arrays.copyOf(runs, Math.min(2 * group + 1, MAX_RUNS));
@@ -290,8 +301,10 @@ private long logLimit() { return Math.min(pairs.taken() + runBytes, Math.min(row
     private void forEach(int group, Run run, PairCounts.Batches batches) {
         Pending batch = pending();
         for (int stretch = 0; stretch < run.counts.stretchCount(); stretch++) {
-int found = run.counts.list(stretch, batch.values, batch.counts);
-for (int i = 0; i < found; i++) { batch.values[i] += run.first; }
+            int found = run.counts.list(stretch, batch.values, batch.counts);
+            for (int i = 0; i < found; i++) {
+                batch.values[i] += run.first;
+            }
             Arrays.fill(batch.groups, 0, found, group);
             batches.accept(batch.groups, batch.values, batch.counts, found);
         }
@@ -311,25 +324,34 @@ for (int i = 0; i < found; i++) { batch.values[i] += run.first; }
         long entries = 0;
         for (int i = 0; i < groups.length; i++) {
             int group = groups[i];
-            entries += Bitmaps.get(nulls, i)
-                    ? 0
-                    : starts[group + 1] - starts[group] + valuesInRun(group);
+            entries += Bitmaps.get(nulls, i) ? 0 : starts[group + 1] - starts[group] + valuesInRun(group);
         }
         return 3 * entries * (wideners == null ? Long.BYTES + 1 : 2 * Long.BYTES + 1);
     }
 
-    private int valuesInRun(int group) { return runOf(group).counts.nonZeroCount(); }
+    private int valuesInRun(int group) {
+        return runOf(group).counts.nonZeroCount();
+    }
 
-private byte[] encode(int group, ByGroup hashed, @Nullable Widener widener) {
-Run run = runOf(group);
-int start = hashed.starts[group];
-int size = hashed.starts[group + 1] - start;
-int most = size + valuesInRun(group) + 1;
-long[] values = new long[most];
-long[] counts = new long[most];
-for (int i = 0; i < size; i++) { values[i] = hashed.values[start + i]; counts[i] = hashed.counts[start + i]; }
-for (int place = 0; place < run.counts.length(); place++) { values[size] = run.first + place; counts[size] = run.counts.get(place); size += Long.signum(counts[size]); }
-return ValueCounts.encode(widener == null ? values : widener.widen(values, size), widener != null, counts, 0, size); }
+    private byte[] encode(int group, ByGroup hashed, @Nullable Widener widener) {
+        Run run = runOf(group);
+        int start = hashed.starts[group];
+        int size = hashed.starts[group + 1] - start;
+        int most = size + valuesInRun(group) + 1;
+        long[] values = new long[most];
+        long[] counts = new long[most];
+        for (int i = 0; i < size; i++) {
+            values[i] = hashed.values[start + i];
+            counts[i] = hashed.counts[start + i];
+        }
+        for (int place = 0; place < run.counts.length(); place++) {
+            values[size] = run.first + place;
+            counts[size] = run.counts.get(place);
+            size += Long.signum(counts[size]);
+        }
+        return ValueCounts.encode(
+                widener == null ? values : widener.widen(values, size), widener != null, counts, 0, size);
+    }
 
     private synchronized ByGroup sorted() {
         sorted = sorted == null ? sort() : sorted;
@@ -346,7 +368,8 @@ return ValueCounts.encode(widener == null ? values : widener.widen(values, size)
         for (int group = 1; group < starts.length; group++) {
             starts[group] += starts[group - 1];
         }
-        var entries = new ByGroup(starts, new long[pairs.taken()], new int[pairs.taken()]); pairs.forEach((groups, values, counts, size) -> {
+        var entries = new ByGroup(starts, new long[pairs.taken()], new int[pairs.taken()]);
+        pairs.forEach((groups, values, counts, size) -> {
             for (int i = 0; i < size; i++) {
                 int place = starts[groups[i] + 1]++;
                 entries.values[place] = values[i];
@@ -363,7 +386,14 @@ return ValueCounts.encode(widener == null ? values : widener.widen(values, size)
     }
 
     @Override
-    public long sizeBytes() { long bytes = 0; for (Run run : runs) { bytes += run.counts.sizeBytes(); } return bytes + pairs.sizeBytes() + (long) (Long.BYTES + Integer.BYTES) * pairs.taken()
+    public long sizeBytes() {
+        long bytes = 0;
+        for (Run run : runs) {
+            bytes += run.counts.sizeBytes();
+        }
+        return bytes
+                + pairs.sizeBytes()
+                + (long) (Long.BYTES + Integer.BYTES) * pairs.taken()
                 + (log == null ? 0 : log.sizeBytes());
     }
 }

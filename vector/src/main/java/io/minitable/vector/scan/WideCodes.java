@@ -15,7 +15,7 @@ final class WideCodes {
         this.known = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .weakKeys()
-                .expireAfterAccess(GroupCache.IDLE_LIMIT)
+                .expireAfterAccess(ShapeCache.IDLE_LIMIT)
                 .maximumWeight(maxBytes / Long.BYTES)
                 .<Dictionary, long[]>weigher((_, halves) -> halves.length)
                 .build();

@@ -1,9 +1,9 @@
 package io.minitable.vector.standing;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.minitable.vector.scan.DenseCounts;
 import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The counts of one scope's whole numbers where they lie close together, as ids do: a byte for each number of some <i>tiles</i> of their

@@ -1,11 +1,11 @@
 package io.minitable.vector.standing;
 
-import java.util.Map;
+import com.google.common.primitives.Ints;
+import io.minitable.sql.fragment.ValueCounts;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import com.google.common.primitives.Ints;
-import io.minitable.sql.fragment.ValueCounts;
+import java.util.Map;
 import java.util.function.LongConsumer;
 
 /**
@@ -15,16 +15,14 @@ import java.util.function.LongConsumer;
 final class DistinctCounts implements CountedValues {
     private final PairTable table;
 
-/** By scope, for those that have such values. It stays empty if the codes are wide, or the counts in parts. */
-private final Map<Integer, DenseValues> dense = new HashMap<>();
+    /** By scope, for those that have such values. It stays empty if the codes are wide, or the counts in parts. */
+    private final Map<Integer, DenseValues> dense = new HashMap<>();
 
-private final BitSet denseScopes = new BitSet();
-private final boolean mayBeDense;
+    private final BitSet denseScopes = new BitSet();
+    private final boolean mayBeDense;
 
-
-/** The pairs that have been announced and have not come yet. The table makes room for them once it gets most of a page. */
-private long expected;
-
+    /** The pairs that have been announced and have not come yet. The table makes room for them once it gets most of a page. */
+    private long expected;
 
     /** For each subset, a bit for each part that it has. */
     private final int[] subsets;
@@ -37,7 +35,8 @@ private long expected;
 
     DistinctCounts(boolean isWide, int partCount, int[] subsets, int mostTimes) {
         this.table = new PairTable(isWide, partCount);
-        this.subsets = subsets; this.mayBeDense = !isWide && partCount == 1;
+        this.subsets = subsets;
+        this.mayBeDense = !isWide && partCount == 1;
         this.mostTimes = mostTimes;
         this.counts = new long[partCount];
     }
@@ -52,13 +51,17 @@ private long expected;
     }
 
     @Override
-    public void expect(long count) { expected = count; }
+    public void expect(long count) {
+        expected = count;
+    }
 
     @Override
     public void add(Pairs all, LongConsumer room) {
-Pairs pairs = mayBeDense ? withoutDense(all) : all;
-if (2 * pairs.scopes().length > all.scopes().length) { table.makeRoom(expected, room); }
-expected = Math.max(0, expected - all.scopes().length);
+        Pairs pairs = mayBeDense ? withoutDense(all) : all;
+        if (2 * pairs.scopes().length > all.scopes().length) {
+            table.makeRoom(expected, room);
+        }
+        expected = Math.max(0, expected - all.scopes().length);
         table.findAll(pairs, room, (i, slot) -> {
             int part = pairs.parts()[i];
             long more = pairs.counts()[i];
@@ -75,34 +78,37 @@ expected = Math.max(0, expected - all.scopes().length);
     }
 
     /** Counts the dense values, and gives the others. A scope can become dense only while it has no values. */
-private Pairs withoutDense(Pairs pairs) {
-int[] scopes = pairs.scopes();
-var rest = new Pairs(new int[scopes.length], pairs.parts(), new long[scopes.length], new long[scopes.length], null);
-var hashedScopes = new BitSet();
-int left = 0;
-DenseValues values = null;
-for (int i = 0; i < scopes.length; i++) {
-int at = placeOf(scopes[i], 0);
-if (i == 0 || scopes[i] != scopes[i - 1]) {
-if (figures[at] == 0 && !hashedScopes.get(scopes[i]) && DenseValues.startAt(pairs, i)) {
-dense.putIfAbsent(scopes[i], new DenseValues()); denseScopes.set(scopes[i]); }
-values = denseScopes.get(scopes[i]) ? dense.get(scopes[i]) : null;
-}
-long before = values == null ? -1 : values.add(pairs.codes()[i], pairs.counts()[i]);
-if (before >= 0) {
-note(at, before, -1);
-note(at, before + pairs.counts()[i], 1);
-} else {
-hashedScopes.set(scopes[i]);
-rest.scopes()[left] = scopes[i];
-rest.counts()[left] = pairs.counts()[i];
-rest.codes()[left++] = pairs.codes()[i];
-}
-}
-return new Pairs(Arrays.copyOf(rest.scopes(), left), rest.parts(), rest.counts(), rest.codes(), null);
-}
+    private Pairs withoutDense(Pairs pairs) {
+        int[] scopes = pairs.scopes();
+        var rest = new Pairs(
+                new int[scopes.length], pairs.parts(), new long[scopes.length], new long[scopes.length], null);
+        var hashedScopes = new BitSet();
+        int left = 0;
+        DenseValues values = null;
+        for (int i = 0; i < scopes.length; i++) {
+            int at = placeOf(scopes[i], 0);
+            if (i == 0 || scopes[i] != scopes[i - 1]) {
+                if (figures[at] == 0 && !hashedScopes.get(scopes[i]) && DenseValues.startAt(pairs, i)) {
+                    dense.putIfAbsent(scopes[i], new DenseValues());
+                    denseScopes.set(scopes[i]);
+                }
+                values = denseScopes.get(scopes[i]) ? dense.get(scopes[i]) : null;
+            }
+            long before = values == null ? -1 : values.add(pairs.codes()[i], pairs.counts()[i]);
+            if (before >= 0) {
+                note(at, before, -1);
+                note(at, before + pairs.counts()[i], 1);
+            } else {
+                hashedScopes.set(scopes[i]);
+                rest.scopes()[left] = scopes[i];
+                rest.counts()[left] = pairs.counts()[i];
+                rest.codes()[left++] = pairs.codes()[i];
+            }
+        }
+        return new Pairs(Arrays.copyOf(rest.scopes(), left), rest.parts(), rest.counts(), rest.codes(), null);
+    }
 
-private int placeOf(int scope, int subset) {
+    private int placeOf(int scope, int subset) {
         return (scope * subsets.length + subset) * (mostTimes + 1);
     }
 
@@ -122,6 +128,8 @@ private int placeOf(int scope, int subset) {
 
     @Override
     public long sizeBytes() {
-        return dense.values().stream().mapToLong(DenseValues::sizeBytes).sum() + table.sizeBytes() + (long) Integer.BYTES * figures.length;
+        return dense.values().stream().mapToLong(DenseValues::sizeBytes).sum()
+                + table.sizeBytes()
+                + (long) Integer.BYTES * figures.length;
     }
 }

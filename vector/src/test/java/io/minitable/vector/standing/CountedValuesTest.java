@@ -1,6 +1,5 @@
 package io.minitable.vector.standing;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,28 +52,33 @@ class CountedValuesTest {
     }
 
     /** One scope's ids come in order and thin out, another's come shuffled, and some ids occur hundreds of times. */
-@Test
-void idsThatLieCloseTogetherTakeLittleMemoryAndAreCountedAlike() {
-var random = new Random(1);
-var distinct = new DistinctCounts(false, 1, new int[] {1}, 2);
-distinct.makeRoom(SCOPES);
-List<Row> rows = new ArrayList<>();
-random.longs(40_000, -30_000, 90_000).sorted().forEach(id -> rows.add(new Row(0, 0, id, 0)));
-distinct.add(pairsOf(rows, 1), _ -> {});
-assertThat(distinct.sizeBytes()).isLessThan(4L * rows.size());
-for (int step = 0; step < 12; step++) {
-List<Row> added = Stream.generate(() -> new Row(random.nextInt(2), 0, random.nextLong(2L << (random.nextInt(3) * 15)), 0)).limit(9_000).toList();
-rows.addAll(added);
-distinct.add(pairsOf(added, 1), _ -> {});
-Collections.shuffle(rows, random);
-List<Row> removed = rows.subList(0, rows.size() / (step == 7 ? 1 : 4));
-distinct.add(pairsOf(removed, -1), _ -> {});
-removed.clear();
-for (int scope : List.of(0, 1)) { checkDistinct(rows.stream().filter(row -> row.scope == scope).toList(), scope, 0, distinct); }
-}
-}
+    @Test
+    void idsThatLieCloseTogetherTakeLittleMemoryAndAreCountedAlike() {
+        var random = new Random(1);
+        var distinct = new DistinctCounts(false, 1, new int[] {1}, 2);
+        distinct.makeRoom(SCOPES);
+        List<Row> rows = new ArrayList<>();
+        random.longs(40_000, -30_000, 90_000).sorted().forEach(id -> rows.add(new Row(0, 0, id, 0)));
+        distinct.add(pairsOf(rows, 1), _ -> {});
+        assertThat(distinct.sizeBytes()).isLessThan(4L * rows.size());
+        for (int step = 0; step < 12; step++) {
+            List<Row> added = Stream.generate(
+                            () -> new Row(random.nextInt(2), 0, random.nextLong(2L << (random.nextInt(3) * 15)), 0))
+                    .limit(9_000)
+                    .toList();
+            rows.addAll(added);
+            distinct.add(pairsOf(added, 1), _ -> {});
+            Collections.shuffle(rows, random);
+            List<Row> removed = rows.subList(0, rows.size() / (step == 7 ? 1 : 4));
+            distinct.add(pairsOf(removed, -1), _ -> {});
+            removed.clear();
+            for (int scope : List.of(0, 1)) {
+                checkDistinct(rows.stream().filter(row -> row.scope == scope).toList(), scope, 0, distinct);
+            }
+        }
+    }
 
-private static CountedValues.Pairs pairsOf(List<Row> rows, long count) {
+    private static CountedValues.Pairs pairsOf(List<Row> rows, long count) {
         return new CountedValues.Pairs(
                 rows.stream().mapToInt(Row::scope).toArray(),
                 rows.stream().mapToInt(Row::part).toArray(),
@@ -83,11 +88,14 @@ private static CountedValues.Pairs pairsOf(List<Row> rows, long count) {
     }
 
     private static void checkDistinct(List<Row> rows, int scope, int subset, DistinctCounts distinct) {
-Collection<Long> counts = rows.stream().collect(Collectors.groupingBy(row -> row.code + row.secondHalf, Collectors.counting())).values();
-assertThat(IntStream.rangeClosed(0, 2).map(times -> (int) distinct.valuesSeen(scope, subset, times))).containsExactly(counts.size(), Collections.frequency(counts, 1L), Collections.frequency(counts, 2L));
-}
+        Collection<Long> counts = rows.stream()
+                .collect(Collectors.groupingBy(row -> row.code + row.secondHalf, Collectors.counting()))
+                .values();
+        assertThat(IntStream.rangeClosed(0, 2).map(times -> (int) distinct.valuesSeen(scope, subset, times)))
+                .containsExactly(counts.size(), Collections.frequency(counts, 1L), Collections.frequency(counts, 2L));
+    }
 
-private static void check(List<Row> all, int scope, int subset, DistinctCounts distinct, RankedValues ranked) {
+    private static void check(List<Row> all, int scope, int subset, DistinctCounts distinct, RankedValues ranked) {
         List<Row> rows = all.stream()
                 .filter(row -> row.scope == scope && ((SUBSETS[subset] >> row.part) & 1) != 0)
                 .toList();
