@@ -170,6 +170,15 @@ class BroadcastJoinsTest extends OnCrawlTables {
     }
 
     @Test
+    void subqueriesOfTheSameRowsShareOneRead() {
+        String sql =
+                "SELECT lang, count(*) * 1.0 / (SELECT count(*) FROM docs), (SELECT avg(bytes) FROM docs) FROM docs GROUP BY 1";
+        assertThat(tables.prepare(sql, "50%").plan(1L).reads()).hasSize(2);
+        assertThat(Crawl.comparable(sql, tables.run(sql, "100%", 3)))
+                .isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
+    }
+
+    @Test
     void aLookUpThatFindsTwoRowsIsAnError() {
         assertThatThrownBy(() -> tables.run(
                         "SELECT count((SELECT code FROM langs WHERE (family = 'other') = ok)) FROM docs", "10%", 2))

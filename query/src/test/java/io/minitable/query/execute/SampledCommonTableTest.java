@@ -34,15 +34,6 @@ class SampledCommonTableTest {
     }
 
     @Test
-    void subqueriesOfTheSameRowsShareOneRead() {
-        String sql =
-                "SELECT lang, count(*) * 1.0 / (SELECT count(*) FROM docs), (SELECT avg(bytes) FROM docs) FROM docs GROUP BY 1";
-        assertThat(tables.prepare(sql, "50%").plan(1L).reads()).hasSize(2);
-        assertThat(Crawl.comparable(sql, tables.run(sql, "100%", 3)))
-                .isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
-    }
-
-    @Test
     void usesWithoutBoundsAgree() {
         assertUsesAgree("a.n, b.n");
     }
