@@ -114,10 +114,14 @@ public final class Utf8Bytes {
         long lasts = (sought[offset + length - 1] & 0xFF) * ONES;
         int lastStart = to - length;
         int at = from;
-        for (int limit = Math.min(lastStart, text.length - Long.BYTES - length + 1); at <= limit; at += Long.BYTES) {
-            long differences = (wordAt(text, at) ^ firsts) | (wordAt(text, at + length - 1) ^ lasts);
-            for (long fits = zerosOf(differences & ~blind); fits != 0; fits &= fits - 1) {
-                int place = at + Long.numberOfTrailingZeros(fits) / Byte.SIZE;
+        int limit = Math.min(lastStart, text.length - Long.BYTES - length + 1);
+        while (at <= limit) {
+            long fits = 0;
+            for (; fits == 0 && at <= limit; at += Long.BYTES) {
+                fits = zerosOf(((wordAt(text, at) ^ firsts) | (wordAt(text, at + length - 1) ^ lasts)) & ~blind);
+            }
+            for (; fits != 0; fits &= fits - 1) {
+                int place = at - Long.BYTES + Long.numberOfTrailingZeros(fits) / Byte.SIZE;
                 if (place <= lastStart && isAt(sought, offset, length, ignored, text, place)) {
                     return place;
                 }

@@ -3,7 +3,7 @@ package io.minitable.vector.block;
 /** A reader that puts each value at the start of one array. */
 abstract class CopyingReader implements BytesColumn.Reader {
     /** So that a value can be written and searched by whole words up to its end. */
-    private static final int SPARE_BYTES = 2 * Long.BYTES;
+    private static final int SPARE_BYTES = 3 * Long.BYTES;
 
     int length;
     private byte[] value = {};

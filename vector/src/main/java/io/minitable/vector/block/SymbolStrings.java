@@ -151,7 +151,7 @@ public final class SymbolStrings implements PlainColumn.Stored {
             return firstRow + rowCount;
         }
 
-        /** Returns an array with the codes of some rows of the run, and two spare words after them. */
+        /** Returns an array with the codes of some rows of the run, and three spare words after them. */
         public byte[] load(int fromRow, int toRow) {
             int start = starts[fromRow - firstRow];
             int end = starts[toRow - firstRow];

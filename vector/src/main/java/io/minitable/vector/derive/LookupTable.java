@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * An expression's outcome for each combination of its inputs' cells. Entries are filled when rows want them, by as many
  * threads as have such rows, and then never change. Reading takes no lock.
  *
- * <p>A call to the engine costs as much as a thousand values do, so a call also fills some entries that nobody wants yet.
+ * <p>A call to the engine costs as much as a thousand values do, so such a call also fills some entries that nobody wants yet.
  */
 final class LookupTable {
     static final int BYTES_AN_ENTRY = Long.BYTES + 1;
@@ -127,9 +127,10 @@ final class LookupTable {
         for (int entry : index) {
             seen |= states[entry];
         }
-        if ((seen & MISSING) != 0 && lacksAny(index, selection)) {
+        int[] lacking = (seen & MISSING) == 0 ? new int[0] : lacking(index, selection);
+        if (lacking.length > 0) {
             try {
-                fill(inputs, index, selection, evaluator);
+                fill(inputs, lacking, evaluator);
             } finally {
                 filled.run();
             }
@@ -139,13 +140,16 @@ final class LookupTable {
         return failures.isEmpty() ? Computed.of(column) : withFailures(column, index, selection);
     }
 
-    private boolean lacksAny(int[] index, Selection selection) {
+    /** The wanted entries that are not filled, some of them twice. A branch here would be guessed wrongly, and wait for memory each time. */
+    private int[] lacking(int[] index, Selection selection) {
+        int[] entries = new int[index.length];
+        int count = 0;
         for (int i = 0; i < index.length; i++) {
-            if ((states[index[i]] & MISSING) != 0 && selection.wants(i)) {
-                return true;
-            }
+            int row = selection.rows[i];
+            entries[count] = index[i];
+            count += (-(states[index[i]] & MISSING) >>> 31) & (int) (selection.wanted[row >>> 6] >>> row);
         }
-        return false;
+        return Arrays.copyOf(entries, count);
     }
 
     private BlockColumn column(int[] index, Selection selection, boolean hasNulls, Scratch memory) {
@@ -181,9 +185,9 @@ final class LookupTable {
     /** Entries that one thread is to fill: first those that it wants, and then guesses. */
     private record Claim(ImmutableIntArray entries, int wanted) {}
 
-    private void fill(List<BlockColumn> inputs, int[] index, Selection selection, Evaluator evaluator) {
+    private void fill(List<BlockColumn> inputs, int[] lacking, Evaluator evaluator) {
         while (true) {
-            Claim claim = claim(inputs, index, selection, evaluator);
+            Claim claim = claim(inputs, lacking, evaluator);
             if (claim.wanted == 0) {
                 return;
             }
@@ -196,17 +200,17 @@ final class LookupTable {
     }
 
     /** Waits while all the entries that it lacks are claimed by others. It has none only if it lacks none. */
-    private Claim claim(List<BlockColumn> inputs, int[] index, Selection selection, Evaluator evaluator) {
+    private Claim claim(List<BlockColumn> inputs, int[] lacking, Evaluator evaluator) {
         lock.lock();
         try {
             while (true) {
                 ImmutableIntArray.Builder entries = ImmutableIntArray.builder();
                 int wanted = 0;
                 boolean lacksAny = false;
-                for (int i = 0; i < index.length; i++) {
-                    if ((states[index[i]] & MISSING) != 0 && selection.wants(i)) {
+                for (int entry : lacking) {
+                    if ((states[entry] & MISSING) != 0) {
                         lacksAny = true;
-                        wanted += take(index[i], entries) ? 1 : 0;
+                        wanted += take(entry, entries) ? 1 : 0;
                     }
                 }
                 if (wanted > 0 && !derivation.isInPlace) {
@@ -252,8 +256,10 @@ final class LookupTable {
     private List<BlockColumn> valuesOf(ImmutableIntArray entries, List<BlockColumn> inputs) {
         List<BlockColumn> values = new ArrayList<>();
         for (int i = 0; i < strides.length; i++) {
-            int axis = i;
-            int[] slots = entries.stream().map(entry -> slot(entry, axis)).toArray();
+            int[] slots = entries.toArray();
+            for (int position = 0; strides.length > 1 && position < slots.length; position++) {
+                slots[position] = slot(slots[position], i);
+            }
             values.add(axes.get(i)
                     .valuesAt(slots, inputs.get(i), derivation.inputs.get(i).type()));
         }
@@ -261,7 +267,10 @@ final class LookupTable {
     }
 
     private void compute(Claim claim, List<BlockColumn> values, Evaluator evaluator) {
-        int[] all = IntStream.range(0, claim.entries.length()).toArray();
+        int[] all = new int[claim.entries.length()];
+        for (int i = 0; i < all.length; i++) {
+            all[i] = i;
+        }
         boolean guesses = all.length > claim.wanted;
         Optional<Outcomes> lucky =
                 guesses ? evaluator.attempt(derivation, values, all, derivation.strings) : Optional.empty();

@@ -1,8 +1,8 @@
 /**
  * Computes the expressions for which the executor has no kernel, and its unnests and joins.
  *
- * <p>Each SQL function has one implementation, which runs in the engine's worker process. This package calls it as seldom
- * as it can. An expression whose inputs have few possible values is computed once for each, into a {@link
+ * <p>Functions of text and JSON run {@linkplain io.minitable.vector.derive.InPlace in place}, and others in the engine's worker process, both
+ * as seldom as they can. An expression whose inputs have few possible values is computed once for each, into a {@link
  * io.minitable.vector.derive.LookupTable}. Any other is computed once for each row of a block that a query wants, into a
  * {@link io.minitable.vector.derive.BlockResult}. Blocks never change and dictionaries only grow, so neither is ever out
  * of date. One cache of bounded size holds both for all queries.
