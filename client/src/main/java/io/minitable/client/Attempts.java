@@ -73,8 +73,7 @@ final class Attempts<R extends MessageLite> {
                 .setTabletId(tablet.getTabletId())
                 .setKey(tablet.getKeys().getStart())
                 .build();
-        return servers.at(other.getAddress())
-                .call(TabletMethods.VERSION, request, PATIENCE)
+        return servers.callAside(other.getAddress(), TabletMethods.VERSION, request, PATIENCE)
                 .thenApply(answer -> !answer.hasRedirect()
                         || answer.getRedirect().getRoutesList().stream()
                                 .anyMatch(route -> route.getLeaderId() != 0 && route.getLeaderId() != node.getId()));

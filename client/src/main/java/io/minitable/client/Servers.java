@@ -87,6 +87,12 @@ final class Servers {
         return environment.loop();
     }
 
+    /** Makes a call that is no evidence of what has become of the others to that server. */
+    <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callAside(
+            String address, Method<Q, R> method, Q request, Duration timeout) {
+        return environment.rpc().call(address, method, request, timeout);
+    }
+
     Server at(String address) {
         Server server = byAddress.computeIfAbsent(address, Server::new);
         if (byAddress.size() > MAX_SERVERS) {

@@ -65,7 +65,6 @@ public final class Contacts {
                 .setGeneration(generation)
                 .setRound(round)
                 .addAllSuspectIds(suspectIds)
-                .setColdTicks((int) Math.max(0, COLD_TICKS - ticker.since(startTick)))
                 .setEcho(roundsToEcho.getOrDefault(peerId, 0L));
     }
 
@@ -195,6 +194,11 @@ public final class Contacts {
     public boolean isHeard(long peerId) {
         Session session = sessions.get(peerId);
         return session != null && isLive(session);
+    }
+
+    /** For how many more ticks this node counts as just started. */
+    public int coldTicks() {
+        return (int) Math.max(0, COLD_TICKS - ticker.since(startTick));
     }
 
     /** Whether the peer has only just started, and this node has not. */

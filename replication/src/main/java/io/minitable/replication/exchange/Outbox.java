@@ -238,6 +238,7 @@ public final class Outbox {
                 .setDiskSlow(log.isSlow())
                 .setNoRoom(log.hasNoRoom())
                 .setStuck(stuck.getAsBoolean())
+                .setColdTicks(contacts.coldTicks())
                 .setAsks(batch.asks);
         GroupBatch.Builder message = GroupBatch.newBuilder()
                 .setSender(environment.self())
