@@ -1,5 +1,6 @@
 package io.minitable.sample;
 
+import java.time.Duration;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Role;
 import io.minitable.rpc.cluster.Cluster;
@@ -14,17 +15,21 @@ import org.slf4j.LoggerFactory;
 public final class SampleRole {
     private static final Logger LOG = LoggerFactory.getLogger(SampleRole.class);
 
-    /** A store with fewer files is small, and is scanned soon enough by code that is not compiled. */
-    private static final int LARGE_FILES = 40;
+    /** A server with fewer rows scans them soon enough by code that is not compiled. */
+private static final long MANY_ROWS = 250_000;
+
+private static final Duration BETWEEN_COUNTS = Duration.ofMillis(500);
 
     private static final int REHEARSALS = 40;
 
     private SampleRole() {}
 
-    private static boolean isLarge(Path store) {
-        String[] files = store.toFile().list();
-        return files != null && files.length >= LARGE_FILES;
-    }
+    /** Whether the rows come from its disk, from another server or from the source, it rehearses as they arrive. */
+private static void rehearseOnceLarge(Environment environment, ColumnStorage storage, QueryService queries) {
+ if (storage.isClosed()) { return; }
+ if (storage.rowCount() < MANY_ROWS) { environment.loop().schedule(BETWEEN_COUNTS, () -> rehearseOnceLarge(environment, storage, queries)); return; }
+ queries.rehearse(REHEARSALS).exceptionally(failure -> { LOG.warn("The first queries will be slow, since the rehearsal failed", failure); return null; });
+}
 
     /** Opens the storage in {@code dataDir}, which blocks, and starts the rest on the environment's loop. */
     public static Role start(Environment environment, Cluster cluster, Path dataDir) {
@@ -32,13 +37,7 @@ public final class SampleRole {
         SampleServer server = SampleServer.start(environment, cluster, storage);
         QueryService queries = QueryService.start(environment, server.gate(), dataDir.resolve("engine"));
         queries.abandonStuckWhile(server::diskHangs);
-        if (storage.files().shards().stream()
-                .anyMatch(shard -> isLarge(storage.files().store(shard)))) {
-            queries.rehearse(REHEARSALS).exceptionally(failure -> {
-                LOG.warn("The first queries will be slow, since the rehearsal failed", failure);
-                return null;
-            });
-        }
+        rehearseOnceLarge(environment, storage, queries);
         return server;
     }
 }

@@ -68,8 +68,8 @@ final class Rehearsal {
             "id");
 
     private static final String PANELS = """
-            SELECT kind, count(*), sum(whole), max(small), avg(measure) FROM t WHERE at > '1970-01-20' GROUP BY 1
-            SELECT date_trunc('hour', at), kind, count(*), sum(big) FROM t WHERE at < '1970-01-09' GROUP BY 1, 2
+            SELECT kind, count(*), sum(whole), max(small), avg(measure) FROM t WHERE at > '1970-01-20 00:mm' GROUP BY 1
+            SELECT date_trunc('hour', at), kind, count(*), sum(big), count(nullif(big, 0)), sum(id) FROM t WHERE at < '1970-01-09 00:mm' GROUP BY 1, 2
             SELECT count(*) FILTER (WHERE small > 400 OR name IS NULL), sum(whole), avg(score), min(at) FROM t WHERE flag
             SELECT name, count(*), min(measure) FROM t WHERE kind IN ('k1', 'k3', 'k5', 'k7', 'k9', 'k11') GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 9
             SELECT floor(extract(epoch FROM at) / 3600), sum(CASE WHEN kind = 'k0' THEN small ELSE 0 END) FROM t WHERE whole > 9999 GROUP BY 1
@@ -83,7 +83,8 @@ final class Rehearsal {
             SELECT CASE WHEN whole < 9999 THEN 'few' WHEN whole < 50000 THEN kind ELSE 'many' END, count(*), count(big) FROM t GROUP BY 1
             SELECT name, sum(CASE WHEN small >= 400 THEN 1 ELSE 0.0 END) FROM t WHERE whole > small GROUP BY 1 HAVING count(*) > 9 ORDER BY 2 DESC, 1 LIMIT 9
             SELECT extract(hour FROM at), coalesce(kind, name), sum(length(url)), stddev(score) FROM t WHERE small IN (1, 9, 99, 400) GROUP BY 1, 2
-            SELECT DISTINCT ON (kind) kind, id FROM t WHERE at > '1970-01-20' ORDER BY kind, at DESC, id
+            SELECT flag, sum(id), sum(id / 3), sum(id / 900), avg(extract(epoch FROM '1970-03-01 00:mm' - at)) FROM t GROUP BY 1
+            SELECT DISTINCT ON (kind) kind, id FROM t WHERE at > '1970-01-20 00:mm' ORDER BY kind, at DESC, id
             SELECT url, at, name, measure FROM t WHERE small = 7 OR score > 0.5 ORDER BY at DESC, url LIMIT 100
             """;
 
@@ -91,15 +92,13 @@ final class Rehearsal {
 
     /** Runs each panel so many times as a scan, and as often as a refresh. */
     static void run(QueryEngines engines, int rounds) {
-        List<Fragment> panels = Stream.concat(
-                        PANELS.lines().map(sql -> FirstRead.of(sql, SCHEMA)), Stream.of(join(), histogram()))
-                .toList();
+        List<List<Fragment>> panels = List.of(panelsAt("10"), panelsAt("30"));
         try (Arena arena = Arena.ofShared()) {
             var band = new BandBlocks(-1, 1, HashBand.ALL, 0, blocks(arena));
             for (int round = 0; round < rounds; round++) {
                 var scope = new ShardView.Scope(KeyRange.ALL, HashBand.ALL.last(), 1 + round % 2);
                 var view = new ShardView(SCHEMA, scope, List.of(band), () -> {});
-                for (Fragment panel : panels) {
+                for (Fragment panel : panels.get(round % 2)) {
                     try (ShardSession session = engines.session();
                             ScanExecutor.Query query =
                                     engines.executor().open(view, session.deriver(), Requester.UNKNOWN, () -> {})) {
@@ -111,7 +110,9 @@ final class Rehearsal {
         }
     }
 
-    private static Variable column(String name) {
+    private static List<Fragment> panelsAt(String minute) { return Stream.concat(PANELS.lines().map(sql -> FirstRead.of(sql.replace(":mm", ":" + minute), SCHEMA)), Stream.of(join(), histogram())).toList(); }
+
+private static Variable column(String name) {
         int position = SCHEMA.positionOf(name);
         return Columns.stored(
                 position, SqlType.of(SCHEMA.columns().get(position).type()));
@@ -159,7 +160,7 @@ final class Rehearsal {
             RowEncoder.encode(columns, rows, written -> {
                 Block block = written.toBlock(arena);
                 Visibility visibility = Visibility.of(Bitmaps.all(block.rowCount()));
-                for (int row = 0; row < block.rowCount(); row += ROWS_A_DEATH) {
+                for (int row = 0; row < block.rowCount(); row += ROWS_A_DEATH * (1 + entries.size())) {
                     visibility = visibility.withDeath(row, 2);
                 }
                 entries.add(new BandBlocks.Entry(block, visibility));

@@ -16,7 +16,12 @@ public final class Visibility {
     private final long[] deathTimes;
     private final int deathCount;
 
-    private Visibility(long[] kept, int keptCount, char[] deadRows, long[] deathTimes, int deathCount) {
+private final long latestDeath;
+
+/** No death is earlier by more than this than one before it. So the recent ones are found without reading the others. */
+private final long disorder;
+
+    private Visibility(long[] kept, int keptCount, char[] deadRows, long[] deathTimes, int deathCount, long latestDeath, long disorder) { this.latestDeath = latestDeath; this.disorder = disorder;
         this.kept = kept;
         this.keptCount = keptCount;
         this.deadRows = deadRows;
@@ -26,7 +31,7 @@ public final class Visibility {
 
     /** Keeps the rows of a bitmap, which must not change afterwards. */
     public static Visibility of(long[] kept) {
-        return new Visibility(kept, Bitmaps.count(kept), new char[0], new long[0], 0);
+        return new Visibility(kept, Bitmaps.count(kept), new char[0], new long[0], 0, Long.MIN_VALUE, 0);
     }
 
     /** Adds the death of a kept row that has none. The result shares arrays with this, so call it only once on each. */
@@ -36,7 +41,7 @@ public final class Visibility {
         long[] times = deathCount < deathTimes.length ? deathTimes : Arrays.copyOf(deathTimes, capacity);
         rows[deathCount] = (char) row;
         times[deathCount] = timestamp;
-        return new Visibility(kept, keptCount, rows, times, deathCount + 1);
+        long latest = Math.max(latestDeath, timestamp); return new Visibility(kept, keptCount, rows, times, deathCount + 1, latest, Math.max(disorder, latest - timestamp));
     }
 
     /** No longer keeps the rows that died up to the cut. */
@@ -87,8 +92,7 @@ public final class Visibility {
 
     /** A new bitmap of the rows that died after {@code from}, up to {@code to}. */
     long[] diedBetween(long from, long to) {
-        long[] rows = new long[kept.length];
-        for (int death = 0; death < deathCount; death++) {
+        long[] rows = new long[kept.length]; for (int death = deathCount - 1; mayFollow(death, from); death--) {
             if (from < deathTimes[death] && deathTimes[death] <= to) {
                 Bitmaps.set(rows, deadRows[death]);
             }
@@ -97,7 +101,7 @@ public final class Visibility {
     }
 
     boolean diesBetween(long from, long to) {
-        for (int death = deathCount - 1; death >= 0; death--) {
+        for (int death = deathCount - 1; mayFollow(death, from); death--) {
             if (from < deathTimes[death] && deathTimes[death] <= to) {
                 return true;
             }
@@ -105,7 +109,10 @@ public final class Visibility {
         return false;
     }
 
-    public int deathCount() {
+    /** Whether this death, or one before it, can be after a timestamp. */
+private boolean mayFollow(int death, long timestamp) { return death >= 0 && latestDeath > timestamp && deathTimes[death] + disorder > timestamp; }
+
+public int deathCount() {
         return deathCount;
     }
 

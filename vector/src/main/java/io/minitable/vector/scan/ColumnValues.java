@@ -36,7 +36,7 @@ final class ColumnValues implements Expression {
         switch (column) {
             case IntegerColumn numbers when numbers.width() == 0 -> out.fill(numbers.base());
             case IntegerColumn numbers -> {
-                if (!StoredWords.areScattered(batch, numbers.width())) {
+                if (!StoredWords.areScattered(batch)) {
                     StoredWords.read(numbers.values(), numbers.width(), numbers.base(), batch, out.values);
                 } else {
                     numbers.gather(batch.rows(), 0, count, out.values);
@@ -44,7 +44,7 @@ final class ColumnValues implements Expression {
                 out.bounded(numbers.min(), numbers.max()).replaceNulls(numbers.min());
             }
             case FloatColumn numbers -> {
-                if (StoredWords.areScattered(batch, numbers.width())) {
+                if (StoredWords.areScattered(batch)) {
                     numbers.gather(batch.rows(), 0, count, out.values);
                 } else {
                     StoredWords.read(numbers.values(), numbers.width(), 0, batch, out.values);

@@ -187,7 +187,10 @@ record Leaders(Contenders.Cut cut) {
         }
 
         synchronized List<Frame> finish(Scan scan) {
-            return scan.choose(new Contenders.Cut(List.of(), cut.top()), CopiedRow.framesOf(rows));
+            var ofCopies = new TopRows.Shared(requireNonNull(cut.top()), result -> result);
+List<Frame> first = scan.choose(List.of(), ofCopies, CopiedRow.framesOf(rows));
+shared.demandBetterThan(ofCopies);
+return first;
         }
     }
 }

@@ -60,7 +60,7 @@ final class Membership extends BatchCondition {
             rows.keepNulls(column.nulls(), false);
             return true;
         }
-        if (StoredWords.areScattered(rows, widthOf(column))) {
+        if (StoredWords.areScattered(rows)) {
             return false;
         }
         rows.keepNulls(column.nulls(), false);
@@ -78,11 +78,7 @@ final class Membership extends BatchCondition {
         };
     }
 
-    private static int widthOf(BlockColumn column) {
-        return column instanceof IntegerColumn numbers
-                ? numbers.width()
-                : column instanceof FloatColumn numbers ? numbers.width() : 0;
-    }
+    
 
     private boolean isDecided(long min, long max, Selection rows) {
         if (!set.hasAny(min, max)) {

@@ -35,9 +35,7 @@ final class Selection {
         reset(from, bitmap.length);
         int used = 0;
         for (int word = 0; word < bitmap.length; word++) {
-            words[used] = word;
-            bits[used] = bitmap[word];
-            used += bitmap[word] == 0 ? 0 : 1;
+            if (bitmap[word] != 0) { words[used] = word; bits[used++] = bitmap[word]; }
         }
         size = used;
     }

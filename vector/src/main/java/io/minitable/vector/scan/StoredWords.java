@@ -8,8 +8,8 @@ import io.minitable.vector.simd.Ranges;
 final class StoredWords {
     private static final int WINDOW_BYTES = 10 << 10;
 
-    /** Memory gives this many bytes in a row about as soon as one value from anywhere, which has to be checked too. */
-    private static final int BYTES_A_JUMP = 2048;
+    /** The rows that a minute or two replaces are further apart than this. Fetched one by one, their values are found in a cache. */
+private static final int SCATTERED_GAP = 160;
 
     private StoredWords() {}
 
@@ -19,8 +19,7 @@ final class StoredWords {
     }
 
     /** Whether some rows are so few that their values are better fetched one by one. */
-    static boolean areScattered(Selection rows, int width) {
-        return (long) rows.count() * BYTES_A_JUMP < (long) rows.span() * width || rows.count() <= 2;
+    static boolean areScattered(Selection rows) { return rows.count() * SCATTERED_GAP < rows.span() || rows.count() <= 2;
     }
 
     /** What lies in a window beyond the column's end belongs to no row. */

@@ -55,7 +55,10 @@ final class TimeIndex {
         return starts;
     }
 
-    private long reduced(long time) {
+    /** Every panel probes the same few rows, and values that are gathered come from a cache. */
+private long timeOf(IntegerColumn times, int row) { long[] time = new long[1]; times.gather(new int[] {row}, 0, 1, time); return reduced(time[0]); }
+
+private long reduced(long time) {
         return period == 0 ? time : Math.floorMod(time, period);
     }
 
@@ -73,7 +76,7 @@ final class TimeIndex {
         int high = starts[bucket + 1];
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (leadingBits(reduced(times.get(rows[middle]))) < bits) {
+            if (leadingBits(timeOf(times, rows[middle])) < bits) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -110,13 +113,13 @@ final class TimeIndex {
         while (shift > 0
                 && first > min
                 && from < to
-                && leadingBits(reduced(times.get(rows[from]))) == leadingBits(first)) {
+                && leadingBits(timeOf(times, rows[from])) == leadingBits(first)) {
             flipIfBetween(times, rows[from++], first, last, bitmap);
         }
         while (shift > 0
                 && last < max
                 && from < to
-                && leadingBits(reduced(times.get(rows[to - 1]))) == leadingBits(last)) {
+                && leadingBits(timeOf(times, rows[to - 1])) == leadingBits(last)) {
             flipIfBetween(times, rows[--to], first, last, bitmap);
         }
         for (int i = from; i < to; i++) {
@@ -126,7 +129,7 @@ final class TimeIndex {
     }
 
     private void flipIfBetween(IntegerColumn times, int row, long first, long last, long[] bitmap) {
-        long time = reduced(times.get(row));
+        long time = timeOf(times, row);
         bitmap[row >>> 6] ^= (first <= time && time <= last ? 1L : 0L) << row;
     }
 
