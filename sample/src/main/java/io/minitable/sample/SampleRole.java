@@ -1,6 +1,5 @@
 package io.minitable.sample;
 
-import java.time.Duration;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Role;
 import io.minitable.rpc.cluster.Cluster;
@@ -8,6 +7,7 @@ import io.minitable.sample.query.QueryService;
 import io.minitable.sample.replica.SampleServer;
 import io.minitable.sample.store.ColumnStorage;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,20 +16,28 @@ public final class SampleRole {
     private static final Logger LOG = LoggerFactory.getLogger(SampleRole.class);
 
     /** A server with fewer rows scans them soon enough by code that is not compiled. */
-private static final long MANY_ROWS = 250_000;
+    private static final long MANY_ROWS = 250_000;
 
-private static final Duration BETWEEN_COUNTS = Duration.ofMillis(500);
+    private static final Duration BETWEEN_COUNTS = Duration.ofMillis(500);
 
     private static final int REHEARSALS = 40;
 
     private SampleRole() {}
 
     /** Whether the rows come from its disk, from another server or from the source, it rehearses as they arrive. */
-private static void rehearseOnceLarge(Environment environment, ColumnStorage storage, QueryService queries) {
- if (storage.isClosed()) { return; }
- if (storage.rowCount() < MANY_ROWS) { environment.loop().schedule(BETWEEN_COUNTS, () -> rehearseOnceLarge(environment, storage, queries)); return; }
- queries.rehearse(REHEARSALS).exceptionally(failure -> { LOG.warn("The first queries will be slow, since the rehearsal failed", failure); return null; });
-}
+    private static void rehearseOnceLarge(Environment environment, ColumnStorage storage, QueryService queries) {
+        if (storage.isClosed()) {
+            return;
+        }
+        if (storage.rowCount() < MANY_ROWS) {
+            environment.loop().schedule(BETWEEN_COUNTS, () -> rehearseOnceLarge(environment, storage, queries));
+            return;
+        }
+        queries.rehearse(REHEARSALS).exceptionally(failure -> {
+            LOG.warn("The first queries will be slow, since the rehearsal failed", failure);
+            return null;
+        });
+    }
 
     /** Opens the storage in {@code dataDir}, which blocks, and starts the rest on the environment's loop. */
     public static Role start(Environment environment, Cluster cluster, Path dataDir) {

@@ -110,9 +110,14 @@ final class Rehearsal {
         }
     }
 
-    private static List<Fragment> panelsAt(String minute) { return Stream.concat(PANELS.lines().map(sql -> FirstRead.of(sql.replace(":mm", ":" + minute), SCHEMA)), Stream.of(join(), histogram())).toList(); }
+    private static List<Fragment> panelsAt(String minute) {
+        return Stream.concat(
+                        PANELS.lines().map(sql -> FirstRead.of(sql.replace(":mm", ":" + minute), SCHEMA)),
+                        Stream.of(join(), histogram()))
+                .toList();
+    }
 
-private static Variable column(String name) {
+    private static Variable column(String name) {
         int position = SCHEMA.positionOf(name);
         return Columns.stored(
                 position, SqlType.of(SCHEMA.columns().get(position).type()));

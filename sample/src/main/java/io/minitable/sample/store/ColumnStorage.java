@@ -97,11 +97,15 @@ public final class ColumnStorage implements ShardStorage {
     }
 
     /** The rows of all its open stores. */
-public long rowCount() { return sum(ColumnShard::rowCount); }
+    public long rowCount() {
+        return sum(ColumnShard::rowCount);
+    }
 
-public boolean isClosed() { return closed; }
+    public boolean isClosed() {
+        return closed;
+    }
 
-private void registerGauges() {
+    private void registerGauges() {
         gauge("queue.bytes", "Changes that wait to be put in blocks", () -> sum(ColumnShard::queuedBytes));
         gauge("copied.rows", "Rows that compaction has copied in the open stores", () -> sum(ColumnShard::copiedRows));
         gauge("memory.bytes", "Dictionaries, and blocks that are not mapped files", memory::usedBytes);

@@ -16,12 +16,21 @@ public final class Visibility {
     private final long[] deathTimes;
     private final int deathCount;
 
-private final long latestDeath;
+    private final long latestDeath;
 
-/** No death is earlier by more than this than one before it. So the recent ones are found without reading the others. */
-private final long disorder;
+    /** No death is earlier by more than this than one before it. So the recent ones are found without reading the others. */
+    private final long disorder;
 
-    private Visibility(long[] kept, int keptCount, char[] deadRows, long[] deathTimes, int deathCount, long latestDeath, long disorder) { this.latestDeath = latestDeath; this.disorder = disorder;
+    private Visibility(
+            long[] kept,
+            int keptCount,
+            char[] deadRows,
+            long[] deathTimes,
+            int deathCount,
+            long latestDeath,
+            long disorder) {
+        this.latestDeath = latestDeath;
+        this.disorder = disorder;
         this.kept = kept;
         this.keptCount = keptCount;
         this.deadRows = deadRows;
@@ -41,7 +50,9 @@ private final long disorder;
         long[] times = deathCount < deathTimes.length ? deathTimes : Arrays.copyOf(deathTimes, capacity);
         rows[deathCount] = (char) row;
         times[deathCount] = timestamp;
-        long latest = Math.max(latestDeath, timestamp); return new Visibility(kept, keptCount, rows, times, deathCount + 1, latest, Math.max(disorder, latest - timestamp));
+        long latest = Math.max(latestDeath, timestamp);
+        return new Visibility(
+                kept, keptCount, rows, times, deathCount + 1, latest, Math.max(disorder, latest - timestamp));
     }
 
     /** No longer keeps the rows that died up to the cut. */
@@ -92,7 +103,8 @@ private final long disorder;
 
     /** A new bitmap of the rows that died after {@code from}, up to {@code to}. */
     long[] diedBetween(long from, long to) {
-        long[] rows = new long[kept.length]; for (int death = deathCount - 1; mayFollow(death, from); death--) {
+        long[] rows = new long[kept.length];
+        for (int death = deathCount - 1; mayFollow(death, from); death--) {
             if (from < deathTimes[death] && deathTimes[death] <= to) {
                 Bitmaps.set(rows, deadRows[death]);
             }
@@ -110,9 +122,11 @@ private final long disorder;
     }
 
     /** Whether this death, or one before it, can be after a timestamp. */
-private boolean mayFollow(int death, long timestamp) { return death >= 0 && latestDeath > timestamp && deathTimes[death] + disorder > timestamp; }
+    private boolean mayFollow(int death, long timestamp) {
+        return death >= 0 && latestDeath > timestamp && deathTimes[death] + disorder > timestamp;
+    }
 
-public int deathCount() {
+    public int deathCount() {
         return deathCount;
     }
 

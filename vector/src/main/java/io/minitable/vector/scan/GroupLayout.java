@@ -94,19 +94,22 @@ final class GroupLayout {
         if (!(affine.base() instanceof Variable time)
                 || !TimeCompiler.isTime(time.type())
                 || time.equals(argument)
-                || !Domain.of(argument).isNumber()) {
+                || !isComputedInPlace(argument)) {
             return aggregate;
         }
+        return new PartialAggregate(
+                least == (affine.slope().signum() > 0) ? PartialAggregate.Function.MIN : PartialAggregate.Function.MAX,
+                List.of(time),
+                aggregate.filter());
+    }
+
+    private static boolean isComputedInPlace(Scalar value) {
+        if (!Domain.of(value).isNumber()) {
+            return TimeCompiler.isElapsed(value);
+        }
         var compiler = new Compiler();
-        Expression _ = compiler.number(argument);
-        return compiler.derived() > 0
-                ? aggregate
-                : new PartialAggregate(
-                        least == (affine.slope().signum() > 0)
-                                ? PartialAggregate.Function.MIN
-                                : PartialAggregate.Function.MAX,
-                        List.of(time),
-                        aggregate.filter());
+        Expression _ = compiler.number(value);
+        return compiler.derived() == 0;
     }
 
     /** What the state at a position among the fragment's aggregates holds. */

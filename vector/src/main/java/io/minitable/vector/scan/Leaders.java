@@ -188,9 +188,9 @@ record Leaders(Contenders.Cut cut) {
 
         synchronized List<Frame> finish(Scan scan) {
             var ofCopies = new TopRows.Shared(requireNonNull(cut.top()), result -> result);
-List<Frame> first = scan.choose(List.of(), ofCopies, CopiedRow.framesOf(rows));
-shared.demandBetterThan(ofCopies);
-return first;
+            List<Frame> first = scan.choose(List.of(), ofCopies, CopiedRow.framesOf(rows));
+            shared.demandBetterThan(ofCopies);
+            return first;
         }
     }
 }

@@ -78,8 +78,6 @@ final class Membership extends BatchCondition {
         };
     }
 
-    
-
     private boolean isDecided(long min, long max, Selection rows) {
         if (!set.hasAny(min, max)) {
             rows.clear();

@@ -35,7 +35,10 @@ final class Selection {
         reset(from, bitmap.length);
         int used = 0;
         for (int word = 0; word < bitmap.length; word++) {
-            if (bitmap[word] != 0) { words[used] = word; bits[used++] = bitmap[word]; }
+            if (bitmap[word] != 0) {
+                words[used] = word;
+                bits[used++] = bitmap[word];
+            }
         }
         size = used;
     }

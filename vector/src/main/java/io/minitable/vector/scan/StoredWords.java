@@ -9,7 +9,7 @@ final class StoredWords {
     private static final int WINDOW_BYTES = 10 << 10;
 
     /** The rows that a minute or two replaces are further apart than this. Fetched one by one, their values are found in a cache. */
-private static final int SCATTERED_GAP = 160;
+    private static final int SCATTERED_GAP = 160;
 
     private StoredWords() {}
 
@@ -19,7 +19,8 @@ private static final int SCATTERED_GAP = 160;
     }
 
     /** Whether some rows are so few that their values are better fetched one by one. */
-    static boolean areScattered(Selection rows) { return rows.count() * SCATTERED_GAP < rows.span() || rows.count() <= 2;
+    static boolean areScattered(Selection rows) {
+        return rows.count() * SCATTERED_GAP < rows.span() || rows.count() <= 2;
     }
 
     /** What lies in a window beyond the column's end belongs to no row. */

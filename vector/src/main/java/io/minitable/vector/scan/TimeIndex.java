@@ -56,9 +56,13 @@ final class TimeIndex {
     }
 
     /** Every panel probes the same few rows, and values that are gathered come from a cache. */
-private long timeOf(IntegerColumn times, int row) { long[] time = new long[1]; times.gather(new int[] {row}, 0, 1, time); return reduced(time[0]); }
+    private long timeOf(IntegerColumn times, int row) {
+        long[] time = new long[1];
+        times.gather(new int[] {row}, 0, 1, time);
+        return reduced(time[0]);
+    }
 
-private long reduced(long time) {
+    private long reduced(long time) {
         return period == 0 ? time : Math.floorMod(time, period);
     }
 
@@ -110,16 +114,10 @@ private long reduced(long time) {
         }
         long[] bitmap = known == null ? Bitmaps.none(rows.length) : known;
         // Rows that share their leading bits with an end may lie on either side of it.
-        while (shift > 0
-                && first > min
-                && from < to
-                && leadingBits(timeOf(times, rows[from])) == leadingBits(first)) {
+        while (shift > 0 && first > min && from < to && leadingBits(timeOf(times, rows[from])) == leadingBits(first)) {
             flipIfBetween(times, rows[from++], first, last, bitmap);
         }
-        while (shift > 0
-                && last < max
-                && from < to
-                && leadingBits(timeOf(times, rows[to - 1])) == leadingBits(last)) {
+        while (shift > 0 && last < max && from < to && leadingBits(timeOf(times, rows[to - 1])) == leadingBits(last)) {
             flipIfBetween(times, rows[--to], first, last, bitmap);
         }
         for (int i = from; i < to; i++) {

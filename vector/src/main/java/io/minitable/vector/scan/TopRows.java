@@ -71,13 +71,16 @@ final class TopRows implements Sink {
         }
 
         /** Turns away the rows that would displace none of those which another list of the same order has found. */
-void demandBetterThan(Shared other) {
- long bar = other.threshold.get();
- boolean tiesAreEqual = order.size() == 1 && Domain.of(order.getFirst().value()).isNumber() && bar != Long.MIN_VALUE && bar != Long.MAX_VALUE;
- threshold.accumulateAndGet(tiesAreEqual ? bar - 1 : bar, Math::min);
-}
+        void demandBetterThan(Shared other) {
+            long bar = other.threshold.get();
+            boolean tiesAreEqual = order.size() == 1
+                    && Domain.of(order.getFirst().value()).isNumber()
+                    && bar != Long.MIN_VALUE
+                    && bar != Long.MAX_VALUE;
+            threshold.accumulateAndGet(tiesAreEqual ? bar - 1 : bar, Math::min);
+        }
 
-private @Nullable IntegerColumn leadingColumn(Block block) {
+        private @Nullable IntegerColumn leadingColumn(Block block) {
             return order.getFirst().value() instanceof Variable variable
                             && Frame.isStored(variable)
                             && Frame.stored(block, variable) instanceof IntegerColumn numbers
