@@ -71,6 +71,7 @@ final class Backtracker {
         }
     }
 
+    private final Terms owner;
     private final Node first;
 
     /** The bytes with which no match starts, other than at the start of the text. */
@@ -89,7 +90,9 @@ final class Backtracker {
     private int depth;
     private long stepsLeft;
 
-    Backtracker(Regular pattern) {
+    /** Its memory is charged to the owner. */
+    Backtracker(Regular pattern, Terms owner) {
+        this.owner = owner;
         this.first = compile(pattern, new Node(Action.ACCEPT));
         this.marks = new int[2 * groups + 2];
         Arrays.fill(cannotStart, true);
@@ -165,11 +168,12 @@ final class Backtracker {
         return node;
     }
 
-    private static Node withSet(Node node, OneOf set) {
+    private Node withSet(Node node, OneOf set) {
         node.edges = set.codePoints().asRanges().stream()
                 .flatMapToInt(range -> IntStream.of(range.lowerEndpoint(), range.upperEndpoint()))
                 .toArray();
         node.ascii = new boolean[256];
+        owner.charge(node.ascii.length + Integer.BYTES * node.edges.length);
         for (int i = 0; i < node.edges.length && node.edges[i] < 0x80; i += 2) {
             Arrays.fill(node.ascii, node.edges[i], Math.min(node.edges[i + 1], 0x80), true);
         }
@@ -318,6 +322,7 @@ final class Backtracker {
     private void push(int choice, int at, int runStart) {
         if (depth == stack.length) {
             Declined.unless(depth < MAX_STACK);
+            owner.charge(Integer.BYTES * depth);
             stack = Arrays.copyOf(stack, 2 * depth);
         }
         stack[depth++] = choice;

@@ -57,7 +57,7 @@ final class RegexTerms {
                 || call.name().equals("regexp_count")
                 || call.name().equals("regexp_split_to_array");
         Declined.unless(!(findsAll && pattern.canBeEmpty()));
-        var match = new Backtracker(pattern);
+        var match = new Backtracker(pattern, terms);
         Term text = terms.argument(call, 0);
         return terms.strict(
                 switch (call.name()) {

@@ -12,18 +12,19 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A function's term as its {@link JavaBody}, for callers whose values are objects, such as a gateway's final step. */
 public final class TermBody implements JavaBody {
-    /** A final step may have thousands of bodies, so one that has taken or built more than this starts again with empty buffers. */
-    private static final int MAX_KEPT_BYTES = 2048;
+    /** A final step may have thousands of bodies. One whose buffers outgrow this starts again with empty ones, and a pattern may take half. */
+    private static final int MAX_KEPT_BYTES = 32 << 10;
 
     private final Call call;
     private final List<Scalar> operands = new ArrayList<>();
     private @Nullable Term term;
     private @Nullable Arguments row;
-    private int takenBytes;
+    private IntSupplier sizeBytes = () -> 0;
 
     private TermBody(Call call) {
         this.call = call;
@@ -33,7 +34,7 @@ public final class TermBody implements JavaBody {
     public static @Nullable JavaBody of(Call call) {
         var body = new TermBody(call);
         body.compile();
-        return body.term == null ? null : body;
+        return body.term == null || body.sizeBytes.getAsInt() > MAX_KEPT_BYTES / 2 ? null : body;
     }
 
     private void compile() {
@@ -44,6 +45,7 @@ public final class TermBody implements JavaBody {
     /** A function of JSON looks through the path or the cast that gives its document. */
     @SuppressWarnings("ReferenceEquality")
     private @Nullable Term operand(Scalar part, Terms terms) {
+        sizeBytes = terms::sizeBytes;
         SqlType type = part.type();
         if (part == call
                 || part instanceof Constant
@@ -64,7 +66,6 @@ public final class TermBody implements JavaBody {
             } else {
                 ArrayTerms.fill(values.list(index), out);
             }
-            takenBytes += out.length();
             return true;
         });
     }
@@ -78,13 +79,12 @@ public final class TermBody implements JavaBody {
     public @Nullable Object apply(Arguments values) {
         Term result = requireNonNull(term);
         row = values;
-        takenBytes = 0;
         Object value = !result.evaluate()
                 ? null
                 : call.type().kind().isArray()
                         ? ArrayTerms.texts(result)
                         : Terms.isWhole(call.type()) ? (Object) result.number : result.text();
-        if (takenBytes + result.length() > MAX_KEPT_BYTES) {
+        if (sizeBytes.getAsInt() > MAX_KEPT_BYTES) {
             compile();
         }
         return value;

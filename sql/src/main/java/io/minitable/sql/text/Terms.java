@@ -14,12 +14,12 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Compiles one expression into terms, whose number and buffers it bounds. */
+/** Compiles one expression into terms, whose number and memory it bounds. */
 public final class Terms {
     /** Bounds the depth of the stack, and the work between two looks for a cancel. */
     private static final int MAX_TERMS = 256;
 
-    private static final int MAX_BUFFER_BYTES = 4 << 20;
+    private static final int MAX_BYTES = 4 << 20;
 
     /** Gives the terms that read rows. It is asked about each part first, so it may take over more than variables. */
     @FunctionalInterface
@@ -30,7 +30,7 @@ public final class Terms {
 
     private final Leaves leaves;
     private int count;
-    private int bufferBytes;
+    private int sizeBytes;
 
     private Terms(Leaves leaves) {
         this.leaves = leaves;
@@ -72,6 +72,7 @@ public final class Terms {
         SqlType first = call.arguments().getFirst().type();
         PatternTest test = PatternTest.of(call);
         if (test != null) {
+            charge(test.matcher().automaton().sizeBytes());
             Term text = of(test.text());
             return strict(out -> out.set(test.matcher().matches(text.bytes, text.start, text.end)), text);
         }
@@ -96,9 +97,14 @@ public final class Terms {
                         .toArray(Term[]::new));
     }
 
+    /** That of the buffers and the compiled patterns. */
+    int sizeBytes() {
+        return sizeBytes;
+    }
+
     void charge(int moreBytes) {
-        Declined.unless(moreBytes <= MAX_BUFFER_BYTES - bufferBytes);
-        bufferBytes += moreBytes;
+        Declined.unless(moreBytes <= MAX_BYTES - sizeBytes);
+        sizeBytes += moreBytes;
     }
 
     Term constant(@Nullable Object value, SqlType type) {

@@ -252,6 +252,16 @@ class ProjectionTest {
     }
 
     @Test
+    void aPatternWithALargeAutomatonIsLeftToDuckDb() {
+        var text = new Variable(0, "v", SqlType.TEXT);
+
+        assertThat(Projection.isComputable(Scalars.call("~", text, Constant.text("a.{2}b"))))
+                .isTrue();
+        assertThat(Projection.isComputable(Scalars.call("~", text, Constant.text("a.{7}b"))))
+                .isFalse();
+    }
+
+    @Test
     void aTextThatDoublesAtEachLevelIsLeftToDuckDb() {
         Table table = new Table(List.of(new Variable(0, "v", SqlType.TEXT)), List.of(List.of(Constant.text("a"))));
         Scalar text = Stream.<Scalar>iterate(table.variables.getFirst(), half -> Scalars.call("||", half, half))
