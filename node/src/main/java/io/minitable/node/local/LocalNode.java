@@ -35,6 +35,8 @@ public final class LocalNode {
     /** More options for the JVMs of the nodes, separated by spaces. They come last, so they win. */
     public static final String JAVA_OPTIONS_VARIABLE = "MINITABLE_JAVA_OPTIONS";
 
+    private static final long LEAST_QUERY_HEAP_BYTES = 2L << 30;
+
     static final String LOGS_DIR = "logs";
 
     private static final String TABLET_REPLICAS = "controller.tablet_replicas";
@@ -150,6 +152,16 @@ public final class LocalNode {
                 .collect(Collectors.joining(File.pathSeparator));
     }
 
+    private static boolean runsQueries(Layout.Slot slot) {
+        return slot.role() == RoleName.SAMPLE || slot.role() == RoleName.GATEWAY;
+    }
+
+    /** Kept results live in these heaps. They share twice this JVM's own limit, which by default makes half of the machine. */
+    private long queryHeapBytes() {
+        long sharers = layout.slots().stream().filter(LocalNode::runsQueries).count();
+        return Math.max(LEAST_QUERY_HEAP_BYTES, 2 * Runtime.getRuntime().maxMemory() / sharers);
+    }
+
     private List<String> commandLine() {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -159,7 +171,7 @@ public final class LocalNode {
         } else if (slot.role() == RoleName.SAMPLE) {
             command.addAll(SAMPLE_SERVER_OPTIONS);
         }
-        command.add(slot.role() == RoleName.TABLET || slot.role() == RoleName.CONTROLLER ? "-Xmx512m" : "-Xmx2g");
+        command.add(runsQueries(slot) ? "-Xmx" + (queryHeapBytes() >> 20) + "m" : "-Xmx512m");
         command.add("-Djava.io.tmpdir=" + runDir());
         Arrays.stream(System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "").split(" "))
                 .filter(option -> !option.isEmpty())

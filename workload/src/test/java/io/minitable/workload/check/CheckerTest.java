@@ -191,16 +191,26 @@ class CheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DISTINCT_HOSTS, 1, true", "DISTINCT_HOSTS, 50, false", "DISTINCT_HOSTS, 100, false", "COUNT, 1, false"
+    @CsvSource({
+        "DISTINCT_HOSTS, 1, 10, true",
+        "DISTINCT_HOSTS, 1, 9, false",
+        "DISTINCT_HOSTS, 50, 10, false",
+        "DISTINCT_HOSTS, 100, 10, false",
+        "COUNT, 1, 10, false"
     })
-    void onlyADistinctCountThatTheSampleCannotBoundMayBeNull(Panel.Measure measure, String percent, boolean right)
-            throws IOException {
-        String key = firstKey(hash -> hash >= 0 && hash < Long.MAX_VALUE / 100);
+    void onlyADistinctCountThatTheSampleCannotBoundMayBeNull(
+            Panel.Measure measure, String percent, int hosts, boolean right) throws IOException {
+        for (int number = 0, host = 0; host < hosts; number++) {
+            String key = "de.example/" + number;
+            if (Long.compareUnsigned(Coverage.hash(key), Long.MAX_VALUE / 100) < 0) {
+                host++;
+                events.add(put(new Seen(key, 6 + host, new Page(host, "host" + host, "deu", "text/html", 200, 1, 0))));
+            }
+        }
         Panel panel = new Panel(Panel.Dimension.LANG, measure, "deu", null, null, null, null, null, null, 0);
         assertFaults(
                 right ? List.of() : List.of(Fault.WRONG_ESTIMATE),
-                put(new Seen(key, 7, new Page(7, "host", "deu", "text/html", 200, 1, 0))),
-                new Event.Estimate(stamp(percent, 8, 9), panel, List.of(new Group("deu", Double.NaN))));
+                new Event.Estimate(stamp(percent, 18, 19), panel, List.of(new Group("deu", Double.NaN))));
     }
 
     @ParameterizedTest
