@@ -1,7 +1,7 @@
 package io.minitable.query.execute;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Counter;
@@ -27,6 +27,7 @@ final class Dataflows {
     /** About what a dataflow takes to build for each row of its kept groups, and so how long one that is in use is worth waiting for. */
     private static final long NANOS_A_ROW = 2_000;
 
+    private static final long NANOS_TO_LOWER = 2_000_000;
     private static final int SLOT_BYTES = 1_000;
 
     private final MeterRegistry meters;
@@ -40,8 +41,10 @@ final class Dataflows {
 
     Dataflows(long maxBytes, MeterRegistry meters) {
         this.meters = meters;
-        this.slots = Caffeine.newBuilder()
-                .executor(Runnable::run)
+        // By recency alone: a cache that admits by frequency would keep those of lineages that have ended, and turn
+        // their successors away.
+        this.slots = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
                 .expireAfterAccess(IDLE_LIMIT)
                 .maximumWeight(maxBytes)
                 .<Object, Slot>weigher((_, slot) -> Ints.saturatedCast(SLOT_BYTES + slot.sizeBytes))
@@ -105,8 +108,8 @@ final class Dataflows {
      * @param keptRows how many rows those pages have that have a lineage
      */
     Loan borrow(Object key, long keptRows, Dataflow.Host host) {
-        Slot slot = slots.get(key, _ -> new Slot());
-        for (long nanos = keptRows * NANOS_A_ROW; nanos >= 0; nanos -= NANOS_BETWEEN_CHECKS) {
+        Slot slot = slots.asMap().computeIfAbsent(key, _ -> new Slot());
+        for (long nanos = NANOS_TO_LOWER + keptRows * NANOS_A_ROW; nanos >= 0; nanos -= NANOS_BETWEEN_CHECKS) {
             if (Uninterruptibles.tryAcquireUninterruptibly(
                     slot.turn, Duration.ofNanos(Math.min(nanos, NANOS_BETWEEN_CHECKS)))) {
                 return new Loan(key, slot, host);

@@ -51,6 +51,7 @@ final class Execution implements AutoCloseable {
 
     private Dataflows.@Nullable Loan dataflow;
     private @Nullable Object panel;
+    private boolean mayHaveSubquery = true;
     private boolean usesEngine;
     private boolean readsByKey;
 
@@ -75,8 +76,9 @@ final class Execution implements AutoCloseable {
     }
 
     /** Says that its queries read samples and may come again. Panels whose names are equal share a dataflow, if their reads allow. */
-    void treatAsPanel(Object name) {
+    void treatAsPanel(Object name, boolean hasSubquery) {
         panel = name;
+        mayHaveSubquery = hasSubquery;
     }
 
     void add(Read read, Feed feed) {
@@ -130,7 +132,7 @@ final class Execution implements AutoCloseable {
     private Rows deferringFailures(Relation query, Function<Relation, Rows> runner) {
         var defer =
                 new DeferFailures(failedReads, subquery -> queryAsItIs(subquery).drain());
-        if (!DeferFailures.hasSubquery(query)) {
+        if (!mayHaveSubquery || !DeferFailures.hasSubquery(query)) {
             return runner.apply(failedReads.isEmpty() ? query : defer.apply(query));
         }
         inputs.catchFailures(failedReads::put);

@@ -32,6 +32,7 @@ final class FinalStep {
 
     private final Relation finalQuery;
     private final Relation answer;
+    private final boolean hasSubquery;
     private final List<Check> checks;
     private final Map<Variant, Relation> variants = new ConcurrentHashMap<>();
 
@@ -40,6 +41,7 @@ final class FinalStep {
     private FinalStep(Relation finalQuery) {
         this.finalQuery = finalQuery;
         this.answer = Variant.WHOLE.apply(finalQuery);
+        this.hasSubquery = DeferFailures.hasSubquery(finalQuery);
         this.checks = Probe.allIn(finalQuery).stream()
                 .map(probe -> new Check(probe, new ConcurrentHashMap<>()))
                 .toList();
@@ -53,7 +55,7 @@ final class FinalStep {
         boolean isPanel = !query.origins().rates().isEmpty();
         FinalStep step = isPanel ? RECENT.get(finalQuery, FinalStep::new) : new FinalStep(finalQuery);
         if (isPanel) {
-            execution.treatAsPanel(finalQuery.columns());
+            execution.treatAsPanel(finalQuery.columns(), step.hasSubquery);
         }
         for (Check check : step.checks) {
             Optional<Refusal> refusal = judge(check, query, execution);

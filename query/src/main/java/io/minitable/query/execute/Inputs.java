@@ -49,6 +49,7 @@ final class Inputs implements AutoCloseable {
 
     private long heldBytes;
     private long heldRows;
+    private long computedBytes;
     private long claimedBytes;
 
     private record Input(Queue<Feed.Chunk> held, Feed rest) {
@@ -101,7 +102,7 @@ final class Inputs implements AutoCloseable {
     private boolean holdUpTo(long maxRows) {
         for (Input input : inputs.values()) {
             while (true) {
-                if (heldRows > maxRows || !makeRoom(0)) {
+                if (heldRows > maxRows || !makeRoom(computedBytes)) {
                     return false;
                 }
                 Feed.Chunk chunk = input.rest.next();
@@ -120,14 +121,16 @@ final class Inputs implements AutoCloseable {
 
     /** Whether there is room for the chunks that are held, and for so many bytes that are computed from them. */
     boolean makeRoom(long computedBytes) {
-        long bytes = Math.max(claimedBytes, heldBytes + computedBytes);
-        if (bytes == claimedBytes) {
+        long bytes = heldBytes + computedBytes;
+        if (bytes <= claimedBytes && bytes >= claimedBytes - PANEL_BYTES) {
+            this.computedBytes = computedBytes;
             return true;
         }
         if (!(bytes <= PANEL_BYTES ? claim.tryResize(bytes) : claim.tryResizeLeavingRoom(bytes))) {
             return false;
         }
         claimedBytes = bytes;
+        this.computedBytes = computedBytes;
         return true;
     }
 
@@ -176,7 +179,7 @@ final class Inputs implements AutoCloseable {
             }
             int rowCount = others.stream().mapToInt(Feed.Chunk::rowCount).sum();
             heldBytes += others.stream().mapToLong(Inputs::pageBytesOf).sum();
-            if (!makeRoom(0)) {
+            if (!makeRoom(computedBytes)) {
                 throw new Unsupported("memory");
             }
             return Trees.append(kept, Page.of(types, rowCount, iteratorOf(others.iterator())));
@@ -253,6 +256,7 @@ final class Inputs implements AutoCloseable {
         pages.clear();
         claim.close();
         claimedBytes = 0;
+        computedBytes = 0;
         heldBytes = 0;
     }
 

@@ -64,6 +64,7 @@ class FinalStepTest extends OnCrawlTables {
                 "SELECT (score - 30) * (i % 2) * i, cost * i, min(host) FROM # GROUP BY 1, 2",
                 "SELECT least(n, 9), count(*), round(avg(s), 2), min(k) FROM (SELECT host || i k, count(*) n, sum(cost) s FROM # GROUP BY 1) g GROUP BY 1",
                 "SELECT * FROM (SELECT i, bytes, rank() OVER (PARTITION BY i ORDER BY avg(cost) DESC) r, sum(count(*)) OVER (PARTITION BY bytes) FROM # GROUP BY 1, 2) g WHERE r < 3",
+                "SELECT CASE WHEN r < 5 THEN k END, r <> 7, sum(n), min(r) FROM (SELECT host || i k, count(*) n, row_number() OVER (ORDER BY count(*) DESC, host || i) r FROM # GROUP BY 1) g GROUP BY 1, 2",
                 "SELECT count(*), count(DISTINCT n) FROM (SELECT bytes, i, count(*) n FROM # GROUP BY 1, 2) g",
                 "SELECT k, a.n - b.n FROM (SELECT bytes * i k, count(*) n FROM # WHERE ok GROUP BY 1) a LEFT JOIN (SELECT bytes * i k, count(*) n FROM # GROUP BY 1) b USING (k) ORDER BY 2, 1 LIMIT 9",
                 "SELECT count(a.k), count(b.k) FROM (SELECT bytes * i k FROM # WHERE ok GROUP BY 1) a FULL JOIN (SELECT bytes + i k FROM # GROUP BY 1) b ON a.k = b.k"

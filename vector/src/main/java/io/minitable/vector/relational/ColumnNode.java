@@ -73,6 +73,11 @@ abstract class ColumnNode extends Node {
     /** That of a coded column. It stays the same until all the rows change. */
     abstract @Nullable Dictionary dictionary();
 
+    /** A column, perhaps a cheaper one, that equals this wherever either is NULL or below a ceiling. */
+    ColumnNode knownBelow(long ceiling) {
+        return this;
+    }
+
     /** This column in another relation, whose rows a node maps to those here. That node's changes are the rows that it maps anew. */
     final ColumnNode through(Node mapper, RowMap sources) {
         return flow.shared(Taken.class, List.of(this, sources), () -> new Taken(this, mapper, sources));

@@ -5,42 +5,66 @@ import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.page.Column;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** Values that are set and read by row. Codes are stored as they come. */
+/** Values that are set and read by row. Codes are stored as they come. While all fit, as counts and codes do, each takes four bytes. */
 final class ColumnStore {
-    private long[] values = {};
-    private long @Nullable [] nulls;
+    private int[] lowerWords = {};
+
+    /** What each value exceeds its signed lower word by, in units of 2 to the 32nd. */
+    private int @Nullable [] upperWords;
+
     private long @Nullable [] highs;
+    private final BitSet nulls = new BitSet();
 
     /** Gives each of the rows, all of which are below {@code rowLimit}, the value at its place in the column. */
     void set(int[] rows, int rowLimit, Column column) {
-        if (rowLimit > values.length) {
-            values = Arrays.copyOf(values, values.length == 0 ? rowLimit : rowLimit + rowLimit / 8);
-            nulls = nulls == null ? null : Arrays.copyOf(nulls, Bitmaps.words(values.length));
-            highs = highs == null ? null : Arrays.copyOf(highs, values.length);
+        if (rowLimit > lowerWords.length) {
+            lowerWords = Arrays.copyOf(lowerWords, lowerWords.length == 0 ? rowLimit : rowLimit + rowLimit / 8);
+            upperWords = upperWords == null ? null : Arrays.copyOf(upperWords, lowerWords.length);
+            highs = highs == null ? null : Arrays.copyOf(highs, lowerWords.length);
+        }
+        long[] values = column.values();
+        long excess = 0;
+        for (int i = 0; i < rows.length; i++) {
+            lowerWords[rows[i]] = (int) values[i];
+            excess |= values[i] - (int) values[i];
+        }
+        upperWords = upperWords == null && excess != 0 ? new int[lowerWords.length] : upperWords;
+        for (int i = 0; upperWords != null && i < rows.length; i++) {
+            upperWords[rows[i]] = (int) ((values[i] - (int) values[i]) >> Integer.SIZE);
         }
         long[] newHighs = column.highs();
-        nulls = nulls == null && column.nulls() != null ? Bitmaps.none(values.length) : nulls;
-        highs = highs == null && newHighs != null ? new long[values.length] : highs;
-        for (int i = 0; i < rows.length; i++) {
-            values[rows[i]] = column.values()[i];
-        }
-        for (int i = 0; nulls != null && i < rows.length; i++) {
-            int row = rows[i];
-            nulls[row >>> 6] = (nulls[row >>> 6] & ~(1L << row)) | (column.isNull(i) ? 1L : 0L) << row;
-        }
+        highs = highs == null && newHighs != null ? new long[lowerWords.length] : highs;
         for (int i = 0; highs != null && i < rows.length; i++) {
             highs[rows[i]] = newHighs == null ? 0 : newHighs[i];
+        }
+        for (int i = 0; (column.nulls() != null || !nulls.isEmpty()) && i < rows.length; i++) {
+            nulls.set(rows[i], column.isNull(i));
         }
     }
 
     /** The values of rows that were set. */
     Column take(int[] rows, SqlType type, @Nullable Dictionary dictionary) {
-        return new Column(type, values.length, values, nulls, highs, dictionary).take(rows, rows.length);
+        long[] values = new long[rows.length];
+        long[] takenNulls = nulls.isEmpty() ? null : Bitmaps.none(rows.length);
+        long[] takenHighs = null;
+        for (int i = 0; i < rows.length; i++) {
+            int row = rows[i];
+            values[i] = lowerWords[row] + (upperWords == null ? 0 : (long) upperWords[row] << Integer.SIZE);
+            if (takenNulls != null && nulls.get(row)) {
+                Bitmaps.set(takenNulls, i);
+            } else if (highs != null && highs[row] != 0) {
+                takenHighs = takenHighs == null ? new long[rows.length] : takenHighs;
+                takenHighs[i] = highs[row];
+            }
+        }
+        return new Column(type, rows.length, values, takenNulls, takenHighs, dictionary);
     }
 
     long sizeBytes() {
-        return (highs == null ? 1L : 2L) * Long.BYTES * values.length + values.length / Byte.SIZE;
+        long words = 1L + (upperWords == null ? 0 : 1) + (highs == null ? 0 : 2);
+        return words * Integer.BYTES * lowerWords.length + RowSets.sizeBytes(nulls);
     }
 }

@@ -30,6 +30,7 @@ abstract class ComputedColumn extends ColumnNode {
     private @Nullable Column lastValues;
 
     private int rowLimit;
+    private boolean wasAsked;
     private boolean isDense;
     private boolean wasDense;
 
@@ -80,6 +81,7 @@ abstract class ComputedColumn extends ColumnNode {
         BitSet wanted = RowSets.of(rows);
         rowLimit = Math.max(rowLimit, wanted.length());
         boolean areMany = rowLimit <= FEW_ROWS || (long) DENSITY * wanted.cardinality() >= rowLimit;
+        wasAsked = true;
         isDense |= areMany;
         int[] missing = RowSets.list(RowSets.without(wanted, stored));
         if (missing.length > 0) {
@@ -115,14 +117,20 @@ abstract class ComputedColumn extends ColumnNode {
 
     @Override
     final void trim() {
-        if (lastValues != null) {
-            if (!isDense || !wasDense) {
-                store = new ColumnStore();
-                stored = new BitSet();
-            }
-            wasDense = isDense;
+        if (wasAsked && (!isDense || !wasDense)) {
+            shed();
         }
+        wasDense = wasAsked ? isDense : wasDense;
+        wasAsked = false;
         isDense = false;
+        lastRows = new int[0];
+        lastValues = null;
+    }
+
+    @Override
+    final void shed() {
+        store = new ColumnStore();
+        stored = new BitSet();
         lastRows = new int[0];
         lastValues = null;
     }

@@ -43,6 +43,7 @@ public final class Dataflow {
     private long run;
     private long sizeBytes;
     private long grownBytes;
+    private long largestQueryBytes;
     private long inputRows;
     private long rowsTouched;
     private long pausedAtRow;
@@ -66,6 +67,7 @@ public final class Dataflow {
         host = caller;
         run++;
         grownBytes = 0;
+        largestQueryBytes = 0;
         inputRows = 0;
         rowsTouched = 0;
         pausedAtRow = 0;
@@ -74,9 +76,18 @@ public final class Dataflow {
     /** All the rows of a query, which stay readable after the run. A query that is the same object is not lowered again. */
     public Page result(Relation query) {
         lastRuns.put(query, run);
+        // What earlier queries have left behind must not crowd out one as large as they were.
+        if (!host().hasRoom(Math.max(0, grownBytes) + 2 * largestQueryBytes)) {
+            nodes.values().forEach(Node::shed);
+            grownBytes = nodes.values().stream().mapToLong(Node::recount).sum() - sizeBytes;
+        }
+        long bytesBefore = grownBytes;
         Output output = outputs.computeIfAbsent(query, this::lower);
         output.refresh();
-        return output.page();
+        Page page = output.page();
+        largestQueryBytes = Math.max(largestQueryBytes, grownBytes - bytesBefore);
+        requireRoom(0);
+        return page;
     }
 
     private Output lower(Relation query) {

@@ -1,10 +1,12 @@
 package io.minitable.vector.relational;
 
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.SqlType;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.scan.Unsupported;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +28,28 @@ record Formula(Scalar expression, List<Variable> variables, List<ColumnNode> ope
         if (Scalars.isVolatile(scalar)) {
             throw new Unsupported("function");
         }
-        Map<Scalar, Variable> variables = new LinkedHashMap<>();
-        Scalar expression = renamed(scalar, variables);
+        Map<Operand, Variable> variables = new LinkedHashMap<>();
+        Scalar expression = renamed(scalar, OptionalLong.empty(), columns, variables);
         return new Formula(
                 expression,
                 List.copyOf(variables.values()),
-                variables.keySet().stream().map(columns).toList());
+                variables.keySet().stream().map(Operand::column).toList());
     }
 
-    private static Scalar renamed(Scalar scalar, Map<Scalar, Variable> variables) {
-        return scalar instanceof Variable || scalar instanceof Subquery
-                ? variables.computeIfAbsent(scalar, _ -> new Variable(variables.size(), "operand", scalar.type()))
-                : scalar.map(part -> renamed(part, variables));
+    private record Operand(ColumnNode column, SqlType type) {}
+
+    private static Scalar renamed(
+            Scalar scalar,
+            OptionalLong ceiling,
+            Function<Scalar, ColumnNode> columns,
+            Map<Operand, Variable> variables) {
+        if (!(scalar instanceof Variable || scalar instanceof Subquery)) {
+            return scalar.map(part -> renamed(part, CappedRank.ceilingIn(scalar), columns, variables));
+        }
+        ColumnNode column = columns.apply(scalar);
+        return variables.computeIfAbsent(
+                new Operand(ceiling.isPresent() ? column.knownBelow(ceiling.getAsLong()) : column, scalar.type()),
+                _ -> new Variable(variables.size(), "operand", scalar.type()));
     }
 
     /** The operands of some rows. */
@@ -70,6 +83,20 @@ record Formula(Scalar expression, List<Variable> variables, List<ColumnNode> ope
             super(flow, Calculator.typeOf(formula.expression), formula.operands);
             this.formula = formula;
             this.nodeCount = Trees.size(formula.expression);
+        }
+
+        /** A variant that ranks thin groups last has {@code if(thin, last, rank)} for a rank. */
+        @Override
+        ColumnNode knownBelow(long ceiling) {
+            List<Scalar> parts = formula.expression.children();
+            if (!FinalFunction.IF.is(formula.expression)
+                    || !(parts.getLast() instanceof Variable result)
+                    || Trees.variables(parts.subList(0, 2)).contains(result)) {
+                return this;
+            }
+            List<ColumnNode> operands = new ArrayList<>(formula.operands);
+            operands.set(result.id(), operands.get(result.id()).knownBelow(ceiling));
+            return new Formula(formula.expression, formula.variables, operands).column(flow);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.minitable.vector.relational;
 
+import com.google.common.primitives.Ints;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.scan.KeyTable;
@@ -25,7 +26,10 @@ final class GroupNumbers extends Node {
     private KeyTable table;
     private BitSet numbered = new BitSet();
 
-    /** The groups that rows were in before its latest change. */
+    /** The numbered rows of its latest change, rising, and the groups that they were in before. */
+    private int[] movedRows = {};
+
+    private int[] movedFrom = {};
     private BitSet vacated = new BitSet();
 
     /** Each group's rows, as a list that is linked when it is first needed. */
@@ -87,7 +91,9 @@ final class GroupNumbers extends Node {
             unlink();
             return Changes.ALL;
         }
-        vacated = RowSets.of(groupOfRow.get(RowSets.list(changes.among(numbered))));
+        movedRows = RowSets.list(changes.among(numbered));
+        movedFrom = groupOfRow.get(movedRows);
+        vacated = RowSets.of(movedFrom);
         numbered = RowSets.without(numbered, changes.rows());
         if (linked.intersects(changes.rows())) {
             unlink();
@@ -126,6 +132,17 @@ final class GroupNumbers extends Node {
     /** The rows are among those of some mask whose {@link #groupsOf} is up to date. */
     int[] groupsAt(int[] rows) {
         return groupOfRow.get(rows);
+    }
+
+    /** The groups that a reader last saw some rows in, given how this node has changed since. Not all its rows have. */
+    int[] groupsBefore(int[] rows, Changes since) {
+        int[] groups = groupsAt(rows);
+        for (int i = 0; i < rows.length; i++) {
+            if (since.rows().get(rows[i])) {
+                groups[i] = movedFrom[Arrays.binarySearch(movedRows, rows[i])];
+            }
+        }
+        return groups;
     }
 
     int groupAt(int row) {
@@ -206,12 +223,15 @@ final class GroupNumbers extends Node {
                 + groupOfRow.sizeBytes()
                 + firstOfGroup.sizeBytes()
                 + nextOfRow.sizeBytes()
+                + 2L * Integer.BYTES * movedRows.length
                 + 3 * RowSets.sizeBytes(numbered);
     }
 
     private static final class Occupied extends Mask {
         private final GroupNumbers numbers;
         private final Mask input;
+        private BitSet counted = new BitSet();
+        private int[] rowsOfGroup = {};
 
         Occupied(GroupNumbers numbers, Mask input) {
             super(input.flow, List.of(numbers, input));
@@ -225,16 +245,28 @@ final class GroupNumbers extends Node {
             if (numbers.keys.isEmpty()) {
                 return RowSets.first(1);
             }
-            Changes touched = numbers.touchedBy(changesOf(inputs));
-            if (touched.isAll() || (long) DENSITY * touched.rows().cardinality() >= numbers.groupLimit()) {
-                return RowSets.of(numbers.groupsAt(RowSets.list(input.rows())));
+            Changes changes = changesOf(inputs);
+            BitSet occupied = changes.isAll() ? new BitSet() : (BitSet) rows().clone();
+            if (changes.isAll()) {
+                rowsOfGroup = new int[numbers.groupLimit()];
+            } else {
+                for (int group : numbers.groupsBefore(RowSets.list(changes.among(counted)), changesOf(numbers))) {
+                    occupied.set(group, --rowsOfGroup[group] > 0);
+                }
+                rowsOfGroup = Ints.ensureCapacity(rowsOfGroup, numbers.groupLimit(), numbers.groupLimit() / 8);
             }
-            int[] groups = RowSets.list(touched.rows());
-            BitSet occupied = RowSets.without(rows(), touched.rows());
-            for (int place : numbers.chained(groups, input.rows()).places) {
-                occupied.set(groups[place]);
+            for (int row : RowSets.list(changes.among(input.rows()))) {
+                if (rowsOfGroup[numbers.groupAt(row)]++ == 0) {
+                    occupied.set(numbers.groupAt(row));
+                }
             }
+            counted = input.rows();
             return occupied;
+        }
+
+        @Override
+        long sizeBytes() {
+            return super.sizeBytes() + (long) Integer.BYTES * rowsOfGroup.length;
         }
     }
 

@@ -37,6 +37,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -153,22 +154,22 @@ final class Lowering {
                 values.columns());
     }
 
-    /** A bound on a rank, as in {@code WHERE place <= 3}, first leaves only the leaders to be ranked. */
+    /** In the rows that pass {@code place <= 3}, that column need only be known below 4. */
     private View filter(Filter filter) {
         View input = view(filter.input());
         List<Scalar> conditions = Scalars.conjuncts(filter.condition());
+        View output = input.withRows(passing(input, conditions));
         for (Scalar condition : conditions) {
-            if (mayRefuse(condition)) {
-                break;
-            } else if (condition instanceof Call call
+            OptionalLong ceiling = CappedRank.ceilingIn(condition);
+            if (ceiling.isPresent()
+                    && condition instanceof Call call
                     && UPPER_BOUNDS.contains(call.name())
-                    && call.arguments().getFirst() instanceof Variable variable
-                    && call.arguments().getLast() instanceof Constant(Number bound, var _)
-                    && input.column(variable) instanceof WindowColumn window) {
-                input = window.upTo((long) bound.doubleValue(), input);
+                    && call.arguments().getFirst() instanceof Variable variable) {
+                output = output.with(
+                        List.of(variable), List.of(input.column(variable).knownBelow(ceiling.getAsLong())));
             }
         }
-        return input.withRows(passing(input, conditions));
+        return output;
     }
 
     private View unnest(Relation.Unnest unnest) {

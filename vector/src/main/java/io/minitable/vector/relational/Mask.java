@@ -63,7 +63,7 @@ abstract class Mask extends Node {
     }
 
     @Override
-    final long sizeBytes() {
+    long sizeBytes() {
         return RowSets.sizeBytes(rows);
     }
 

@@ -85,6 +85,11 @@ abstract class Node {
     /** Lets go of what is not worth keeping for the next run. */
     void trim() {}
 
+    /** Lets go of all that it can compute again. It is called only between queries. */
+    void shed() {
+        trim();
+    }
+
     /** The memory that grows with its rows. */
     long sizeBytes() {
         return 0;

@@ -12,6 +12,7 @@ import io.minitable.vector.scan.Tally;
 import io.minitable.vector.scan.Unsupported;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -32,8 +33,17 @@ final class TalliedColumn extends AggregateColumn {
     private final boolean isAverage;
     private @Nullable Running running;
 
-    /** A tally of all the groups, with the rows that are in it and those of them that are out of date. */
-    private record Running(Tally tally, BitSet counted, BitSet outdated, RowMap groups, ColumnStore values) {}
+    /**
+     * A tally of all the groups.
+     *
+     * @param counted the rows that are in it and have not changed, whose {@code values} are kept unless it only counts
+     * @param entering those that are still to be added, if the relation has them
+     * @param leaving what is still to be taken out. That comes second, so that a maximum which only grows stays known
+     */
+    private record Running(Tally tally, BitSet counted, ColumnStore values, BitSet entering, List<Given> leaving) {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Given(int[] groups, Column values) {}
 
     private TalliedColumn(Tally.Kind kind, boolean isAverage, Operands operands, SqlType type) {
         super(operands, type);
@@ -74,7 +84,16 @@ final class TalliedColumn extends AggregateColumn {
         if (rows.isAll()) {
             running = null;
         } else if (running != null) {
-            running.outdated.or(rows.rows());
+            int[] left = RowSets.list(rows.among(running.counted));
+            if (left.length > 0) {
+                running.leaving.add(new Given(
+                        operands.numbers().groupsBefore(left, changesOf(operands.numbers())),
+                        kind == Tally.Kind.COUNT
+                                ? integers(left)
+                                : running.values.take(left, operands.argument().type, null)));
+            }
+            running.counted.andNot(rows.rows());
+            running.entering.or(rows.rows());
         } else if (!operands.isDistinct()
                 && operands.rows().rows().cardinality()
                         > Math.max(
@@ -87,7 +106,11 @@ final class TalliedColumn extends AggregateColumn {
 
     private Running newRunning() {
         return new Running(
-                newTally(), new BitSet(), (BitSet) operands.rows().rows().clone(), new RowMap(), new ColumnStore());
+                newTally(),
+                new BitSet(),
+                new ColumnStore(),
+                (BitSet) operands.rows().rows().clone(),
+                new ArrayList<>());
     }
 
     private Tally newTally() {
@@ -111,20 +134,23 @@ final class TalliedColumn extends AggregateColumn {
 
     /** Whether the tally is right afterwards. A new one always is. */
     private boolean catchUp(Running state) {
-        BitSet present = RowSets.both(state.outdated, operands.rows().rows());
-        int[] entering = RowSets.list(present);
-        int[] leaving = RowSets.list(RowSets.both(state.outdated, state.counted));
-        Column values = operands.argument().at(entering);
-        int[] groups = operands.numbers().groupsAt(entering);
+        BitSet present = RowSets.both(state.entering, operands.rows().rows());
+        int[] rows = RowSets.list(present);
+        Column values = operands.argument().at(rows);
         state.tally.grow(operands.numbers().groupLimit());
-        state.tally.add(groups, values);
-        boolean isRight =
-                state.tally.remove(state.groups.get(leaving), state.values.take(leaving, values.type(), null));
-        state.groups.set(entering, groups);
-        state.values.set(entering, present.length(), values);
-        state.counted.andNot(state.outdated);
+        state.tally.add(operands.numbers().groupsAt(rows), values);
+        if (kind != Tally.Kind.COUNT) {
+            state.values.set(rows, present.length(), values);
+        }
+        for (int i = 0; values.nulls() != null && i < rows.length; i++) {
+            if (values.isNull(i)) {
+                present.clear(rows[i]);
+            }
+        }
         state.counted.or(present);
-        state.outdated.clear();
+        state.entering.clear();
+        boolean isRight = state.leaving.stream().allMatch(given -> state.tally.remove(given.groups, given.values));
+        state.leaving.clear();
         return isRight;
     }
 
@@ -169,7 +195,10 @@ final class TalliedColumn extends AggregateColumn {
                 + (running == null
                         ? 0
                         : running.tally.sizeBytes()
-                                + running.groups.sizeBytes()
+                                + 2
+                                        * running.leaving.stream()
+                                                .mapToLong(given -> given.values.sizeBytes())
+                                                .sum()
                                 + running.values.sizeBytes()
                                 + 2 * RowSets.sizeBytes(running.counted));
     }

@@ -41,21 +41,9 @@ final class WindowColumn extends ComputedColumn {
                 () -> new WindowColumn(SqlType.BIGINT, partitions, List.of(), numbers(SqlType.BIGINT, rank::at), rank));
     }
 
-    /** A relation that has this column, perhaps without some rows in which it exceeds a bound. */
-    View upTo(long bound, View relation) {
-        if (rank == null) {
-            return relation;
-        }
-        Mask leaders = Leaders.of(partitions, rank, bound);
-        ColumnNode among = of(rank, partitions.within(leaders));
-        Mask rows = relation.rows();
-        return relation.withRows(
-                        Mask.of("both", List.of(rows, leaders), () -> RowSets.both(rows.rows(), leaders.rows())))
-                .with(
-                        List.copyOf(relation.columns().keySet()),
-                        relation.columns().values().stream()
-                                .map(column -> column.equals(this) ? among : column)
-                                .toList());
+    @Override
+    ColumnNode knownBelow(long ceiling) {
+        return rank == null ? this : CappedRank.of(rank, partitions, ceiling);
     }
 
     /**

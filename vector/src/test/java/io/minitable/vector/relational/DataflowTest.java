@@ -1,6 +1,7 @@
 package io.minitable.vector.relational;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import io.minitable.core.MinitableException;
@@ -14,6 +15,7 @@ import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.page.Page;
+import io.minitable.vector.scan.Unsupported;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -42,6 +44,7 @@ class DataflowTest {
                 "SELECT least(n, 10), count(*), avg(x), sum(d), count(x) FILTER (WHERE n > 3) FROM A g GROUP BY 1",
                 "SELECT * FROM (SELECT k, part, rank() OVER (PARTITION BY part ORDER BY n DESC) r FROM a) w WHERE r <= 30",
                 "SELECT * FROM (SELECT k, row_number() OVER (PARTITION BY n % 3 ORDER BY x, k) r FROM A g) w WHERE r < 4",
+                "SELECT CASE WHEN r > 8 THEN 'other' ELSE k END, sum(n) FROM (SELECT *, rank() OVER (ORDER BY n DESC) r FROM A g) w GROUP BY 1",
                 "SELECT count(*), sum(n), min(n) FROM A g WHERE n > 2",
                 "SELECT k, part, sum(n) FROM a GROUP BY 1, 2 HAVING sum(n) > 500",
                 "SELECT g.k, g.n - coalesce(h.n, 0) FROM A g LEFT JOIN B h ON g.k = h.k AND h.x > 9 ORDER BY 2, 1 LIMIT 9",
@@ -141,6 +144,24 @@ class DataflowTest {
     }
 
     @Test
+    void aRunGivesUpWhatEarlierQueriesLeftBeforeItRunsOutOfRoom() {
+        Page groups = new ChangingGroups(100_000, 1).after(0);
+        var dataflow = new Dataflow();
+        dataflow.begin(new Reads(groups, groups, 20 << 20, () -> {}));
+        for (int factor = 0; factor < 40; factor++) {
+            assertThat(dataflow.result(bind("SELECT min(n * %d) FROM a WHERE n > 0".formatted(factor)))
+                            .rows()
+                            .next())
+                    .containsExactly((long) factor);
+        }
+
+        assertThatThrownBy(() ->
+                        run(new Dataflow(), bind("SELECT n + 1 FROM a"), new Reads(groups, groups, 1 << 20, () -> {})))
+                .isInstanceOf(Unsupported.class)
+                .hasMessage("memory");
+    }
+
+    @Test
     void theNodesOfConstantsThatHaveMovedOnAreDropped() {
         var reads = new Reads(new ChangingGroups(400, 1).after(0), new ChangingGroups(0, 2).after(0), () -> {});
         var kept = new Dataflow();
@@ -154,7 +175,11 @@ class DataflowTest {
         assertThat(sizes[59]).isLessThanOrEqualTo(sizes[20]);
     }
 
-    private record Reads(Page a, Page b, Runnable atPause) implements Dataflow.Host {
+    private record Reads(Page a, Page b, long roomBytes, Runnable atPause) implements Dataflow.Host {
+        Reads(Page a, Page b, Runnable atPause) {
+            this(a, b, Long.MAX_VALUE, atPause);
+        }
+
         @Override
         public List<Page> pagesOf(String read, List<SqlType> types) {
             return List.of(read.equals("a") ? a : b);
@@ -167,7 +192,7 @@ class DataflowTest {
 
         @Override
         public boolean hasRoom(long bytes) {
-            return true;
+            return bytes <= roomBytes;
         }
 
         @Override
