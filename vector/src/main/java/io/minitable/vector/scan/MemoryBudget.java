@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -45,9 +46,17 @@ final class MemoryBudget {
         private volatile boolean hasReserve;
         private volatile boolean ranShort;
 
-        /** Another account of the same budget. */
-        Account sibling() {
-            return new Account();
+        /** Does a part of the query with an account that is closed afterwards. That shares this one's reserve and its shortage. */
+        void apart(Consumer<Account> work) {
+            var part = new Account();
+            part.hasReserve = hasReserve;
+            try (part) {
+                work.accept(part);
+            } finally {
+                if (part.ranShort) {
+                    ranShort = true;
+                }
+            }
         }
 
         boolean ranShort() {

@@ -87,9 +87,7 @@ final class Scan {
     <U> void forEachApart(List<U> units, BiConsumer<U, Scan> work) {
         Consumer<U> worker = unit -> {
             long startNanos = System.nanoTime();
-            try (MemoryBudget.Account own = memory.sibling()) {
-                work.accept(unit, new Scan(pool, indexes, room, requester, deriver, own, checkpoint));
-            }
+            memory.apart(own -> work.accept(unit, new Scan(pool, indexes, room, requester, deriver, own, checkpoint)));
             spentNanos.add(System.nanoTime() - startNanos);
         };
         pool.run(requester, units, worker, () -> worker);
