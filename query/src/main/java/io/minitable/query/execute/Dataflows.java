@@ -13,6 +13,7 @@ import io.minitable.sql.tree.Relation;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.relational.Dataflow;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,14 @@ final class Dataflows {
 
     private static final long NANOS_TO_LOWER = 2_000_000;
     private static final int SLOT_BYTES = 1_000;
+    private static final long MAX_SMALL_BYTES = 1 << 20;
 
     private final MeterRegistry meters;
-    private final Cache<Object, Slot> slots;
+
+    /** Apart, so that a few dataflows of a million groups cannot push out thousands of small ones. */
+    private final Cache<Object, Slot> small;
+
+    private final Cache<Object, Slot> large;
 
     private static final class Slot {
         private final Semaphore turn = new Semaphore(1, true);
@@ -41,9 +47,13 @@ final class Dataflows {
 
     Dataflows(long maxBytes, MeterRegistry meters) {
         this.meters = meters;
-        // By recency alone: a cache that admits by frequency would keep those of lineages that have ended, and turn
-        // their successors away.
-        this.slots = CacheBuilder.newBuilder()
+        this.small = newCache(maxBytes / 4);
+        this.large = newCache(maxBytes - maxBytes / 4);
+    }
+
+    /** It evicts by recency alone. One that admits by frequency keeps the dataflows of ended lineages, and turns their successors away. */
+    private static Cache<Object, Slot> newCache(long maxBytes) {
+        return CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .expireAfterAccess(IDLE_LIMIT)
                 .maximumWeight(maxBytes)
@@ -89,7 +99,9 @@ final class Dataflows {
                 slot.dataflow = isSound ? slot.dataflow : new Dataflow();
                 slot.dataflow.end();
                 slot.sizeBytes = slot.dataflow.sizeBytes();
-                slots.put(key, slot);
+                boolean isSmall = slot.sizeBytes <= MAX_SMALL_BYTES;
+                (isSmall ? small : large).put(key, slot);
+                (isSmall ? large : small).invalidate(key);
             } finally {
                 slot.turn.release();
             }
@@ -108,7 +120,8 @@ final class Dataflows {
      * @param keptRows how many rows those pages have that have a lineage
      */
     Loan borrow(Object key, long keptRows, Dataflow.Host host) {
-        Slot slot = slots.asMap().computeIfAbsent(key, _ -> new Slot());
+        Slot slot = Objects.requireNonNullElseGet(
+                large.getIfPresent(key), () -> small.asMap().computeIfAbsent(key, _ -> new Slot()));
         for (long nanos = NANOS_TO_LOWER + keptRows * NANOS_A_ROW; nanos >= 0; nanos -= NANOS_BETWEEN_CHECKS) {
             if (Uninterruptibles.tryAcquireUninterruptibly(
                     slot.turn, Duration.ofNanos(Math.min(nanos, NANOS_BETWEEN_CHECKS)))) {
