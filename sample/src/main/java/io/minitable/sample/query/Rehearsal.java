@@ -50,6 +50,10 @@ import org.jspecify.annotations.Nullable;
 final class Rehearsal {
     private static final int BLOCKS = 10;
     private static final int BLOCK_ROWS = 4200;
+
+    /** The last block is long enough to have its unique texts as symbols. */
+    private static final int LAST_BLOCK_ROWS = 4 * BLOCK_ROWS;
+
     private static final int ROWS_A_DEATH = 50;
 
     private static final TableSchema SCHEMA = TableSchema.of(
@@ -64,7 +68,8 @@ final class Rehearsal {
                     Column.of("measure", ColumnType.DOUBLE),
                     Column.of("kind", ColumnType.TEXT),
                     Column.of("name", ColumnType.TEXT),
-                    Column.of("url", ColumnType.TEXT)),
+                    Column.of("url", ColumnType.TEXT),
+                    Column.of("doc", ColumnType.JSONB)),
             "id");
 
     private static final String PANELS = """
@@ -79,6 +84,7 @@ final class Rehearsal {
             SELECT md5(kind), upper(kind), sum(length(name)), avg(measure / (score + 1)) FROM t WHERE name LIKE '%1%' GROUP BY 1, 2
             SELECT part, count(*) FROM t, unnest(string_to_array(name, '1')) part WHERE kind = 'k2' GROUP BY 1
             SELECT split_part(url, '/', 2), count(*) FROM t WHERE url ILIKE '%/%#%' GROUP BY 1
+            SELECT doc ->> 'os', sum((doc -> 'page' ->> 'size')::int), max(substring(url FROM '/([0-9]+)/')) FROM t GROUP BY 1
             SELECT width_bucket(score, 0, 1, 10), least(small / 90, 5), count(*), max(score), corr(measure, whole) FROM t GROUP BY 1, 2
             SELECT CASE WHEN whole < 9999 THEN 'few' WHEN whole < 50000 THEN kind ELSE 'many' END, count(*), count(big) FROM t GROUP BY 1
             SELECT name, sum(CASE WHEN small >= 400 THEN 1 ELSE 0.0 END) FROM t WHERE whole > small GROUP BY 1 HAVING count(*) > 9 ORDER BY 2 DESC, 1 LIMIT 9
@@ -154,12 +160,14 @@ final class Rehearsal {
     /** All rows are there at time 1, and some are gone at time 2. */
     private static List<BandBlocks.Entry> blocks(Arena arena) {
         var columns = new ShardColumns(SCHEMA, Memory.HEAP, SqlState.UNAVAILABLE::error);
-        columns.dictionaries().restore(new Dictionaries.State(List.of(), Set.of(SCHEMA.positionOf("url"))));
+        columns.dictionaries()
+                .restore(new Dictionaries.State(List.of(), Set.of(SCHEMA.positionOf("url"), SCHEMA.positionOf("doc"))));
         var random = new SplittableRandom(1);
         List<BandBlocks.Entry> entries = new ArrayList<>();
         for (long first = 0; first < BLOCKS * BLOCK_ROWS; first += BLOCK_ROWS) {
             boolean hasNulls = entries.size() % 2 == 0;
-            List<StoredRow> rows = LongStream.range(first, first + BLOCK_ROWS)
+            List<StoredRow> rows = LongStream.range(
+                            first, first + (entries.size() == BLOCKS - 1 ? LAST_BLOCK_ROWS : BLOCK_ROWS))
                     .mapToObj(id -> row(id, hasNulls, random))
                     .toList();
             RowEncoder.encode(columns, rows, written -> {
@@ -186,7 +194,8 @@ final class Rehearsal {
                 random.nextDouble(),
                 "k" + random.nextInt(1 + random.nextInt(16)),
                 "n" + random.nextInt(3000),
-                "org/" + id / 100 + "/page#" + id);
+                "org/" + id / 100 + "/page#" + id,
+                "{\"id\": " + id + ", \"os\": \"os" + id % 7 + "\", \"page\": {\"size\": " + id % 90 + "}}");
         if (hasNulls) {
             values.set(1 + random.nextInt(values.size() - 1), null);
         }
