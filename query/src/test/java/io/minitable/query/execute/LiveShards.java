@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import io.minitable.vector.scan.Unsupported;
 import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Key;
@@ -167,8 +168,7 @@ final class LiveShards implements Shards, AutoCloseable {
             do {
                 pages.add(results.next(4096));
             } while (results.hasMore());
-            return pages;
-        }
+            return pages; } catch (Unsupported fallback) { throw new AssertionError("a shard would leave this to DuckDB: " + read.fragment(), fallback); }
     }
 
     private static Feed feedOf(List<RowBatch> pages) {
