@@ -1,6 +1,5 @@
 package io.minitable.query.execute;
 
-import io.minitable.vector.scan.Unsupported;
 import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Key;
@@ -21,6 +20,7 @@ import io.minitable.vector.derive.QueryDeriver;
 import io.minitable.vector.scan.Results;
 import io.minitable.vector.scan.ScanExecutor;
 import io.minitable.vector.scan.ScanPool;
+import io.minitable.vector.scan.Unsupported;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -168,7 +168,10 @@ final class LiveShards implements Shards, AutoCloseable {
             do {
                 pages.add(results.next(4096));
             } while (results.hasMore());
-            return pages; } catch (Unsupported fallback) { throw new AssertionError("a shard would leave this to DuckDB: " + read.fragment(), fallback); }
+            return pages;
+        } catch (Unsupported fallback) {
+            throw new AssertionError("a shard would leave this to DuckDB: " + read.fragment(), fallback);
+        }
     }
 
     private static Feed feedOf(List<RowBatch> pages) {

@@ -45,7 +45,9 @@ record RandomPanels(RandomGenerator random) {
         return switch (random.nextInt(8)) {
             case 0, 1 -> "SELECT " + aggregates + from;
             // Shards leave a top list of interval keys to DuckDB, which these do not have.
-case 2 -> groups + " ORDER BY " + (keys.contains("at - ") ? "count(*), " : "") + keys + " LIMIT " + pick("3", "500");
+            case 2 ->
+                groups + " ORDER BY " + (keys.contains("at - ") ? "count(*), " : "") + keys + " LIMIT "
+                        + pick("3", "500");
             case 3, 4 ->
                 groups + pick("", " HAVING count(*) > 3") + " ORDER BY " + rank + " DESC, " + keys + " LIMIT 4";
             case 5 ->
