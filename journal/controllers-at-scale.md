@@ -106,6 +106,19 @@ each other and had to be moved. The catalog changed ten times a second, each cha
 
 Applying a table's creation, truncation or drop is still one task, and so is each look that such a command takes at its tablets. Making 30,000 tablets allocates 66 MB in one.
 
-**The target of a quarter is not shown at full size.** With 60,000 tablets, 50 tables and 36 gateways no task took over 7 ms, but the loop was 78% busy in the two seconds measured, and 33% while
-the tables were made. Those two seconds held 360 requests for up to 512 routes from gateways with cold caches, and 46 pages for an open console. In a profile of an earlier run,
-building routes and walking the tablets were among the largest costs, and judging watermarks a small one. Requests for routes are the one large cost that is not paced, so they are the next thing to try, with a later window to measure.
+Slicing it would not help, since the watermark's commands wait behind it in the log. It takes a table that is made in several commands.
+
+## The whole loop at full size
+
+With 60,000 tablets, 50 tables and 36 gateways the loop was 78% busy, much of it with routes for gateways whose caches were cold. In a profile at 200 servers, walks were 58% of the controllers' work, and half of that was for an open console.
+
+- Large requests for routes take turns, 1,024 routes every 20 ms, and name the last leader that reported without checking it further. Beyond 32 waiting clients, one gets 16 routes after 200 ms. Answering those at once let them ask as often as they could.
+- A listing asked five times whether each tablet has a leader. One that is ready now skips the search for troubles, and a table whose tablets fit exactly needs no search by key.
+
+**It is now 36% busy, so the target of a quarter is still missed.** That is CPU time over eight virtual seconds, with a round of placement, the console and the filling of caches all under way. The 78% was wall time over two. The changes were not measured apart, since a run takes 20 minutes.
+
+## Shards near their feeders
+
+A sample server pays for each feeder at every tick. Among equally light servers, a new table's shard now goes to those that already hear its tablet servers. With 45 small tables beside a large one on 300 modelled servers, that makes 1,902 links instead of 2,712.
+
+It gains nothing in the scale run, whose small tables are made first, on an empty cluster, and so spread over every team. Nothing tells such a table from one that will be large, and the balancer would spread it anyway. Gathering it later is not built.

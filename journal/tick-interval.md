@@ -56,3 +56,40 @@ worst age without a fault went from 184–205 ms (commit e5e5736) to 132–138 (
 It does cost at scale. In the simulator with 1,000 tablet servers, a sample server gets about 6,000 deliveries a second at
 100 ms, because each tablet server feeds nearly every shard. Such a cluster should go back to 100 ms, where the target
 is 1 s anyway.
+
+## Quick ticks
+
+The target then became a median of 40 ms, and half a tick was the largest part. These are medians in ms. The probe is a trivial query, 50 times a second. Panels come ten at once, and their ages include about one fastest query too many, since the workload compares no clocks.
+
+| | half a tick | committed | applied | published | probe | panels |
+| --- | --- | --- | --- | --- | --- | --- |
+| before: 6 tablet servers, 2,000 mutations a second, 8 cores | 25 | 6.2 | 8.8 | 11.8 | 38 | 64 |
+| now: 3 tablet servers, 6,000 a second, 6 cores | 6 | 3.9 | 5.3 | 6.2 | 18 | 38 |
+
+Those are the calmest phase of each, and not one setting. Other tenants of the machine moved a run's median by a factor of two: one run of the new code gave 39 and 48 for the probe, between better ones.
+So old and new also ran *at the same time* on the same 8 cores, 26 processes in all:
+
+| three phases of 10 s | probe | panels | cores: controller; tablet server; sample server |
+| --- | --- | --- | --- |
+| before | 52, 45, 41 | 91, 72, 76 | 0.07; 0.28; 0.11 |
+| now | 37, 25, 32 | 76, 58, 71 | 0.10; 0.26; 0.15 |
+
+The gateway's reading adds only one hop, since the keeper looks at the watermark after it has confirmed that it leads. What is left before the query is 12 ms: half a tick, the commit of the entries in flight, and the keeper's commit.
+
+| option | verdict |
+| --- | --- |
+| A shorter tick for all | An idle server paid 3.6% of a core for 25 ms, and a sample server at the full size was already 70% busy. |
+| A query waits for the next watermark | It turns age into waiting. |
+| Close time ahead of the clock | Writes would wait, or ages would be understated. |
+| Give out watermarks without committing them | It saves 1 to 3 ms, and a new keeper would have to doubt every stuck table's watermark. |
+| **Tick quickly only for tables that are read, as far as the receivers can afford** | |
+
+The keeper names those tables in its answers to reports, and sample servers offer an interval in their answers to deliveries, so no message was added. Each budgets by counts. A simulated cluster of 200 servers
+got 25 ms, and its worst watermark age was 32. **At 1,000 servers with 50 tables it stays at 50**, because each sample server hears from 958. On a machine with five times as much work as cores, quick ticks made the probe older, 160 ms against 133.
+So a server whose timers are late also ticks slower. That last step was not measured.
+
+Two changes made a tick cheap. Their gains were counted, and not timed apart.
+
+- **The floor is stored 75 ms ahead**, so 80 ticks a second cost the same 20 syncs, and none waits for one (`QuickTicksTest`). A longer reserve would save more, but a restart begins at the stored floor, and a lead of over 100 ms makes the clock leap.
+- **All feeds that are in step share a list**, where only idle ones did. At 33 writes a second a tablet is never idle, though 99% of its segments of a 1% sample are empty. The receiver's frontiers and its witness share one cell for each position, so an
+  empty segment is one write to memory where it was three searches by key. At 60,000 simulated tablets a sample server's loop went from 698 ms a second (wall time) to 325 (CPU time), which still includes 19,000 calls.

@@ -45,7 +45,8 @@ founders had vanished. Such a tablet has nothing to copy, so it is made again af
 **The cost:** a zone that is really lost leaves its tablets with no spare replica for 30 minutes, unless an operator ends the wait. The alert is critical for that reason.
 
 A move that is under way when a zone goes stays unfinished until the zone is back. Giving it up would let the usual rule keep the three members that are up, two of them in one zone.
-One gap remains: a move passes through four voters, and if the zone that has two of them is lost just then, the tablet has no majority. Closing it takes joint consensus.
+A move passes through four voters, and at first the tablet had no majority if the zone with two of them was lost just then. Joint consensus turned out to need no second set of voters: if the two that stay count twice,
+four of six is exactly a majority of both sets. The core's twin uses the two sets, and must agree. The cost is one more step when a voter that was to stay has to go instead.
 
 ## DDL without a zone
 

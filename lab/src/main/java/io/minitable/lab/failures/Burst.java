@@ -22,13 +22,12 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Burst implements AutoCloseable {
     static final Duration SYNC_TIME = Duration.ofMillis(150);
 
-    private static final int CLIENTS = 8;
+    private static final int CLIENTS = 24;
     private static final String BODY = "x".repeat(16_000);
     private static final int STEPS_A_SECOND = 20;
-    private static final int WINDOW_SECONDS = 5;
+    private static final int WINDOW_SECONDS = 10;
 
-    /** Above the capacity, which is about 850: four entries of 512 kB for each sync. */
-    private static final int PROBING_RATE = 1_400;
+    private static final int FIRST_RATE = 400;
 
     private final Target target;
     private final String name;
@@ -37,6 +36,7 @@ final class Burst implements AutoCloseable {
     private final Queue<Long> unsent = new ConcurrentLinkedQueue<>();
     private final AtomicLong acknowledged = new AtomicLong();
     private final AtomicLong failures = new AtomicLong();
+    private volatile String lastFailure = "";
     private long offered;
 
     Burst(Target target, String name) throws SQLException {
@@ -53,8 +53,7 @@ final class Burst implements AutoCloseable {
     }
 
     void run(int burstSeconds) throws InterruptedException, SQLException {
-        var _ = offer(PROBING_RATE);
-        long capacity = offer(PROBING_RATE);
+        long capacity = measureCapacity();
         long least = Long.MAX_VALUE;
         for (int second = 0; second < burstSeconds; second += WINDOW_SECONDS) {
             least = Math.min(least, offer(3 * capacity));
@@ -84,6 +83,20 @@ final class Burst implements AutoCloseable {
         var _ = offer(0);
     }
 
+    /** Raises the rate until a backlog forms, and gives the goodput of one more window with that backlog. */
+    private long measureCapacity() throws InterruptedException, SQLException {
+        long rate = FIRST_RATE;
+        long goodput = offer(rate);
+        while (goodput > rate * 3 / 4) {
+            rate += rate / 2;
+            goodput = offer(rate);
+        }
+        if (goodput == 0) {
+            throw new SQLException("no put succeeds: " + lastFailure);
+        }
+        return offer(goodput);
+    }
+
     /** Offers new rows at this rate for one window, and gives the rate at which any were acknowledged. */
     private long offer(long perSecond) throws InterruptedException {
         long before = acknowledged.get();
@@ -96,7 +109,11 @@ final class Burst implements AutoCloseable {
             sendWhatFits();
             Thread.sleep(Duration.ofSeconds(step).dividedBy(STEPS_A_SECOND).minusNanos(System.nanoTime() - startNanos));
         }
-        return (acknowledged.get() - before) / WINDOW_SECONDS;
+        long goodput = (acknowledged.get() - before) / WINDOW_SECONDS;
+        System.err.printf(
+                "  offered %d, acknowledged %d, backlog %d, repeats %d%n",
+                perSecond, goodput, offered - acknowledged.get(), failures.get());
+        return goodput;
     }
 
     private void sendWhatFits() {
@@ -113,6 +130,7 @@ final class Burst implements AutoCloseable {
                     acknowledged.incrementAndGet();
                 } else {
                     failures.incrementAndGet();
+                    lastFailure = failure.toString();
                     unsent.add(id);
                 }
             });
