@@ -11,6 +11,7 @@ import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.text.Terms;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
@@ -383,14 +384,6 @@ final class Compiler {
 
     /** Without the casts between kinds of text, which change nothing. */
     static Scalar unrelabelled(Scalar scalar) {
-        return scalar instanceof Cast cast
-                        && isText(cast.type())
-                        && isText(cast.value().type())
-                ? unrelabelled(cast.value())
-                : scalar;
-    }
-
-    private static boolean isText(SqlType type) {
-        return type.is(PgType.TEXT) || type.is(PgType.VARCHAR);
+        return Terms.unrelabelled(scalar);
     }
 }
