@@ -91,7 +91,7 @@ repeat instead of 0.6, apparently because it was built and evicted in turn. Henc
 
 ## Plans
 
-Of 50 queries written to provoke the planner, 23 fetched every sampled row, and scalar subqueries were read up to four times. Reads of the same groups are now shared.
+Of 50 queries written to provoke the planner, 22 fetched every sampled row, and scalar subqueries were read up to four times. Reads of the same groups are now shared.
 A sample is grouped before a join that cannot run on the shards, by what the conditions compute from it, which covers calendars and correlated subqueries in one rule.
 That computes aggregates of rows that match nothing, so an error in a value falls back on the plain plan. None of this was timed.
 
