@@ -57,6 +57,19 @@ shards 900 MB for kept groups instead of 256. So only large differences count, a
 **New panels became slower.** A gateway now builds something that can be updated, on one thread, where it used to count in parallel and throw the tables away.
 The last two rows gained nothing, since their time is in the final step.
 
+One more such run at 043da1d9, with the final step on columns and the byte counts below, and fewer panels in the mix. CPU is that of shards and gateways together, less their idle use:
+
+| panel | new, ms | repeated: ms; CPU ms |
+| --- | ---: | --- |
+| `active_viewers` | 201 | 31; 36 |
+| `title_leaderboard` | 149 | 43; 55 |
+| distinct viewers by week | 226 | 26; 22 |
+| two percentiles of a float by platform | 434 | 21; 35 |
+| `top_titles_by_country` | 297 | 48; 67 |
+| `viewing_days` | 429 | 60; 68 |
+
+New percentiles of floats are still 2.7 times slower than they were. Each group is sent the values of all the groups' stretches.
+
 ## Distinct counts and quantiles
 
 One core among busy ones, CPU ns for each of 3 million random values in ten groups, the best of six:
@@ -108,5 +121,7 @@ Writing `avg(x) OVER (PARTITION BY k)` as a join was built and dropped: the esti
 ## How we know that it is exact
 
 `StandingResultsTest` compares generated panels with scans that rank and count in SQL, through churn, older watermarks, splits, failovers, restarts, evictions, new columns,
-reloads, lost replies and cancels. No answer differed in 110 histories; two of them stopped at a fragment that only DuckDB runs. It catches these faults, planted on purpose: a shard's values replaced
+reloads, lost replies and cancels. No answer differed in 110 histories; two of them stopped at a fragment that only DuckDB runs.
+It then found one real fault, when shards began to hold the extreme of an age as that of its time: the result moved with the present, and no group was stamped.
+It catches these faults, planted on purpose: a shard's values replaced
 alone, arrays written under a reader, and remembered leaders trusted without their bar.

@@ -38,6 +38,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -299,6 +300,22 @@ class StandingResultsTest {
         MemoryMXBean heap = ManagementFactory.getMemoryMXBean();
         heap.gc();
         return heap.getHeapMemoryUsage().getUsed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "min(#)",
+                "max(extract(epoch FROM #))",
+                "avg(#)",
+                "sum(extract(epoch FROM #))",
+                "percentile_disc(0.5) WITHIN GROUP (ORDER BY #)"
+            })
+    void anAgeGrowsAlthoughNoRowChanges(String aggregate) {
+        String panel = "SELECT kind, " + aggregate.replace("#", "timestamptz '{now}' - at") + " FROM clicks GROUP BY 1";
+        load(2_000, new SplittableRandom(7));
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        LongStream.of(0, 60, 30).forEach(seconds -> gateway.check(RandomPanels.at(panel, seconds)));
     }
 
     @Test

@@ -193,6 +193,15 @@ final class Groups {
 
     /** Ends a refresh, after which the groups have the parameters of a layout. */
     void settle(GroupLayout latest) {
+        // The extreme of an age is held as that of its time, so its result moves with the present although no state
+        // does.
+        List<PartialAggregate> before = layout.fragment().aggregates();
+        if (IntStream.range(0, before.size())
+                .anyMatch(i -> !layout.held(i).equals(before.get(i))
+                        && !latest.fragment().aggregates().get(i).equals(before.get(i)))) {
+            IntStream.range(0, table.size()).forEach(stamps::touch);
+        }
+
         layout = latest;
         keys = latest.fragment().outputs();
         for (int i = 0; i < layout.results().size(); i++) {
