@@ -29,6 +29,7 @@ Worst age of a probe, and slowest write, in ms, for three stalls of 500 ms. Ever
 | both clusters at once on those 8 cores: age | 565, 553, 545 | 342, 401, 245 |
 | both at once, with five times as much work as cores: age | 586, 557, 522 | 512, 279, 150 |
 | writes | 590, 522, 514 | 477, 264, 157 |
+| the final code on 8 calm cores: age; writes | | 141, 133, 122; 154, 144, 134 |
 | simulated, 200 servers, one lost for good: watermark age | 785 at 300 servers | 121 |
 
 A stall is noticed after twice the usual silence, so the figures follow the machine's noise. [The manual](../docs/performance.md#when-one-node-fails) has the last run.
