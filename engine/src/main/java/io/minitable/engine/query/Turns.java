@@ -107,6 +107,7 @@ public final class Turns {
         private final Requester requester;
 
         private final CompletableFuture<Turn> begun = new CompletableFuture<>();
+        private final long askedNanos = nanoTime.getAsLong();
         private long begunNanos;
         private boolean isClosed;
 
@@ -141,6 +142,17 @@ public final class Turns {
 
     public synchronized int waiting() {
         return waiting;
+    }
+
+    /** How many of a user's queries are waiting, and for how long the first has been. */
+    public record Backlog(int queries, Duration age) {}
+
+    public synchronized Backlog backlogOf(String name) {
+        User user = users.get(name);
+        return (user == null || !user.isWaiting())
+                ? new Backlog(0, Duration.ZERO)
+                : new Backlog(
+                        user.queue.size(), Duration.ofNanos(nanoTime.getAsLong() - user.queue.getFirst().askedNanos));
     }
 
     public synchronized int running() {

@@ -29,6 +29,9 @@ final class Admission {
 
     private static final int MAX_SAVED_ANSWERS = 100 * ANSWERS_FOR_A_SECOND_RUN;
 
+    private static final List<Lane> DEAR_REPEATS = List.of(Lane.SHORT_REPEAT, Lane.LONG_REPEAT, Lane.HUGE_REPEAT);
+    private static final int BACKLOG_OF_DEAR_REPEATS = 8;
+
     private final Map<Lane, Turns> lanes = new EnumMap<>(Lane.class);
 
     /** For the queries whose final steps cost more than their reads. These are as wide as this gateway's cores allow. */
@@ -89,6 +92,28 @@ final class Admission {
         return savedAnswers.getAndUpdate(
                         saved -> saved < ANSWERS_FOR_A_SECOND_RUN ? saved : saved - ANSWERS_FOR_A_SECOND_RUN)
                 >= ANSWERS_FOR_A_SECOND_RUN;
+    }
+
+    /**
+     * Fails with 53000 if a dear repeat would join a standing queue of its user's. A dashboard server has a small pool of connections, and once
+     * dear panels wait on all of them, its light ones are not even sent.
+     *
+     * @param patience the wait that makes a queue a standing one
+     */
+    void requireNoBacklog(Lane lane, Turns queue, String user, Duration patience) {
+        if (!DEAR_REPEATS.contains(lane) || queue.backlogOf(user).age().compareTo(patience) <= 0) {
+            return;
+        }
+        int waiting = DEAR_REPEATS.stream()
+                .flatMap(dear -> Stream.of(turnsOf(dear, false), turnsOf(dear, true)))
+                .mapToInt(turns -> turns.backlogOf(user).queries())
+                .sum();
+        if (waiting >= BACKLOG_OF_DEAR_REPEATS) {
+            throw SqlState.OVERLOADED.error(
+                    "the cluster is overloaded with queries that are dear every time, as this one is: %d of this user's are waiting"
+                            .formatted(waiting),
+                    "Try again later, use a smaller sample, or raise minitable.max_staleness to wait longer.");
+        }
     }
 
     /** Fails with 53000 if a query has waited for too long. */

@@ -37,6 +37,9 @@ final class SampleAttempts implements AutoCloseable {
 
     private static final long LEAST_GAIN_NANOS = Duration.ofMillis(40).toNanos();
 
+    /** A queue stands once its first query has waited for this part of the staleness limit. */
+    private static final int WAITS_IN_A_LIMIT = 4;
+
     /** Beside so many others, a query may have been slow for no fault of its own. */
     private static final int CROWD = 4;
 
@@ -104,7 +107,13 @@ final class SampleAttempts implements AutoCloseable {
                 lane = chooseLane();
             }
         }
-        turn = turnsIn(lane).request(context.requester());
+        Turns queue = turnsIn(lane);
+        admission.requireNoBacklog(
+                lane,
+                queue,
+                context.requester().user(),
+                context.settings().maxStaleness().dividedBy(WAITS_IN_A_LIMIT));
+        turn = queue.request(context.requester());
         await(turn.begun());
         isFirstOfFamily = lane == Lane.UNTRIED && shape.beginFirstBuild();
         chosen = choice.afterWait(waited.minus(waitedBefore), chosen, unanswered);

@@ -1,0 +1,52 @@
+package io.minitable.query.execute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.core.Settings;
+import io.minitable.engine.query.Lane;
+import io.minitable.engine.query.Requester;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+    private final Admission admission = new Admission(Settings.defaults(), new SimpleMeterRegistry());
+
+    private void ask(Lane lane, String user, Duration patience) {
+        admission.requireNoBacklog(lane, admission.turnsOf(lane, false), user, patience);
+    }
+
+    @Test
+    void aStandingQueueRefusesOnlyItsOwnUsersDearRepeats() {
+        for (Lane lane : List.of(Lane.LIGHT, Lane.HUGE_BUILD, Lane.HUGE_REPEAT)) {
+            for (int i = 0; i < 100; i++) {
+                admission.turnsOf(lane, false).request(new Requester("ann", i));
+            }
+        }
+
+        assertThatThrownBy(() -> ask(Lane.HUGE_REPEAT, "ann", Duration.ZERO)).hasMessageContaining("overloaded");
+        ask(Lane.HUGE_REPEAT, "ann", Duration.ofHours(1));
+        ask(Lane.HUGE_REPEAT, "bob", Duration.ZERO);
+        for (Lane other : List.of(Lane.LIGHT, Lane.HUGE_BUILD, Lane.SHORT_REPEAT)) {
+            ask(other, "ann", Duration.ZERO);
+        }
+    }
+
+    @Test
+    void onlyATenthOfTheAnswersCanBeComputedAgain() {
+        long saved = Stream.generate(admission::takeSecondRun)
+                .takeWhile(taken -> taken)
+                .count();
+        int more = 0;
+        for (int answer = 0; answer < 1_000; answer++) {
+            admission.countAnswer();
+            more += admission.takeSecondRun() ? 1 : 0;
+        }
+
+        assertThat(saved).isEqualTo(100);
+        assertThat(more).isEqualTo(100);
+    }
+}
