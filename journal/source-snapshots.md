@@ -58,3 +58,14 @@ table that is being written. Huge tables and unavailable ones are left out, so t
 A tablet stores since when its rows are unchanged. That lets a pin be fixed in the past, which serves both a table that a block left
 out and `read_at` on a dimension that rarely changes. It starts at the tablet's first entry, or a truncated table would read as empty
 at any earlier time.
+
+## All servers, and splits
+
+A scan read 16 neighbouring tablets at once, and neighbours share a team: of nine servers, three worked at a time. Shuffling the tablets would have used more servers, but still 16 requests at a time and a query of DuckDB for each tablet.
+Now each server gets one request for all its tablets, and its chunks run across their boundaries, so small tablets are merged there. With 288 tablets all nine worked together. Pages shrink with the number of servers, since all can
+arrive at once. If a server fails, its tablets are read one by one from their other replicas.
+
+A split between the two steps dropped the open pin, and the whole snapshot began again: 60 times for three snapshots of 3,000 tablets, at ten splits a second. Holding only the two halves again cannot work, as they may have been written
+since the timestamp. So the child shares its parent's snapshot of the store, and takes its half of the kept changes. In that run none began again, through 56 splits.
+
+Pinning still takes two calls and two commits for each tablet. What such a scan does to other tables' ages was not measured.
