@@ -122,8 +122,8 @@ final class SampleAttempts implements AutoCloseable {
 
     private Lane chooseLane() {
         Lane build = shape.buildLane();
-        if (purpose == Purpose.BUILD) {
-            return build;
+        if (purpose == Purpose.BUILD) { boolean isLong = build == Lane.LONG_BUILD || build == Lane.HUGE_BUILD;
+return (shape.isKnown() && shape.repeatLane() == Lane.LIGHT && !isLong) ? Lane.REBUILD : build;
         } else if (shape.isKnown()) {
             return shape.repeatLane();
         }

@@ -174,6 +174,11 @@ public final class SampleFetcher {
         /** The question to the next replica whether it keeps the result. That one stays untried, and a failure means only no. */
         private @Nullable RemoteQuery lookUp;
 
+/** The first choice, which should keep the shape, until it has been asked a second time. */
+private @Nullable NodeRef keeper;
+
+private @Nullable MinitableException declined;
+
         ShardRead(
                 Read.Partial read,
                 PartialQuery query,
@@ -188,6 +193,7 @@ public final class SampleFetcher {
             this.part = part;
 
             this.untried = new ArrayDeque<>(inOrderOfPreference(rotation));
+this.keeper = untried.peek();
         }
 
         /**
@@ -325,8 +331,13 @@ public final class SampleFetcher {
                 } else if (answered.equals(lookUp)) {
                     return null;
                 } else if (failure.is(QueryMethods.DECLINED)) {
-                    throw failure;
-                }
+if (keeper == null || failures.isEmpty() || failures.getFirst() instanceof NoAnswerException) { throw failure; }
+// The first replica is up, and was probably just short of the watermark. Waiting for it beats a build.
+untried.add(keeper);
+keeper = null;
+declined = failure;
+return null;
+}
                 failovers.increment();
                 note(failure);
                 return null;
@@ -334,7 +345,7 @@ public final class SampleFetcher {
         }
 
         /** The replicas' common complaint if they have one, such as that the watermark is too old. */
-        private MinitableException unanswered() {
+        private MinitableException unanswered() { if (declined != null) { return declined; }
             if (!failures.isEmpty()
                     && !failures.getFirst().is(SqlState.UNAVAILABLE)
                     && failures.stream()
