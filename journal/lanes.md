@@ -16,7 +16,7 @@
 | Cost | The lesser of the last two measures, by shape, or else by the family of shapes that differ in their constants. | One pause or one rebuild must not move a light panel. A new threshold in a known panel is not a surprise. |
 | Declining | A light attempt forbids shards to scan. One that lacks the shape says so, and the query moves to a lane for builds. | Only the shard knows what it keeps. A gateway's belief is wrong after a failover or an eviction, and for all that other gateways have built. |
 | One build | Others who want the shape wait for it with no turn and no thread, on both sides. | They used to wait on its lock, each in a turn. |
-| Refreshing | A slow answer is held while the query runs again at a new watermark. If that fails, the held one is sent. A build may take six staleness limits. | Nothing finished is dropped. Second runs that follow no build are limited to a tenth of the answers, or an overload would double itself. |
+| Refreshing | A slow answer is held while the query runs again at a new watermark. If that fails, the held one is sent. A build may take six staleness limits. | Nothing finished is dropped. A query that has taken its block's snapshot of the source is not refreshed past it. Second runs that follow no build are limited to a tenth of the answers, or an overload would double itself. |
 | Hedges | After 100 ms of silence the other replica may answer from what it keeps, and after 400 ms it may scan. Only a server that is lost during a scan makes a suspect. | The collector's pauses were 100 to 195 ms. |
 | Refusing | A dear repeat fails at once if eight of its user's wait, and its lane's first has for a quarter of the staleness limit. | Lanes cannot help a light panel that has no connection: `workload`'s pools have 50. This was added last, and has not been timed. |
 
@@ -27,7 +27,7 @@ The seven nested retries of a query became one loop over `Setback`s, each with a
 - **Wall time as cost.** The first version (879ed963) took the time in which no shard was awaited for the gateway's work, in the belief that sessions were virtual threads. On full cores every
   panel then looked dear, and went to a narrow lane. With 150 analysts of `bench/third-corpus` and the whole cluster on four cores it missed 103 panels where its parent missed 29, with the shards half idle.
   `WorkClock` now counts threads' CPU, and the time spent waiting for DuckDB.
-- **One light lane up to 30 ms.** A new panel on 2 million rows a shard is under that, so a burst of 300 stood in front of every refresh. Builds from 2 ms, and the look-ups of new shapes, now have lanes of their own.
+- **One light lane up to 30 ms.** A new panel on 2 million rows a shard is under that, so a burst of them can stand in front of every refresh. Builds from 2 ms, and the look-ups of new shapes, now have lanes of their own.
 - **A test that passed without its fix.** The grace of builds was at first not applied while waiting for shards. The test's function was cached row by row, so four cancelled attempts finished it. It now uses work that nothing caches, and counts the attempts.
 
 ## Measured
@@ -39,11 +39,22 @@ same user, each asking for an MD5 of every row with a new constant. All give up 
 | --- | --- | --- | --- | --- |
 | before lanes | 10; 21 | 78; 360 | 20,000; 32,024, and 383 of 800 failed | 569 |
 | 04ddda7e, with one light lane | 11; 28 | 485; 4,460 | 30; 201, and none failed | 80 |
-@OVER@
+| c89c8c2f, with lanes for brief builds | 7; 27 | 1,415; 6,486 | 28; 221, and none failed | 87 |
 
-At 04ddda7e none of the 60 dear queries ended within its 20 s, where 16 had before: 32 began as untried, and shared the cores. A family now counts as dear as soon as its first build has run for 300 ms.
+At 04ddda7e none of the 60 dear queries ended within its 20 s, where 16 had before: 32 began as untried, and shared the cores. A family now counts as dear as soon as its first build has run for 300 ms, and then 23 ended in time.
 
-@STAGES@
+**In the burst, light panels fared worse than before lanes,** and the lanes for brief builds did not mend that. The likely cause, found by reading: a loaded replica is often over 30 ms short of the watermark, the other one
+declines, and the light panel joins the burst's queue. Now the first replica is asked again with more patience, and a light shape that must be built again has a lane of its own. That has not been timed.
+
+`SIZE=small STAGES='heavy failover' bench/dashboards`, with 300 analysts on eight quiet cores, once (a45d7580). Dashboards include their new panels, and the calm minute had the youngest JVMs.
+
+| stage | misses | age p99 at 1% | dashboard p99 |
+| --- | --- | --- | --- |
+| calm | 0 | 207 ms | 836 ms |
+| beside 12 heavy sessions, whose 48 queries were all answered | 0 | 220 ms | 1,319 ms |
+| the minute after a sample server is killed | 0 | 133 ms | 514 ms |
+
+On crowded cores the stage `burst` had no miss either.
 
 ## Large writes
 

@@ -20,8 +20,8 @@ public enum Lane {
     /** From 2 ms. A burst of new panels must not fill the light lane, however cheap each is. */
     BRIEF_BUILD(2, 100, 4),
     /** On a gateway: a light shape that a replica lacks, as after a failover. Its analysts do not wait behind new panels. */
-REBUILD(1, 100, 8),
-/** Nothing like it has been measured. Most such queries are short, so many may run and the CPU's shares sort them out. */
+    REBUILD(1, 100, 8),
+    /** Nothing like it has been measured. Most such queries are short, so many may run and the CPU's shares sort them out. */
     UNTRIED(1, 50, 24),
     /** From 30 ms. */
     SHORT_BUILD(2, 100, 8),
@@ -65,7 +65,9 @@ REBUILD(1, 100, 8),
     }
 
     public boolean isForBuilds() {
-        return this == UNTRIED || this == REBUILD || this == BRIEF_BUILD
+        return this == UNTRIED
+                || this == REBUILD
+                || this == BRIEF_BUILD
                 || this == SHORT_BUILD
                 || this == LONG_BUILD
                 || this == HUGE_BUILD;

@@ -7,11 +7,13 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.query.Lane;
 import io.minitable.engine.query.Turns;
+import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.query.fetch.ShardWork;
 import io.minitable.query.fetch.Trace;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,8 @@ final class SampleAttempts implements AutoCloseable {
     private Duration waited = Duration.ZERO;
     private @Nullable MinitableException unanswered;
     private boolean hasJoinedBuild;
+    private long firstWatermark = Long.MAX_VALUE;
+    private final boolean hadSnapshot;
 
     /** These belong to the attempt that is under way. */
     private Lane lane = Lane.LIGHT;
@@ -76,6 +80,18 @@ final class SampleAttempts implements AutoCloseable {
         this.shape = shape;
         this.choice = choice;
         this.context = context;
+        this.hadSnapshot = context.snapshot() != null && context.snapshot().hasBegun();
+    }
+
+    /**
+     * The timestamp of the block's snapshot of the source, if an earlier attempt has taken it. A block whose watermark is above that
+     * fails once the source changes.
+     */
+    private OptionalLong ownSnapshot() {
+        BlockSnapshot block = context.snapshot();
+        return (hadSnapshot || block == null || !block.hasBegun())
+                ? OptionalLong.empty()
+                : OptionalLong.of(block.timestamp());
     }
 
     /** That of the attempt under way. If there is none, it begins one. */
@@ -117,13 +133,20 @@ final class SampleAttempts implements AutoCloseable {
         await(turn.begun());
         isFirstOfFamily = lane == Lane.UNTRIED && shape.beginFirstBuild();
         chosen = choice.afterWait(waited.minus(waitedBefore), chosen, unanswered);
+        long most = ownSnapshot().orElse(Long.MAX_VALUE);
+        if (most < chosen.watermark()
+                && !Freshness.now(chosen.reading(), most, context.settings()).isStale()) {
+            chosen = new WatermarkChoice.Chosen(chosen.reading(), Math.max(most, firstWatermark));
+        }
+        firstWatermark = Math.min(firstWatermark, chosen.watermark());
         return choice.viewAt(chosen, new ShardWork(terms(), isSuspect));
     }
 
     private Lane chooseLane() {
         Lane build = shape.buildLane();
-        if (purpose == Purpose.BUILD) { boolean isLong = build == Lane.LONG_BUILD || build == Lane.HUGE_BUILD;
-return (shape.isKnown() && shape.repeatLane() == Lane.LIGHT && !isLong) ? Lane.REBUILD : build;
+        if (purpose == Purpose.BUILD) {
+            boolean isLong = build == Lane.LONG_BUILD || build == Lane.HUGE_BUILD;
+            return (shape.isKnown() && shape.repeatLane() == Lane.LIGHT && !isLong) ? Lane.REBUILD : build;
         } else if (shape.isKnown()) {
             return shape.repeatLane();
         }
@@ -174,6 +197,7 @@ return (shape.isKnown() && shape.repeatLane() == Lane.LIGHT && !isLong) ? Lane.R
         long gainNanos = work.elapsedNanos() - shape.repeatNanos();
         boolean isWorthIt = purpose != Purpose.REFRESH
                 && choice.fixed().isEmpty()
+                && ownSnapshot().isEmpty()
                 && context.trace().equals(Trace.NONE)
                 && ageMillis >= OLD_MILLIS
                 && gainNanos >= Math.max(LEAST_GAIN_NANOS, shape.repeatNanos())

@@ -174,10 +174,10 @@ public final class SampleFetcher {
         /** The question to the next replica whether it keeps the result. That one stays untried, and a failure means only no. */
         private @Nullable RemoteQuery lookUp;
 
-/** The first choice, which should keep the shape, until it has been asked a second time. */
-private @Nullable NodeRef keeper;
+        /** The first choice, which should keep the shape, until it has been asked a second time. */
+        private @Nullable NodeRef keeper;
 
-private @Nullable MinitableException declined;
+        private @Nullable MinitableException declined;
 
         ShardRead(
                 Read.Partial read,
@@ -193,7 +193,7 @@ private @Nullable MinitableException declined;
             this.part = part;
 
             this.untried = new ArrayDeque<>(inOrderOfPreference(rotation));
-this.keeper = untried.peek();
+            this.keeper = untried.peek();
         }
 
         /**
@@ -331,13 +331,16 @@ this.keeper = untried.peek();
                 } else if (answered.equals(lookUp)) {
                     return null;
                 } else if (failure.is(QueryMethods.DECLINED)) {
-if (keeper == null || failures.isEmpty() || failures.getFirst() instanceof NoAnswerException) { throw failure; }
-// The first replica is up, and was probably just short of the watermark. Waiting for it beats a build.
-untried.add(keeper);
-keeper = null;
-declined = failure;
-return null;
-}
+                    if (keeper == null || failures.isEmpty() || failures.getFirst() instanceof NoAnswerException) {
+                        throw failure;
+                    }
+                    // The first replica is up, and was probably just short of the watermark. Waiting for it beats a
+                    // build.
+                    untried.add(keeper);
+                    keeper = null;
+                    declined = failure;
+                    return null;
+                }
                 failovers.increment();
                 note(failure);
                 return null;
@@ -345,7 +348,10 @@ return null;
         }
 
         /** The replicas' common complaint if they have one, such as that the watermark is too old. */
-        private MinitableException unanswered() { if (declined != null) { return declined; }
+        private MinitableException unanswered() {
+            if (declined != null) {
+                return declined;
+            }
             if (!failures.isEmpty()
                     && !failures.getFirst().is(SqlState.UNAVAILABLE)
                     && failures.stream()
