@@ -57,18 +57,21 @@ shards 900 MB for kept groups instead of 256. So only large differences count, a
 **New panels became slower.** A gateway now builds something that can be updated, on one thread, where it used to count in parallel and throw the tables away.
 The last two rows gained nothing, since their time is in the final step.
 
-One more such run at 043da1d9, with the final step on columns and the byte counts below, and fewer panels in the mix. CPU is that of shards and gateways together, less their idle use:
+The gain by itself comes from three such runs of 043da1d9: on, with `gateway.standing_memory=0`, and on again. That build has the final step on columns and the
+byte counts below. With nothing standing, the final step can keep nothing either, and the rounds are searched anew. These answers were not checked.
 
-| panel | new, ms | repeated: ms; CPU ms |
-| --- | ---: | --- |
-| `active_viewers` | 201 | 31; 36 |
-| `title_leaderboard` | 149 | 43; 55 |
-| distinct viewers by week | 226 | 26; 22 |
-| two percentiles of a float by platform | 434 | 21; 35 |
-| `top_titles_by_country` | 297 | 48; 67 |
-| `viewing_days` | 429 | 60; 68 |
+| panel | new: on; off; on | repeated | shards' CPU for a repeat |
+| --- | --- | --- | --- |
+| `active_viewers` | 201; 203; 250 | 31; 94; 37 | 8; 25; 10 |
+| `title_leaderboard` | 149; 398; 212 | 43; 147; 42 | 12; 24; 12 |
+| distinct viewers by week | 226; 258; 194 | 26; 107; 29 | 8; 35; 8 |
+| two percentiles of a float by platform | 434; 483; 387 | 21; 104; 30 | 9; 28; 11 |
+| `top_titles_by_country` | 297; 518; 276 | 48; 155; 63 | 12; 43; 11 |
+| `viewing_days` | 429; 563; 438 | 60; 339; 69 | 14; 33; 16 |
+| `HAVING avg(…)` over 236,000 groups | 1,144; 1,538; 974 | 59; 361; 61 | 12; 105; 9 |
+| a top list by an average over two keys, in rounds | 906; 956; 878 | 113; 133; 158 | 64; 63; 75 |
 
-New percentiles of floats are still 2.7 times slower than they were. Each group is sent the values of all the groups' stretches.
+With them on, the young gateways used 15 to 94 ms of CPU for a repeat, so the target of 4 ms is not shown here. New percentiles of floats are still about 2.5 times slower than they were. Each group is sent the values of all the groups' stretches.
 
 ## Distinct counts and quantiles
 
@@ -121,7 +124,7 @@ Writing `avg(x) OVER (PARTITION BY k)` as a join was built and dropped: the esti
 ## How we know that it is exact
 
 `StandingResultsTest` compares generated panels with scans that rank and count in SQL, through churn, older watermarks, splits, failovers, restarts, evictions, new columns,
-reloads, lost replies and cancels. No answer differed in 110 histories; two of them stopped at a fragment that only DuckDB runs.
-It then found one real fault, when shards began to hold the extreme of an age as that of its time: the result moved with the present, and no group was stamped.
+reloads, lost replies and cancels. No answer differs in 130 histories.
+It found one real fault, when shards began to hold the extreme of an age as that of its time: the result moved with the present, and no group was stamped.
 It catches these faults, planted on purpose: a shard's values replaced
 alone, arrays written under a reader, and remembered leaders trusted without their bar.
