@@ -92,8 +92,8 @@ rows are computed, since a symbol-coded row no longer costs its page.
 
 ## The roofline
 
-A search takes one dependent load for each code, of which `body` has 20 a row. With four walks side by side that was 28% of the profile, or about 13 of
-45 ns. Copying and checking the codes is a tenth. The rest is spread thinly over the work for each row: a call of the term, a test for NULL, a `long`
+A search takes one dependent load for each code, of which `body` has 20 a row. With four walks side by side that was 28% of the profile of
+95aeb8a1. Copying and checking the codes is a tenth. The rest is spread thinly over the work for each row: a call of the term, a test for NULL, a `long`
 of outcome and its copy into a column. The prototype, at 10 to 21 ns, wrote a bitmap straight from the states and checked nothing. A path adds 20% for finding its codes among the states. Scattered rows spend a
 quarter of their time in checking a kilobyte for 20 bytes.
 
