@@ -26,7 +26,7 @@ Three smaller savings:
 
 Four connections repeat four light panels with moving times, by the extended protocol, on 4 million rows at a true 1%. The whole cluster has four quiet cores. The figure is the gateway's CPU without its compiler threads, after about 20,000 panels.
 
-It is 1.32 ms (a45d7580, once), against the aim of 1 ms: 1.0 in the sessions' threads, and 0.3 in those that carry messages. The 2.8 ms above were of other panels, and the changes were not timed apart.
+It is 1.32 ms (a45d7580, once), against the aim of 1 ms: 1.0 in the sessions' threads, and 0.3 in those that carry messages. With `gateway.plan_memory=0` it is 2.56 ms. The 2.8 ms above were of other panels, and the smaller savings were not timed apart.
 
 With kept plans alone (04ddda7e), the threads that carry messages took 0.41 ms a panel. Of the Java samples, 22% were in the two bindings, 5% in parsing, 4.5% in finding the kept plan, 12% in compiling the final step and 6% in looking for
 uses of the answer's age. The last is now kept with the plan's tree. Parsing and one binding remain, at about a sixth of that profile.

@@ -40,11 +40,13 @@ same user, each asking for an MD5 of every row with a new constant. All give up 
 | before lanes | 10; 21 | 78; 360 | 20,000; 32,024, and 383 of 800 failed | 569 |
 | 04ddda7e, with one light lane | 11; 28 | 485; 4,460 | 30; 201, and none failed | 80 |
 | c89c8c2f, with lanes for brief builds | 7; 27 | 1,415; 6,486 | 28; 221, and none failed | 87 |
+| with the first replica asked again | 7; 20 | 60; 489 | 24; 128, and none failed | 62 |
 
 At 04ddda7e none of the 60 dear queries ended within its 20 s, where 16 had before: 32 began as untried, and shared the cores. A family now counts as dear as soon as its first build has run for 300 ms, and then 23 ended in time.
 
-**In the burst, light panels fared worse than before lanes,** and the lanes for brief builds did not mend that. The likely cause, found by reading: a loaded replica is often over 30 ms short of the watermark, the other one
-declines, and the light panel joins the burst's queue. Now the first replica is asked again with more patience, and a light shape that must be built again has a lane of its own. That has not been timed.
+**In the burst, light panels at first fared worse than before lanes,** and the lanes for brief builds did not mend that. The likely cause, found by reading: a loaded replica is often over 30 ms short of the watermark, the other one
+declines, and the light panel joins the burst's queue. Now the first replica is asked again with more patience, and a light shape that must be built again has a lane of its own. The two were timed together.
+The aim of 1.5 times the calm p99 is missed on these shared cores: it is 24 times in the burst, and 6 beside the dear load. No profile was taken of that.
 
 `SIZE=small STAGES='heavy failover' bench/dashboards`, with 300 analysts on eight quiet cores, once (a45d7580). Dashboards include their new panels, and the calm minute had the youngest JVMs.
 
