@@ -4,7 +4,7 @@
 
 On 100 tablets a single mutation cost 245 to 260 µs of the three servers' CPU, where the target is 150. Waiting clients and SQL batches ran at half of PostgreSQL's rate.
 
-**The tablets' CPU fell by about a third for SQL batches, and by a tenth or more for batches of 100. Waiting clients gained a fifth. A single mutation at a steady rate gained under a tenth, so its target is still missed.**
+**The tablets' CPU fell by about a third for SQL batches, and waiting clients gained two fifths. Batches of 100 allocate a fifth less, but a gain in their time is not proven. A single mutation at a steady rate gained under a tenth, so its target is still missed.**
 
 ## Method
 
@@ -26,6 +26,15 @@ Each line adds to the one before, and is one run in a fresh cluster. Cells are �
 | lone rows from memory, on the loop (908e4d65) | 227; 33 | 5,800 | 43; 15.2 | 35; 13.5 |
 
 The first change touches only the last column, so the other three show the noise. An earlier run of the code before gave 258; 2,900; 53; and 58.
+
+All together, alternately, in calmer minutes:
+
+| | before | after | before | after |
+| --- | --- | --- | --- | --- |
+| 10,000 a second: µs; kB; p99 in ms | 265; 37; 18 | 232; 31; 13 | 238; 39; 20 | 235; 33; 14 |
+| 32 waiting clients, a second | 7,200 | 10,200 | 6,800 | 9,400 |
+| batches of 100: µs; kB | 46; 18.6 | 40; 14.9 | 41; 18.4 | 43; 15.2 |
+| JDBC batches from 16 connections: µs; rows a second | 51; 55,700 | 33; 74,700 | 55; 47,400 | 39; 57,000 |
 
 **The upsert.** Sending it as a put is wrong beside `ADD COLUMN`: it would erase what a better informed gateway has written. A check against the leader's catalog has the same race.
 So a tablet keeps the width of the widest mutation in its own log. An upsert that is as wide gives the same row with or without the read, so no request changed.
