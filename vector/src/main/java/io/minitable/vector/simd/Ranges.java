@@ -4,6 +4,7 @@ import static io.minitable.vector.simd.Species.BYTES;
 import static io.minitable.vector.simd.Species.LONGS;
 import static jdk.incubator.vector.VectorOperators.ULE;
 
+import io.minitable.vector.block.Bytes;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -11,6 +12,9 @@ import jdk.incubator.vector.ShortVector;
 
 /** Tests 64 values for {@code value - low <= span}, unsigned, and gives a bit for each. */
 public final class Ranges {
+    /** With only two lanes, turning a comparison into bits is slower than a plain loop. */
+    private static final boolean MASKS_OF_LONGS = LONGS.length() >= 4;
+
     private Ranges() {}
 
     /** Of values of 1, 2, 4 or 8 bytes, which lie from an offset on. */
@@ -19,7 +23,7 @@ public final class Ranges {
             case 1 -> bytes(stored, offset, (byte) low, (byte) span);
             case 2 -> shorts(stored, offset, (short) low, (short) span);
             case 4 -> ints(stored, offset, (int) low, (int) span);
-            default -> longs(stored, offset, low, span);
+            default -> MASKS_OF_LONGS ? longs(stored, offset, low, span) : eachLong(stored, offset, low, span);
         };
     }
 
@@ -65,11 +69,24 @@ public final class Ranges {
         return found;
     }
 
+    private static long eachLong(byte[] stored, int offset, long low, long span) {
+        long found = 0;
+        for (int at = 0; at < Long.SIZE; at++) {
+            found |= isWithin(Bytes.longAt(stored, offset + at * Long.BYTES) - low, span) << at;
+        }
+        return found;
+    }
+
+    /** 1 unless taking a distance from the span borrows, which needs no branch. */
+    private static long isWithin(long distance, long span) {
+        return ~((~span & distance) | (~(span ^ distance) & (span - distance))) >>> 63;
+    }
+
     /** As {@link #of}, for the values that have none of some bits. */
     public static long zeros(long[] values, int from, int to, long bits) {
         long found = 0;
         int at = from;
-        for (; at <= to - LONGS.length(); at += LONGS.length()) {
+        for (; MASKS_OF_LONGS && at <= to - LONGS.length(); at += LONGS.length()) {
             found |= LongVector.fromArray(LONGS, values, at).and(bits).eq(0).toLong() << (at - from);
         }
         for (; at < to; at++) {
@@ -82,7 +99,7 @@ public final class Ranges {
     public static long of(long[] values, int from, int to, long low, long span) {
         long found = 0;
         int at = from;
-        for (; at <= to - LONGS.length(); at += LONGS.length()) {
+        for (; MASKS_OF_LONGS && at <= to - LONGS.length(); at += LONGS.length()) {
             found |= LongVector.fromArray(LONGS, values, at)
                             .sub(low)
                             .compare(ULE, span)
@@ -90,7 +107,7 @@ public final class Ranges {
                     << (at - from);
         }
         for (; at < to; at++) {
-            found |= (Long.compareUnsigned(values[at] - low, span) <= 0 ? 1L : 0L) << (at - from);
+            found |= isWithin(values[at] - low, span) << (at - from);
         }
         return found;
     }
