@@ -81,6 +81,7 @@ class CornersOfSqlTest extends BesidePostgres {
                     "SET TIME ZONE 'UTC'");
             assertThat(pair.differences("SELECT extract(epoch FROM at) FROM corner_zone"))
                     .isEmpty();
+            pair.run("DROP VIEW corner_zone");
         }
     }
 

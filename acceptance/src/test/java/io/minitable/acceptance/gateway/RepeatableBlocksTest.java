@@ -51,6 +51,7 @@ class RepeatableBlocksTest {
             }
             assertThat(block.rows("SELECT id FROM steady")).isEqualTo("1");
         }
+        cluster.execute("DROP VIEW steady_view");
     }
 
     @Test

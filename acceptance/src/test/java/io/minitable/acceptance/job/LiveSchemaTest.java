@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 
@@ -44,6 +45,11 @@ class LiveSchemaTest {
     private final AtomicInteger javaWrites = new AtomicInteger();
     private final AtomicInteger sqlWrites = new AtomicInteger();
     private final Map<String, String> acknowledged = new ConcurrentHashMap<>();
+
+    @AfterEach
+    void dropViews() throws SQLException {
+        cluster.execute("DROP VIEW IF EXISTS live_counts", "DROP VIEW IF EXISTS live_shown");
+    }
 
     @Test
     void aTableIsAlteredUnderLoadAndItsSamplesStayExact() throws Exception {

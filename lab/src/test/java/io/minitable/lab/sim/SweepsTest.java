@@ -1,6 +1,7 @@
 package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
@@ -251,6 +252,20 @@ class SweepsTest {
         }
         world.runFor(Duration.ofSeconds(2));
 
+        assertThat(storedKeys()).hasSize(ROWS + 1);
+    }
+
+    @Test
+    void aDeleteThatHasLostItsSnapshotSparesLaterRows() {
+        start(1);
+        long written = world.await(table.put(List.of((long) ROWS, now()))).commitTimestamp();
+        SweepRequest.Builder request =
+                SweepRequest.newBuilder().setKeys(Messages.of(new KeyRange(Key.of((long) ROWS), Key.EMPTY)));
+        request.getWriteBuilder().setClientId(7).setSequence(1).setFinishedBelow(1);
+        request.getPinBuilder().setPinId(1).setTimestamp(written - 1);
+
+        assertThatThrownBy(() -> world.await(table.sweep(request.build())))
+                .hasMessageContaining("has lost the snapshot");
         assertThat(storedKeys()).hasSize(ROWS + 1);
     }
 

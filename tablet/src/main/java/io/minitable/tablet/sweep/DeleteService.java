@@ -101,7 +101,18 @@ public final class DeleteService {
 
     private List<StoredRow> passing(SweepRequest request, List<StoredRow> rows) {
         List<Scalar> conditions = Fragments.decode(request.getQuery()).filter();
-        return conditions.isEmpty() ? rows : filters.passing(Messages.schema(request.getSchema()), conditions, rows);
+        List<StoredRow> passing =
+                conditions.isEmpty() ? rows : filters.passing(Messages.schema(request.getSchema()), conditions, rows);
+        // Without the pin, a later row may be an insert, which must stay, or an update, which must go.
+        if (request.hasPin()
+                && passing.stream()
+                        .anyMatch(
+                                row -> row.commitTimestamp() > request.getPin().getTimestamp())) {
+            throw SqlState.SERIALIZATION_FAILURE.error(
+                    "a server has lost the snapshot of this DELETE, and matching rows have been written since",
+                    "Repeat the statement.");
+        }
+        return passing;
     }
 
     private SweepResponse answer(SweepRequest request, Replica replica, Sweeper.Swept swept) {
