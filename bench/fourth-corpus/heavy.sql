@@ -1,0 +1,6 @@
+-- Ad-hoc queries over all of history, one to a line. psql fills :n with a random number, so that no answer can be reused.
+SELECT pickup_zone_id, dropoff_zone_id, count(*), percentile_cont(0.9) WITHIN GROUP (ORDER BY extract(epoch FROM dropped_off_at - picked_up_at)) FROM trips WHERE distance_km > :n / 100000.0 GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 100;
+SELECT word, count(*), avg(rating) FROM trips, regexp_split_to_table(lower(feedback), '[ ,.!]+') AS word WHERE length(word) > 3 AND rider_id <> :n GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 100;
+SELECT city_id, date_trunc('month', requested_at), count(DISTINCT rider_id), count(DISTINCT driver_id), sum(fare) FROM trips WHERE rider_id <> :n GROUP BY 1, 2 ORDER BY 1, 2;
+SELECT context #>> '{app,platform}', context #>> '{app,version}', payment_method, count(*), avg((context ->> 'risk_score')::int), avg((payment_status = 'chargeback')::int) FROM trips WHERE rider_id <> :n GROUP BY 1, 2, 3 ORDER BY 4 DESC, 1, 2, 3 LIMIT 200;
+SELECT c.region, d.tier, t.product, count(*), corr(t.fare, t.distance_km), percentile_cont(0.5) WITHIN GROUP (ORDER BY t.driver_payout / t.distance_km) FROM trips t JOIN drivers d USING (driver_id) JOIN cities c USING (city_id) WHERE t.distance_km > :n / 100000.0 GROUP BY CUBE (1, 2, 3) ORDER BY 1, 2, 3;
