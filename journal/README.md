@@ -38,6 +38,7 @@ specification that it was built to. None of them is in this repository.
 - [Damage is not absence, and neither is restored memory](damage-is-not-absence.md)
 - [One door for all that a replica drops](one-door.md)
 - [Zones](zones.md)
+- [One stalled server](stalled-servers.md)
 
 **Writes and storage**
 
@@ -56,6 +57,8 @@ specification that it was built to. None of them is in this repository.
 - [The tail of a write: hot keys, backfills and restarts](write-tail.md)
 - [Reads off the loop, and compaction debt](reads-off-the-loop.md)
 - [The store at 50 GB, balance by disk, and repair](full-servers.md)
+- [The write path: fewer reads, waits and copies](reads-waits-and-copies.md)
+- [Expiry and large deletes as one sweep](sweeps.md)
 
 **The sample store**
 
@@ -72,6 +75,10 @@ specification that it was built to. None of them is in this repository.
 - [Filling and refilling a sample replica](refilling.md)
 - [DuckDB through its JDBC driver](duckdb-driver.md)
 - [A wrong count when memory ran out](memory-shortage.md)
+- [Moving times, and the other reasons for which a repeat scanned](moving-times.md)
+- [Groups that do not fit in memory](partitioned-groups.md)
+- [Kernels in the Vector API](vector-kernels.md)
+- [Text, patterns and JSON without the worker](text-in-place.md)
 
 **SQL and estimates**
 
@@ -96,6 +103,12 @@ specification that it was built to. None of them is in this repository.
 - [What a panel costs the gateway](gateway-cost.md)
 - [Panels with very many groups or values](many-groups.md)
 - [No statement stops a server](no-statement-stops-a-server.md)
+- [Standing results](standing-results.md)
+- [The final step as a kept dataflow](final-step.md)
+- [One compiler for scalars](scalars-in-java.md)
+- [Lanes: overload without collapse](lanes.md)
+- [Kept plans](kept-plans.md)
+- [The automatic rate](automatic-rate.md)
 
 **Running it**
 
@@ -112,6 +125,7 @@ specification that it was built to. None of them is in this repository.
 - [A second checker, and what it broke](independent-check.md)
 - [Panels that the read path had never seen](unseen-panels.md)
 - [Benchmarking at true rates](true-rates.md)
+- [Whole dashboards on kept results](dashboards-on-kept-results.md)
 - [The first version that ran end to end](baseline.md)
 - [That version against a tuned one](baseline-against-tuned.md)
 - [Runs on many machines](real-machines.md)

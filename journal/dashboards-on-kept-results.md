@@ -1,0 +1,50 @@
+# Whole dashboards on kept results
+
+The parts have their own pages: [standing results](standing-results.md), [the final step](final-step.md), [moving times](moving-times.md), [lanes](lanes.md), [kept plans](kept-plans.md),
+[scalars](scalars-in-java.md), [text](text-in-place.md), [kernels](vector-kernels.md) and [quick ticks](tick-interval.md). This page has what only the whole system showed.
+
+All runs are `SIZE=small SAMPLE_CORES=4 STAGES=steady bench/dashboards --rows 20000000` on a 32-core AMD EPYC virtual machine that ran nothing else: half the rows, on half the sample servers' cores.
+The other nodes and the load shared 24 cores. Pairs of versions ran alternately. Answers were not checked at this size.
+
+## The caches did not fit
+
+Every part had been measured on 4 million rows, and looked good there. On 20 million, `third-corpus` collapsed as before. That was d5aee47a, which has standing results, lanes and kept plans, but not the new final step or text.
+
+| | de489e6b | d5aee47a |
+| --- | --- | --- |
+| age p99 at 1% | 16.6; 22.7; 18.7 s | 27.7; 30.7; 28.7 s |
+| age p99 at 0.01% | 2,884; 1,810; 303 ms | 232; 177; 287 ms |
+| misses | 112; 522; 270 | 199; 186; 373 |
+| queries that shards ran as suspects | 67; 89; 104 | none |
+
+No profile was needed, since the counters told. Shards had scanned 10,000 times because nothing was kept, and sent changes only 4,400 times. Gateways had evicted 2,000 results. The shards' caches together held 0.4 GB.
+`cluster start` gave every sample server and gateway a heap of 2 GB, on a machine of 128, and each cache is a share of the heap. They now share half of the machine.
+
+The lesson is that lanes protect the small samples, but not a sample whose working set is over its cache: there every repeat is a build.
+
+## The first run on unseen panels
+
+`bench/fourth-corpus` was written by a model that had seen neither the engine nor the other folders. It ran the panels on 300,000 rows of de489e6b only to find its own mistakes.
+Nobody who worked on the engine read them. The first column is their first run at size, as it was, on 043da1d9 with the larger heaps.
+
+| | G1 | ZGC on sample servers and gateways |
+| --- | --- | --- |
+| misses | none | none |
+| age p99 at 1% | 123; 147; 112 ms | 256; 117; 183 ms |
+| age p99 at 0.1% | 87; 91; 80 ms | 105; 72; 105 ms |
+| age p50 | 32; 32; 30 ms | 32; 30; 34 ms |
+| dashboard p99 | 276; 438; 299 ms | 428; 270; 311 ms |
+| refused as biased | 5.9; 5.4; 5.9% | 4.9; 5.5; 5.7% |
+| busy cores: sample servers; gateways | 0.9 to 1.1; 0.8 | 0.8 to 1.0; 0.7 to 0.9 |
+| the longest pauses of those four nodes, added up | 209 to 251 ms | 1 to 2 ms |
+
+The set meets the targets for misses and ages, and misses those for dashboard time (250 ms) and refusals (2%).
+
+**The collector.** The guess was that pauses of about 50 ms set the tail. ZGC removes them and gains nothing, so G1 stays. The trial was one flag in `LocalNode`.
+
+**What the tail is.** A quarter of the shards' answers in these two minutes were still first scans, since analysts pick new filters. The slowest panel is `local_hour_heatmap`, at 110 to 160 ms in the median and up to 1.7 s.
+It has not been profiled. 125 to 176 repeats scanned because their parameters had moved. Only a third of the plans were kept ones, since a shape is planned generically at its second coming on each gateway.
+The sample servers are an eighth busy, so the limit is the length of single builds, not their number.
+
+**Refusals.** Five panels have nearly all: `active_riders`, `business_accounts_pivot`, `fleets_canceling_above_average`, `demand_map` and `top_routes`. About nine in ten are on the two smaller samples.
+The automatic rate would move those up, but `workload` cannot ask for it yet.
