@@ -90,4 +90,4 @@ Tests: scripted simulator scenes keep the 50 ms tick, though quick ticks are the
 
 Loaders: `ALTER TABLE` in a buffered block is refused. `pg_dump` stops at an unknown setting. `bench/features` has not been run again.
 
-The manual has about 64,000 words and the README 1,500, where the aims are 25,000 and 900.
+The manual has about 63,000 words and the README 1,500, where the aims are 25,000 and 900.

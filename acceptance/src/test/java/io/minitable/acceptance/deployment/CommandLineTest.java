@@ -225,7 +225,11 @@ class CommandLineTest {
         assumeTrue(Files.exists(device), "this system has no device that is always full");
         Files.createSymbolicLink(Files.createDirectory(folder.resolve("d")).resolve("node.json.draft"), device);
 
-        assertThat(node("--data-dir d")).startsWith("error: the disk of the folder d is full\nhint: Free some space");
+        // The first line is the JVM's own, and no option turns it off.
+        assertThat(node("--data-dir d")).startsWith("""
+                        WARNING: Using incubator modules: jdk.incubator.vector
+                        error: the disk of the folder d is full
+                        hint: Free some space""");
     }
 
     @Test
