@@ -1,0 +1,73 @@
+package io.minitable.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.protocol.HistoryReport;
+import io.minitable.rpc.methods.TabletAdminMethods;
+import io.minitable.testing.KnownBug;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** If nothing was lost, no file of rows is left for an operator. */
+class NeedlessFilesTest {
+    private static final String LEFT_BEHIND = "files left though nothing was lost";
+    private static final long FIRST = 0;
+    private static final long MIDDLE = Workload.KEYS / 2;
+    private static final long LAST = Workload.KEYS - 1;
+
+    private final SampleScene scene = new SampleScene(3, Map.of("controller.repair_after", "5min"), "100%");
+
+    @Test
+    @KnownBug(value = "a file of rows is durable before the record that has it deleted", failsWith = LEFT_BEHIND)
+    void aFileThatWasWrittenJustBeforeAPowerCutIsDeleted() {
+        SimulatedNode server = scene.leader(FIRST);
+        scene.network.hold(packet -> packet.from().equals(server.name()) && packet.message() instanceof HistoryReport);
+        scene.moveOffLeader(FIRST);
+        scene.runUntil(() -> !files(server).isEmpty());
+
+        server.restart();
+        scene.stopHolding();
+
+        finishWithoutFiles(server);
+    }
+
+    @Test
+    @KnownBug(value = "a replica that missed two merges in a row passes for a forced one", failsWith = LEFT_BEHIND)
+    void aReplicaThatMissedTwoMergesLeavesNoFile() {
+        SimulatedNode server = scene.outsider(MIDDLE);
+        for (long key : List.of(FIRST, LAST)) {
+            if (!scene.replicas(key).contains(server)) {
+                scene.moveOffLeader(key);
+            }
+        }
+        scene.cluster.await("whole tablets", () -> Simulation.staysWhole(scene.cluster));
+        scene.replicas(MIDDLE).forEach(other -> scene.network.cut(server.name(), other.name()));
+
+        scene.merge(LAST);
+        scene.merge(MIDDLE);
+        scene.network.heal();
+        // The order to remove the last tablet's replica is late.
+        scene.network.hold(packet ->
+                packet.to().equals(server.name()) && packet.method().equals(TabletAdminMethods.DELETE_REPLICA));
+        scene.runSeconds(15);
+        scene.stopHolding();
+
+        finishWithoutFiles(server);
+    }
+
+    private void finishWithoutFiles(SimulatedNode server) {
+        scene.finish();
+        boolean gone = scene.cluster.holdsWithin(
+                Duration.ofMinutes(1), () -> files(server).isEmpty());
+        assertThat(gone).as("%s: %s", LEFT_BEHIND, files(server)).isTrue();
+        assertThat(scene.cluster.lostWrites()).isEmpty();
+    }
+
+    private static List<String> files(SimulatedNode server) {
+        return server.disks().aside().keySet().stream()
+                .filter(name -> name.endsWith(".rows"))
+                .toList();
+    }
+}
