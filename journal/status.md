@@ -83,7 +83,8 @@ The cluster:
 
 - `simulate --scale 1000` stops at a task of 9 MB that has not been identified. At that size the tick stays at 50 ms. Applying `CREATE`, `TRUNCATE` and `DROP` is one task for a whole table, and small tables that are made on an empty cluster spread over all teams.
 - A tablet that refuses writes for 30 s can leave a statement half written. 150 cold clients that start together take busy links for cut, for 20 s.
-- 1,798 of 1,800 new seeds passed at 6339afba, where 20,000 are wanted. Seeds 700313 and 700737 left a file of set-aside rows. 40 real servers with 20,000 tablets have not been run.
+- 1,798 of 1,800 new seeds passed at 6339afba, where 20,000 are wanted. Seeds 700313 and 700737 lose nothing, but [leave a needless file of rows](bugs/needless-files-of-rows.md). 40 real servers with 20,000 tablets have not been run.
+- Two tests have each failed once on an overloaded machine, for reasons not proved. In `CoverageThroughSqlTest` one gateway left its upper bounds open, probably because a tail missed its 1 s limit. The other is in `JoinsTest`.
 - Controllers set aside only the log entries that they know to be suspect, and `salvage` does not read those ([the door](one-door.md)).
 
 Tests: scripted simulator scenes keep the 50 ms tick, though quick ticks are the default. No test of the executor expects `53200` for groups any more.
