@@ -4,15 +4,15 @@ Each target, its latest figure, and the commit that it was measured on. † mark
 
 ## Reads
 
-"Half" is three runs of `bench/fourth-corpus`, which nothing was tuned to, [on half the rows and cores](dashboards-on-kept-results.md) (043da1d9, with the heaps of b56bab74). True rates have not been run at full size.
+"Half" is three runs of `bench/fourth-corpus`, which nothing was tuned to, [on half the rows and cores](dashboards-on-kept-results.md) (043da1d9, with the heaps of b56bab74). "Third" is three runs of `third-corpus`, which the code was tuned to, at that size (360f954c). In brackets is de489e6b, run alternately with it and with the same heaps of 16 GB. Answers were not checked at this size, and true rates have not been run at full size.
 
 | what | target | latest | met |
 | --- | --- | --- | --- |
-| 300 analysts: misses | none | half: none. `third-corpus` with heaps of 2 GB: 186 to 373, and an age p99 of 28 to 31 s (d5aee47a) | on one set |
-| age p99 on the largest sample | 150 ms | half: 123; 147; 112 ms | on one set |
-| median age | 40 ms | half: 30 to 32 ms, over the three samples | on one set |
-| dashboard p99 | 250 ms | half: 276; 438; 299 ms | no |
-| panels refused as biased | 2% | half: 5.4 to 5.9% | no |
+| 300 analysts: misses | none | half: none. Third: none (15 to 33). With heaps of 2 GB it had 186 to 373, and an age p99 of 28 to 31 s, at d5aee47a | with large heaps |
+| age p99 on the largest sample | 150 ms | half: 123; 147; 112 ms. Third: 311; 223; 234 ms (9 to 15 s) | on one set |
+| median age | 40 ms | half: 30 to 32 ms, over the three samples. Third: 31 to 34 ms (84 to 86) | on both sets |
+| dashboard p99 | 250 ms | half: 276; 438; 299 ms. Third: 3.2 to 3.6 s (62 to 75 s) | no |
+| panels refused as biased | 2% | half: 5.4 to 5.9%. Third: 3.8 to 3.9% (3.5 to 3.8) | no |
 | 3,000 analysts | no miss, 500 ms | only with light panels ‡ | no |
 | light panels beside heavy ones | 1.5 times the calm p99 | [128 ms beside 60 dear connections, and 20 calm](lanes.md), in one run | no |
 | CPU for a new panel, against the better peer | half | 1.86 times on `third-corpus` at 1% (de489e6b). Not run since [text](text-in-place.md) and the kernels changed | no |
@@ -87,8 +87,8 @@ The cluster:
 - Two tests have each failed once on an overloaded machine, for reasons not proved. In `CoverageThroughSqlTest` one gateway left its upper bounds open, probably because a tail missed its 1 s limit. The other is in `JoinsTest`.
 - Controllers set aside only the log entries that they know to be suspect, and `salvage` does not read those ([the door](one-door.md)).
 
-Tests: scripted simulator scenes keep the 50 ms tick, though quick ticks are the default. No test of the executor expects `53200` for groups any more.
+Tests: scripted simulator scenes keep the 50 ms tick, though quick ticks are the default. No test of the executor expects `53200` for groups any more, or shows that a cancelled refresh stops early. None shows that another user gets seats beside dear queries.
 
-Loaders: `ALTER TABLE` in a buffered block is refused. `pg_dump` stops at an unknown setting. `bench/features` has not been run again.
+Loaders: `ALTER TABLE` in a buffered block is refused. A table that was just made with over 200 tablets counts as large until its size is reported, so Spark's read of it can be refused. `pg_dump` stops at an unknown setting. `bench/features` has not been run again.
 
 The manual has about 63,000 words and the README 1,500, where the aims are 25,000 and 900.
