@@ -83,7 +83,7 @@ runs' medians, at commit d3cd575, on six cores of a 32-core AMD EPYC virtual mac
 | distinct hosts in one language | 18 (30×) | 85 (6.2×) | 72 (7.4×) | 531 |
 | exact median size in one language | 21 (**17×, a miss**) | 140 (2.6×) | 137 (2.6×) | 358 |
 
-A new mean pays for [summing its doubles exactly](../docs/sample-store.md), and a median for its two rounds.
+A new mean pays for [summing its doubles exactly](../docs/internals/sample-store.md), and a median for its two rounds.
 
 Not counted above: the gateway's planning and its last step. The replica also spends about 0.1 CPU-seconds a minute applying the changes
 and 0.3 folding them. A moving window is scanned again every 20 to 40 minutes, and a median's second round whenever the median has moved by a

@@ -110,7 +110,7 @@ It now goes by the latest sender. Any snapshot is of committed entries, so one t
 ## A number that was announced and not used
 
 Nine seeds of `f978cb1`, among them 3,020,857 and 3,065,837, blocked a split's child after a kill of everything and one emptied disk.
-A survivor had been starting when the child was made. `docs/replication.md` lists that among the cases for forcing, and the simulator
+A survivor had been starting when the child was made. `docs/internals/replication.md` lists that among the cases for forcing, and the simulator
 does not exclude it. But the survivor had joined since, and the wait was needless. It put no write at risk.
 
 1. A server heard from the child's leader before it had applied the split, and made a blank replica. It could not tell that the id
