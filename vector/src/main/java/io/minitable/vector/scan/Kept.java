@@ -100,7 +100,7 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
         ShardView.Changes changes =
                 view.changesSince(requireNonNull(mark)).orElseThrow(() -> new Rescan(Rescan.Reason.HISTORY));
         Drift drift = Drift.between(shape, wanted);
-        if (drift == null) {
+        if (drift == null || !ColumnBounds.headroomOf(view).allows(shape, wanted)) {
             throw new Rescan(Rescan.Reason.PARAMETERS);
         }
         List<Slice> crossing =

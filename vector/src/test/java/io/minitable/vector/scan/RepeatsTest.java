@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.query.Requester;
@@ -177,6 +178,26 @@ class RepeatsTest {
         check(panel(sql).apply(now));
         check(panel(sql).apply(now.plusSeconds(250)));
         assertThat(executor.scans(Rescan.Reason.PARAMETERS)).isOne();
+    }
+
+    /** The oldest rows are 4,323,600 seconds old at first, and 900 more at the repeat. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(:epoch - extract(epoch FROM at)::int + 2143160000) FROM t",
+                "SELECT sum((:epoch - extract(epoch FROM at)::bigint + 2143160000)::int - 2000000000) FROM t",
+                "SELECT sum((:epoch - extract(epoch FROM at)::bigint + 5676300)::numeric(7)) FROM t",
+                "SELECT count(*) FROM t WHERE :epoch - extract(epoch FROM at)::int + 2143160000 > 5"
+            })
+    void anAgeThatOutgrowsItsTypeFailsAsInAScan(String sql) {
+        Instant now = RandomTable.START.plus(Duration.ofDays(50)).plusSeconds(3600);
+        check(panel(sql).apply(now));
+        for (boolean reuse : List.of(false, true)) {
+            assertThatThrownBy(() -> run(panel(sql).apply(now.plusSeconds(900)), reuse))
+                    .isInstanceOfSatisfying(
+                            MinitableException.class,
+                            failure -> assertThat(failure.state()).isEqualTo(SqlState.NUMERIC_OUT_OF_RANGE));
+        }
     }
 
     @Test
