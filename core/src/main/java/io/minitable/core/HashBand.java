@@ -1,7 +1,10 @@
 package io.minitable.core;
 
-/** A slice of the hash range. Both bounds are unsigned and included, so that the whole range is a band too. */
-public record HashBand(long first, long last) {
+/**
+ * A slice of one sampling's hash range. Both bounds are unsigned and included, so that the whole range is a band too.
+ * Bands of two samplings share no hash, though they may hold the same row.
+ */
+public record HashBand(Sampling by, long first, long last) {
     public static final HashBand ALL = new HashBand(0, -1L);
 
     public HashBand {
@@ -10,24 +13,35 @@ public record HashBand(long first, long last) {
         }
     }
 
+    /** A band of the hashes of whole keys. */
+    public HashBand(long first, long last) {
+        this(Sampling.ROWS, first, last);
+    }
+
     public static HashBand upTo(long last) {
         return new HashBand(0, last);
     }
 
+    /** Whether it has a hash that its own sampling gave. */
     public boolean contains(long hash) {
         return Long.compareUnsigned(first, hash) <= 0 && Long.compareUnsigned(hash, last) <= 0;
     }
 
     public boolean encloses(HashBand other) {
-        return contains(other.first) && contains(other.last);
+        return by.equals(other.by) && contains(other.first) && contains(other.last);
     }
 
     public boolean overlaps(HashBand other) {
-        return contains(other.first) || other.contains(first);
+        return by.equals(other.by) && (contains(other.first) || other.contains(first));
+    }
+
+    /** This band and all the lower hashes of its sampling. */
+    public HashBand fromZero() {
+        return new HashBand(by, 0, last);
     }
 
     @Override
     public String toString() {
-        return "[%016x .. %016x]".formatted(first, last);
+        return "[%016x .. %016x]".formatted(first, last) + (by.isRows() ? "" : " by columns " + by.columns());
     }
 }

@@ -65,6 +65,18 @@ public final class Key implements Comparable<Key> {
         return KeyEncoding.decode(bytes, types);
     }
 
+    /** The key that has only this one's column at the index. Fails if there is none. */
+    public Key column(int index) {
+        return new Key(KeyEncoding.column(bytes, index));
+    }
+
+    /** The key that has this one's columns and then the other's. */
+    public Key followedBy(Key other) {
+        byte[] both = Arrays.copyOf(bytes, bytes.length + other.bytes.length);
+        System.arraycopy(other.bytes, 0, both, bytes.length, other.bytes.length);
+        return new Key(both);
+    }
+
     /** The smallest position after this one. */
     public Key successor() {
         return new Key(Arrays.copyOf(bytes, bytes.length + 1));

@@ -98,6 +98,16 @@ final class KeyEncoding {
         return XXH3.hashBytesToLong(framed.array(), 0, framed.position());
     }
 
+    static byte[] column(byte[] key, int index) {
+        Reader reader = new Reader(key);
+        int start = 0;
+        for (int column = 0; column <= index; column++) {
+            start = reader.position;
+            reader.next();
+        }
+        return Arrays.copyOfRange(key, start, reader.position);
+    }
+
     /** Such a key holds its one cell as it is, between a tag and the only zero, so hashing it needs no copy. */
     private static boolean isOnePlainText(byte[] key) {
         int end = 1;

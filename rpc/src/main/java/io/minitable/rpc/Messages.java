@@ -9,6 +9,9 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.core.Sample;
+import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.ColumnDescriptor;
@@ -17,13 +20,19 @@ import io.minitable.protocol.Failure;
 import io.minitable.protocol.HashSpan;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.SamplingDescriptor;
 import io.minitable.protocol.SchemaDescriptor;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletRoute;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Converts the core values to messages and back. */
 public final class Messages {
@@ -41,11 +50,52 @@ public final class Messages {
     }
 
     public static HashSpan of(HashBand band) {
-        return HashSpan.newBuilder().setFirst(band.first()).setLast(band.last()).build();
+        HashSpan.Builder span = HashSpan.newBuilder().setFirst(band.first()).setLast(band.last());
+        return (band.by().isRows() ? span : span.setBy(of(band.by()))).build();
     }
 
     public static HashBand band(HashSpan span) {
-        return new HashBand(span.getFirst(), span.getLast());
+        return new HashBand(sampling(span.getBy()), span.getFirst(), span.getLast());
+    }
+
+    public static SamplingDescriptor of(Sampling by) {
+        SamplingDescriptor.Builder message = SamplingDescriptor.newBuilder();
+        for (Sampling.Part part : by.parts()) {
+            message.addPartsBuilder().setColumn(part.column()).setKeyIndex(part.keyIndex());
+        }
+        return message.build();
+    }
+
+    public static Sampling sampling(SamplingDescriptor by) {
+        return by.getPartsCount() == 0
+                ? Sampling.ROWS
+                : new Sampling(by.getPartsList().stream()
+                        .map(part -> new Sampling.Part(part.getColumn(), part.getKeyIndex()))
+                        .toList());
+    }
+
+    /** All the samples that were asked of a table, in their order. */
+    public static List<Sample> samples(TableDescriptor table) {
+        return Stream.concat(
+                        table.getSampleRatesList().stream().map(rate -> Sample.ofRows(Rate.parse(rate))),
+                        table.getSiteSamplesList().stream()
+                                .map(sample -> new Sample(sampling(sample.getBy()), Rate.parse(sample.getRate()))))
+                .toList();
+    }
+
+    /** The table with these samples in place of its own. Its bands stay as they are. */
+    public static TableDescriptor withSamples(TableDescriptor table, Collection<Sample> samples) {
+        TableDescriptor.Builder changed = table.toBuilder().clearSampleRates().clearSiteSamples();
+        for (Sample sample : new TreeSet<>(samples)) {
+            if (sample.by().isRows()) {
+                changed.addSampleRates(sample.rate().toString());
+            } else {
+                changed.addSiteSamplesBuilder()
+                        .setBy(of(sample.by()))
+                        .setRate(sample.rate().toString());
+            }
+        }
+        return changed.build();
     }
 
     /** The replica that the route names as its leader, if it names one. */

@@ -1,6 +1,8 @@
 package io.minitable.rpc.cluster;
 
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
+import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.CatalogState;
@@ -40,7 +42,20 @@ public final class Catalog {
             return descriptor.getName();
         }
 
-        /** The rates of its samples, ready or not, smallest first. */
+        /** All its samples, ready or not: those of rows, and then those of each other sampling, smallest first. */
+        public List<Sample> samples() {
+            return Messages.samples(descriptor);
+        }
+
+        /** The rates of one sampling's samples, ready or not, smallest first. */
+        public List<Rate> sampleRates(Sampling by) {
+            return samples().stream()
+                    .filter(sample -> sample.by().equals(by))
+                    .map(Sample::rate)
+                    .toList();
+        }
+
+        /** The rates of its row samples, ready or not, smallest first. */
         public List<Rate> sampleRates() {
             return descriptor.getSampleRatesList().stream().map(Rate::parse).toList();
         }

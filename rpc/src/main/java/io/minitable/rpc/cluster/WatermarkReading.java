@@ -1,10 +1,10 @@
 package io.minitable.rpc.cluster;
 
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.TableWatermark;
 import io.minitable.protocol.WatermarkReply;
-import io.minitable.rpc.Messages;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -28,10 +28,13 @@ public final class WatermarkReading {
         return catalog;
     }
 
-    /** Whether the table's watermark covers all the hashes of this rate. */
+    /** Whether the table's watermark covers all the hashes of the row sample at this rate. */
     public boolean isReady(long tableId, Rate rate) {
-        TableWatermark table = table(tableId);
-        return table.hasReady() && Messages.band(table.getReady()).encloses(rate.hashes());
+        return isReady(tableId, Sample.ofRows(rate));
+    }
+
+    public boolean isReady(long tableId, Sample sample) {
+        return new ReadyBands(table(tableId)).cover(sample);
     }
 
     /** Whether the table has a watermark of at least this. */
@@ -59,12 +62,13 @@ public final class WatermarkReading {
         return table(tableId).getWatermark();
     }
 
-    /** Roughly how many rows a ready sample has. */
+    /** Roughly how many rows a ready row sample has. */
     public long approximateRows(long tableId, Rate rate) {
-        TableWatermark table = table(tableId);
-        return (long) (table.getRows()
-                * ((rate.lastHash() >>> 1) + 1.0)
-                / ((table.getReady().getLast() >>> 1) + 1.0));
+        return approximateRows(tableId, Sample.ofRows(rate));
+    }
+
+    public long approximateRows(long tableId, Sample sample) {
+        return new ReadyBands(table(tableId)).approximateRows(sample);
     }
 
     /** Whether this replica was silent, incomplete or far behind, so that it is best tried last. */
