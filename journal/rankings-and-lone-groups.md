@@ -62,6 +62,16 @@ Groups that are made of the key still have all their groups tested under a cut b
 It applies the same rule to the key's values in the whole table, on √(1,000 × rows) rows, since pairs grow with the square of the share. It also works the other way: one lone group of a column that repeats is answered again.
 A review found that a grand total beside three lone groups hid them too, so each branch of a union and each grouping set is judged by itself.
 
+**The spared tail** still showed 100 for 1 where a column has a few common values and is otherwise unique. Three ways out were weighed.
+
+| option | why not, or why |
+| --- | --- |
+| End the list before its lone places | The answer would no longer be exact over the sample, and tools that hide notices would show a short list as complete. |
+| Refuse whenever the leaders' pairs are few | That is the rule with 127 refusals above. It takes every Zipf tail for a unique one, since 30 runners-up cannot tell them apart. |
+| **Ask the survey whenever an answer shows a lone group** | It refuses only where the table's own rare values are unique. A gateway keeps a large survey's counts for five minutes, so repeats do not pay for it. |
+
+The survey of a large sample sees a small share of it, so there it still misses a unique tail that has values of middling size beside it.
+
 ## Supports and distinct counts
 
 Both are *companions*: whole numbers that a pass over the rewritten query carries beside the figures, so no rule of the rewrite knows of them. A sum or an average gains a count of its non-zero values in the read,

@@ -84,10 +84,14 @@ final class Answer implements QueryResult {
             }
         }
         LoneGroups shown = LoneGroups.of(rowsByGroup.values());
-        return switch (shown.areTooFewToJudge() ? keySurvey.get() : Verdict.UNKNOWN) {
+        boolean mislead = query.estimates().listsBareTotals() && shown.misleadAmong(shown);
+        if (shown.once() == 0 || (mislead && !shown.areTooFewToJudge())) {
+            return mislead;
+        }
+        return switch (keySurvey.get()) {
             case UNIQUE -> true;
             case REPEATED -> false;
-            case UNKNOWN -> query.estimates().listsBareTotals() && shown.misleadAmong(shown);
+            case UNKNOWN -> mislead;
         };
     }
 

@@ -25,6 +25,7 @@ import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.estimate.KeySurvey.Verdict;
+import io.minitable.sql.estimate.LoneGroups;
 import io.minitable.sql.estimate.Unsettled;
 import io.minitable.sql.fragment.ConstantFolder;
 import io.minitable.sql.fragment.Fragment;
@@ -64,6 +65,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final Admission admission;
     private final PlanCache planCache;
     private final Set<Surveyor.ValueRead> surveyed = Surveyor.newMemory();
+    private final Map<Surveyor.ValueRead, LoneGroups> surveyedKeys = Surveyor.newKeyMemory();
     private final Cache<AutomaticRate.Key, AutomaticRate.Choice> choices = AutomaticRate.newChoices();
     private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
@@ -342,6 +344,7 @@ public final class ClusterQueryRunner implements QueryRunner {
                 query,
                 () -> Surveyor.ofKeys(
                         query,
+                        context.fixedWatermark().isEmpty() ? surveyedKeys : new HashMap<>(),
                         (table, rate) -> view.reading().approximateRows(table.id(), rate),
                         read -> fetchSample(read, view, context.cancellation())),
                 context.cancellation());

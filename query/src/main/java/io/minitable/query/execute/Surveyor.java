@@ -67,6 +67,9 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates, Set<ValueRead> withM
     /** Most distinct counts are of many values, and their surveys would cost each of them a round trip. A finding of few is never kept. */
     private static final Duration MANY_VALUES_LAST = Duration.ofSeconds(20);
 
+    /** A survey of a key with many values sends them all, and how often they repeat changes slowly. */
+    private static final Duration SURVEYED_KEYS_LAST = Duration.ofMinutes(5);
+
     private static final int MAX_KEPT_READS = 10_000;
 
     record ValueRead(long tableId, @Nullable Rate rate, HashCode fragment) {
@@ -208,9 +211,19 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates, Set<ValueRead> withM
                 : OptionalLong.of(rows.size());
     }
 
-    /** What the tables say of the keys of a query's groups, given how many rows each sample has. */
+    /** A map for all of a gateway's surveys of keys at the present. */
+    static Map<ValueRead, LoneGroups> newKeyMemory() {
+        return CacheBuilder.newBuilder()
+                .maximumSize(MAX_KEPT_READS)
+                .expireAfterWrite(SURVEYED_KEYS_LAST)
+                .<ValueRead, LoneGroups>build()
+                .asMap();
+    }
+
+    /** What the tables say of the keys of a query's groups, given the recent surveys and how many rows each sample has. */
     static Verdict ofKeys(
             PreparedQuery query,
+            Map<ValueRead, LoneGroups> recent,
             ToLongBiFunction<Table.Stored, Rate> sampleRows,
             Function<Read.Partial, Feed> fetcher) {
         Verdict verdict = Verdict.UNKNOWN;
@@ -222,9 +235,16 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates, Set<ValueRead> withM
                     KeySurvey.shareOf(sampleRows.applyAsLong((Table.Stored) scan.table(), own)), new MathContext(1));
             var rate = new Rate(own.percent().multiply(share));
             try {
-                Feed values = fetcher.apply(SurveyRead.ofValues(key.values(), rate, query.variables()));
-                LoneGroups groups =
-                        LoneGroups.of(rowsByValue(values, Integer.MAX_VALUE).values());
+                Read.Partial read = SurveyRead.ofValues(key.values(), rate, query.variables());
+                ValueRead name = ValueRead.of(read);
+                LoneGroups groups = recent.get(name);
+                if (groups == null) {
+                    groups = LoneGroups.of(
+                            rowsByValue(fetcher.apply(read), Integer.MAX_VALUE).values());
+                    if (groups.groups() > FEW_VALUES) {
+                        recent.put(name, groups);
+                    }
+                }
                 verdict = Comparators.min(verdict, key.judge(groups, share.doubleValue()));
             } catch (MinitableException failure) {
                 throwUnlessOfSurvey(failure);

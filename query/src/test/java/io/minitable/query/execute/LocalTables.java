@@ -389,6 +389,7 @@ final class LocalTables implements AutoCloseable {
                     query,
                     () -> Surveyor.ofKeys(
                             query,
+                            Surveyor.newKeyMemory(),
                             (table, rate) ->
                                     entries(table, List.of(KeyRange.ALL), rate).count(),
                             read -> partial(read, 2)),

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -243,18 +242,21 @@ class MisleadingEstimatesTest extends OnNumbers {
     }
 
     @Test
-    void largeGroupsAreListedBeforeALongTail() {
-        assertThat(first(LARGE_AND_UNIQUE, "5%")).isCloseTo(first(LARGE_AND_UNIQUE, null), withinPercentage(30));
+    void largeGroupsAreListedWithoutTheirUniqueTail() {
+        String top = LARGE_AND_UNIQUE.replace("LIMIT 10", "LIMIT 4");
+        assertThat(first(top, "5%")).isCloseTo(first(top, null), withinPercentage(30));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1%", "5%"})
+    void theLongTailOfATopListOfLargeGroups(String rate) {
+        assertThatThrownBy(() -> tables.run(LARGE_AND_UNIQUE, rate, 2)).hasMessageContaining("one sampled row");
     }
 
     @Test
-    @KnownBug(
-            value = "values that occur once are scaled after the large groups of a top list",
-            failsWith = "the last place")
-    void theLongTailOfATopListOfLargeGroups() {
-        assertThat(tables.run(LARGE_AND_UNIQUE, "1%", 2).getLast().getFirst())
-                .as("the last place")
-                .isEqualTo(1L);
+    void aTopListEndsInLoneGroupsWhereValuesOfManySizesRepeat() {
+        String top = "SELECT count(*), 40000 / (copy + 1) FROM numbers GROUP BY 2 ORDER BY 1 DESC LIMIT 30";
+        assertThat(tables.run(top, "1%", 2).getLast().getFirst()).isEqualTo(100L);
     }
 
     @Test
