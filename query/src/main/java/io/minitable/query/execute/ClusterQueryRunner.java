@@ -7,6 +7,7 @@ import com.google.common.cache.Cache;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.client.MinitableClient;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.core.Settings;
 import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.query.fetch.Cancellation;
@@ -394,7 +395,10 @@ public final class ClusterQueryRunner implements QueryRunner {
         return new Rounds(twoRoundRows, standing, samples.shards(view, cancellation))
                 .fetch(
                         read.with(folded),
-                        view.reading().approximateRows(read.table().id(), requireNonNull(read.rate())));
+                        view.reading()
+                                .approximateRows(
+                                        read.table().id(),
+                                        new Sample(read.table().by(), requireNonNull(read.rate()))));
     }
 
     @Override

@@ -154,8 +154,8 @@ final class DatedSourceRead {
     private void awaitSamples(WatermarkReading first, long timestamp) {
         List<Long> ready = sampledIds.stream()
                 .filter(id -> first.catalog().table(id).stream()
-                        .flatMap(table -> table.sampleRates().stream())
-                        .anyMatch(rate -> first.isReady(id, rate)))
+                        .flatMap(table -> table.samples().stream())
+                        .anyMatch(sample -> first.isReady(id, sample)))
                 .toList();
         Predicate<WatermarkReading> hasReached =
                 reading -> ready.stream().allMatch(id -> reading.hasReached(id, timestamp));

@@ -2,6 +2,7 @@ package io.minitable.query.execute;
 
 import static java.util.stream.Collectors.joining;
 
+import io.minitable.core.Sample;
 import io.minitable.protocol.NodeRef;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.rpc.cluster.Catalog;
@@ -15,6 +16,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 
 /** Puts a plan into the words of {@code EXPLAIN}. */
 final class Explanation {
@@ -102,7 +104,10 @@ final class Explanation {
             case Read.Partial partial -> {
                 heading(
                         read,
-                        "Sample " + partial.rate() + " of " + partial.table().name());
+                        "Sample "
+                                + new Sample(partial.table().by(), Objects.requireNonNull(partial.rate()))
+                                        .describe(partial.table().schema())
+                                + " of " + partial.table().name());
                 details(
                         "Shard",
                         SampleView.parts(

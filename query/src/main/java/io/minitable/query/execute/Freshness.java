@@ -88,6 +88,7 @@ record Freshness(
         return new Notice(
                 isStale,
                 "sample=" + (origins.rates().isEmpty() ? "off" : origins.largestRate()) + " watermark=" + watermark
-                        + " age_ms=" + ageMillis + " stale=" + isStale);
+                        + " age_ms=" + ageMillis + " stale=" + isStale
+                        + (origins.sites().isEmpty() ? "" : " by=" + String.join(";", origins.sites())));
     }
 }

@@ -68,7 +68,9 @@ record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
 
     static boolean hasSample(Table.Stored table, Catalog catalog) {
         return catalog.table(table.id())
-                .filter(known -> known.descriptor().getSampleRatesCount() > 0)
+                .filter(known -> known.descriptor().getSampleRatesCount()
+                                + known.descriptor().getSiteSamplesCount()
+                        > 0)
                 .isPresent();
     }
 
@@ -106,6 +108,15 @@ record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
         return Collections.max(new Origins(Maps.filterKeys(byScan, scan -> !dimensions.contains(scan)), Set.of())
                 .rates()
                 .values());
+    }
+
+    /** The columns of each sample by site that is read, such as {@code host}. */
+    List<String> sites() {
+        return rates().keySet().stream()
+                .filter(table -> !table.by().isRows())
+                .map(table -> table.by().describe(table.schema()))
+                .distinct()
+                .toList();
     }
 
     boolean hasSmallTable() {

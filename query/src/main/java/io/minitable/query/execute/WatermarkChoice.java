@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Comparators;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.query.fetch.ShardWork;
@@ -243,20 +244,35 @@ final class WatermarkChoice {
                     .table(table.id())
                     .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error(
                             "relation \"" + table.name() + "\" was dropped or truncated while it was being read"));
-            List<Rate> declared = known.sampleRates();
-            if (declared.stream().noneMatch(each -> each.compareTo(rate) >= 0 && reading.isReady(table.id(), each))) {
-                String there = declared.stream()
-                        .map(each -> each + (reading.isReady(table.id(), each) ? "" : " (backfilling)"))
+            var wanted = new Sample(table.by(), rate);
+            boolean isDeclared = known.sampleRates(table.by()).stream().anyMatch(each -> each.compareTo(rate) >= 0);
+            if (!isReady(reading, table.id(), wanted)) {
+                String there = known.samples().stream()
+                        .map(each -> each.describe(known.schema())
+                                + (reading.isReady(table.id(), each) ? "" : " (backfilling)"))
                         .collect(joining(", "));
                 throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                         "table \"%s\" has no ready sample of %s or more; it has %s"
-                                .formatted(table.name(), rate, declared.isEmpty() ? "none" : there),
-                        declared.stream().anyMatch(each -> each.compareTo(rate) >= 0)
+                                .formatted(
+                                        table.name(),
+                                        wanted.describe(table.schema()),
+                                        there.isEmpty() ? "none" : there),
+                        isDeclared
                                 ? "Wait until minitable.samples shows it ready."
-                                : "Use a smaller rate, or CALL minitable.create_sample(table, rate, wait => true).");
+                                : "Use a smaller rate, or CALL minitable.create_sample(table, rate, %swait => true)."
+                                        .formatted(table.by().isRows() ? "" : "by => columns, "));
             }
         });
         return reading;
+    }
+
+    /** Whether the table has a ready sample that holds this one. */
+    static boolean isReady(WatermarkReading reading, long tableId, Sample wanted) {
+        return reading.catalog().table(tableId).stream()
+                .flatMap(table -> table.samples().stream())
+                .anyMatch(each -> each.by().equals(wanted.by())
+                        && each.rate().compareTo(wanted.rate()) >= 0
+                        && reading.isReady(tableId, each));
     }
 
     private boolean covers(WatermarkReading reading, long timestamp) {

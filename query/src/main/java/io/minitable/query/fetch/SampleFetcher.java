@@ -250,6 +250,7 @@ public final class SampleFetcher {
             var request = SampleQueryRequest.newBuilder()
                     .setTableId(read.table().id())
                     .setRate(String.valueOf(read.rate()))
+                    .setBy(Messages.of(read.table().by()))
                     .setKeys(Messages.of(part.keys()))
                     .setWatermark(view.watermark())
                     .setColumnCount(read.table().schema().columns().size())

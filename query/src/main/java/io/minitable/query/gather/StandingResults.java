@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
+import io.minitable.core.Sampling;
 import io.minitable.core.Settings;
 import io.minitable.query.fetch.Shards;
 import io.minitable.rpc.memory.MemoryAccount;
@@ -51,6 +52,7 @@ public final class StandingResults {
     /** What reads must have in common, beside their form. It only finds a result: the shards' versions decide what is still true. */
     private record Scope(
             long tableId,
+            Sampling by,
             @Nullable Rate rate,
             List<KeyRange> keys,
             @Nullable Gathering gathering,
@@ -89,6 +91,7 @@ public final class StandingResults {
     Visit visit(Read.Partial read, Shards shards) {
         var scope = new Scope(
                 read.table().id(),
+                read.table().by(),
                 read.rate(),
                 read.ranges(),
                 read.gathering(),

@@ -92,7 +92,8 @@ final class FromBinder {
         Name name = item.name();
         CommonTableUse common = name.schema() == null ? outer.commonTables().get(name.name()) : null;
         if (common == null) {
-            return context.relations().open(name, item.samplePercent() == null ? null : percent(item.samplePercent()));
+            return context.relations()
+                    .open(name, item.samplePercent() == null ? null : percent(item.samplePercent()), item.sampleBy());
         } else if (item.samplePercent() != null) {
             throw Errors.unsupported("TABLESAMPLE of anything but a table");
         }

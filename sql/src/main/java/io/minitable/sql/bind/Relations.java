@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Column;
 import io.minitable.core.Micros;
+import io.minitable.core.Sampling;
 import io.minitable.engine.function.Regions;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.protocol.ViewDescriptor.Source;
@@ -48,7 +49,7 @@ final class Relations {
         this.context = context;
     }
 
-    Output open(Name written, @Nullable BigDecimal samplePercent) {
+    Output open(Name written, @Nullable BigDecimal samplePercent, List<String> sampleBy) {
         Optional<Source> pinned = inside == null
                 ? Optional.empty()
                 : inside.getSourcesList().stream()
@@ -66,7 +67,10 @@ final class Relations {
             output = expand(requireNonNull(view));
         } else {
             context.budget().spend(table.columns().size());
-            output = Output.of(context.scan(table, samplePercent));
+            Table read = table instanceof Table.Stored stored
+                    ? stored.sampledBy(Sampling.of(stored.schema(), sampleBy))
+                    : table;
+            output = Output.of(context.scan(read, samplePercent));
         }
         if (recording && inside == null && !(table instanceof Table.Virtual)) {
             record(written, output);

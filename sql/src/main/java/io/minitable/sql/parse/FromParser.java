@@ -68,7 +68,10 @@ final class FromParser {
         }
         Name name = Tokens.name(parts);
         UnaryOperator<FromItem> alias = alias();
-        return alias.apply(new TableName(name, tokens.accept("tablesample") ? samplePercent() : null));
+        Expression percent = tokens.accept("tablesample") ? samplePercent() : null;
+        List<String> by =
+                percent != null && tokens.accept("by") ? tokens.parenthesizedList(tokens::identifier) : List.of();
+        return alias.apply(new TableName(name, percent, by));
     }
 
     private FromItem inParentheses(boolean lateral) {

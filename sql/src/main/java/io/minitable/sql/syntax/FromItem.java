@@ -5,8 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One source of rows in {@code FROM}. */
 public sealed interface FromItem {
-    /** A table, view or common table. {@code samplePercent} is the argument of {@code TABLESAMPLE}. */
-    record TableName(Name name, @Nullable Expression samplePercent) implements FromItem {}
+    /** A table, view or common table. {@code samplePercent} is the argument of {@code TABLESAMPLE}, and {@code sampleBy} the columns after its {@code BY}. */
+    record TableName(Name name, @Nullable Expression samplePercent, List<String> sampleBy) implements FromItem {
+        public TableName(Name name, @Nullable Expression samplePercent) {
+            this(name, samplePercent, List.of());
+        }
+    }
 
     record Derived(Query query, boolean lateral) implements FromItem {}
 

@@ -49,7 +49,12 @@ public sealed interface Relation {
 
     /** All of a table: one variable for each of {@link Table#columns()}. The planner replaces it before emission. */
     record Scan(
-            Table table, List<Variable> columns, @Nullable BigDecimal samplePercent) implements Relation {}
+            Table table, List<Variable> columns, @Nullable BigDecimal samplePercent) implements Relation {
+        /** Whether a sample of it has whole sites, instead of rows that were drawn one by one. */
+        public boolean isBySite() {
+            return table instanceof Table.Stored stored && !stored.by().isRows();
+        }
+    }
 
     /** A DuckDB table name or parenthesized query from the planner, whose columns are taken by position. */
     record Raw(String sql, List<Variable> columns) implements Relation {}

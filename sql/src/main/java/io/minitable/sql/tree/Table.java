@@ -1,5 +1,6 @@
 package io.minitable.sql.tree;
 
+import io.minitable.core.Sampling;
 import io.minitable.core.TableSchema;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
@@ -23,8 +24,20 @@ public sealed interface Table {
     /** A stored column, as {@code pg_attribute} lists it. */
     record Origin(long tableOid, int columnNumber, int typeModifier) {}
 
-    /** A user's table. Its columns are the schema's, in order, and then the hidden commit timestamp. */
-    record Stored(String name, long id, TableSchema schema) implements Table {
+    /**
+     * A user's table. Its columns are the schema's, in order, and then the hidden commit timestamp.
+     *
+     * @param by which kind of its samples is meant, wherever a sample of it is read
+     */
+    record Stored(String name, long id, TableSchema schema, Sampling by) implements Table {
+        public Stored(String name, long id, TableSchema schema) {
+            this(name, id, schema, Sampling.ROWS);
+        }
+
+        public Stored sampledBy(Sampling other) {
+            return new Stored(name, id, schema, other);
+        }
+
         /** It outlasts a version of the catalog, which the schema's does not. */
         @Override
         public int hashCode() {
