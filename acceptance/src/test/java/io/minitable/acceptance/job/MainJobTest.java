@@ -46,6 +46,30 @@ class MainJobTest {
     }
 
     @Test
+    void answersAtTheAutomaticRateAreExactOnSamplesAndSourceAlike(@TempDir Path history)
+            throws IOException, SQLException {
+        Plan plan = Plan.of(
+                "--table=automatic_job",
+                "--seed=1",
+                "--rows=30000",
+                "--rate=500",
+                "--tablets=3",
+                "--analysts=3",
+                "--refresh-seconds=2",
+                "--cover=100%",
+                "--auto=50%");
+        try (RecordedLoad load = new RecordedLoad(TestCluster.shared(), plan, history)) {
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> Stream.of("off", "10%")
+                            .allMatch(origin -> load.measurements().counted(Measurements.CHOSEN + origin) >= 5));
+
+            assertThat(load.assertPromisesKept().counted("estimates")).isGreaterThanOrEqualTo(10);
+        } finally {
+            TestCluster.shared().execute("DROP TABLE IF EXISTS automatic_job");
+        }
+    }
+
+    @Test
     void eachPartChecksItsOwnKeysAndTheirExcerptsCheckThePanels(@TempDir Path dir) throws IOException, SQLException {
         Workload first = part(0, dir.resolve("0"));
         Workload second = part(1, dir.resolve("1"));

@@ -111,13 +111,17 @@ public final class Checker {
     }
 
     private void addSampleRead(Event.Header header, Event.SampleRead read, ClockedEvents clocked) {
-        if (new BigDecimal(read.stamp().percent())
-                        .compareTo(new BigDecimal(header.coverage().percent()))
-                > 0) {
-            verdict.report(Fault.NOTHING_TO_CHECK, "%s is of a larger sample than the history covers", read.stamp());
-        }
         synchronized (clocked) {
             clocked.reads().add(read.stamp());
+        }
+        if (new BigDecimal(read.stamp().percentOfKeys())
+                        .compareTo(new BigDecimal(header.coverage().percent()))
+                > 0) {
+            if (read.stamp().percent().equals(Event.Stamp.SOURCE)) {
+                verdict.count("answers of the source checked for their times alone, as the history lacks keys", 1);
+                return;
+            }
+            verdict.report(Fault.NOTHING_TO_CHECK, "%s is of a larger sample than the history covers", read.stamp());
         }
         if (read instanceof Listing listing) {
             listings.add(listing);

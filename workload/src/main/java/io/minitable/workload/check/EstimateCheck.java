@@ -102,7 +102,7 @@ final class EstimateCheck {
         Tally[] tallies = new Tally[groups.names.size()];
         versions.select(
                 panel,
-                stamp.percent(),
+                stamp.percentOfKeys(),
                 stamp.watermark(),
                 stamp.end(),
                 row -> {
@@ -120,7 +120,7 @@ final class EstimateCheck {
                     tally.doubtfulRows++;
                     tally.doubtfulBytes += versions.bytes(row);
                 });
-        double scale = 100 / Double.parseDouble(stamp.percent());
+        double scale = 100 / Double.parseDouble(stamp.percentOfKeys());
         Map<String, Bounds> expected = new HashMap<>();
         boolean inDoubt = false;
         for (int code = 0; code < tallies.length; code++) {

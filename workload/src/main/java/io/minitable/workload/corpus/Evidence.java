@@ -24,7 +24,7 @@ public record Evidence(List<Answer> answers, List<Replaced> replaced) {
     private static final String SUFFIX = ".evidence.json";
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    /** From a sample that holds every row of the source. Its counts and sums are multiplied by the scale. */
+    /** From the source, or a sample that holds every row of it. Its counts and sums are multiplied by the scale. */
     public record Answer(String panel, String sql, double scale, long watermark, List<List<@Nullable String>> rows) {}
 
     /** A version of a row that was current from one commit timestamp until just before another. */

@@ -67,6 +67,7 @@ public sealed interface Event {
     /**
      * What a sample read said about itself.
      *
+     * @param percent of the sample that was read, or {@link #SOURCE}
      * @param minWatermark the least that the reader asked for, or 0
      * @param pinned whether it repeats the watermark of an earlier read on purpose
      */
@@ -79,7 +80,20 @@ public sealed interface Event {
             long minWatermark,
             boolean pinned,
             long start,
-            long end) {}
+            long end) {
+        /** The automatic rate has read the source, whose timestamp is then the watermark. */
+        public static final String SOURCE = "off";
+
+        /** The share of all keys that the answer rests on. */
+        public String percentOfKeys() {
+            return percent.equals(SOURCE) ? "100" : percent;
+        }
+
+        /** What was read, as the notice names it. */
+        public String origin() {
+            return percent.equals(SOURCE) ? SOURCE : percent + "%";
+        }
+    }
 
     /** A read of a sample that was answered. */
     sealed interface SampleRead extends Event {

@@ -52,7 +52,8 @@ public final class ExcerptCommand implements Callable<Integer> {
     private boolean isNeeded(Event event, Predicate<String> covered) {
         return switch (event) {
             case Event.Write write -> covered.test(write.key());
-            case Event.SampleRead read -> new BigDecimal(read.stamp().percent()).compareTo(largest.percent()) <= 0;
+            case Event.SampleRead read ->
+                new BigDecimal(read.stamp().percentOfKeys()).compareTo(largest.percent()) <= 0;
             case Event.SourceRead _, Event.Header _ -> false;
         };
     }

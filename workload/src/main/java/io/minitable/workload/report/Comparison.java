@@ -11,12 +11,14 @@ final class Comparison {
     private static final List<String> ROLES = List.of("tablet", "sample", "gateway");
 
     private final List<String> ageSeries;
+    private final List<String> chosenOrigins;
 
     /** There is a column of answer ages for each sample that any of the runs read. */
     Comparison(Measurements allRuns) {
         ageSeries = allRuns.series().stream()
                 .filter(series -> series.startsWith(Measurements.ANSWER_AGE))
                 .toList();
+        chosenOrigins = List.copyOf(allRuns.chosenPercents().keySet());
     }
 
     String header() {
@@ -24,6 +26,7 @@ final class Comparison {
         ageSeries.forEach(series -> names.add("age p99 " + series.substring(Measurements.ANSWER_AGE.length())));
         names.addAll(List.of("age p50", "dashboard p99", "panel p50", "misses", "refused %"));
         ROLES.forEach(role -> names.add(role + " cores"));
+        chosenOrigins.forEach(origin -> names.add("% at " + origin));
         return String.join(",", names);
     }
 
@@ -42,6 +45,7 @@ final class Comparison {
         cells.add(Long.toString(run.misses()));
         cells.add(rounded(run.refusedPercent(), 2));
         ROLES.forEach(role -> cells.add(rounded(run.counted(Measurements.CPU_MILLIS + role) / 1_000.0 / seconds, 2)));
+        chosenOrigins.forEach(origin -> cells.add(rounded(run.chosenPercents().getOrDefault(origin, 0.0), 1)));
         return String.join(",", cells);
     }
 

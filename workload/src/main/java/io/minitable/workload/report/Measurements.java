@@ -1,6 +1,7 @@
 package io.minitable.workload.report;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ public final class Measurements {
 
     public static final String MISSED_ANSWERS = "answers refused, failed or stale";
     public static final String BIASED_ANSWERS = "answers refused as biased";
+    public static final String CHOSEN = "answers at the automatic rate, ";
     public static final String FAILED_WRITES = "writes failed or unknown";
     public static final String CPU_MILLIS = "CPU ms, ";
 
@@ -128,6 +130,15 @@ public final class Measurements {
     double refusedPercent() {
         long refused = counted(BIASED_ANSWERS);
         return refused == 0 ? 0 : 100.0 * refused / (refused + total(PANEL).getTotalCount());
+    }
+
+    /** For each sample, and for the source, its percentage of the answers at the automatic rate. */
+    SortedMap<String, Double> chosenPercents() {
+        SortedMap<String, Long> chosen = Maps.filterKeys(counts(), what -> what.startsWith(CHOSEN));
+        long all = chosen.values().stream().mapToLong(Long::longValue).sum();
+        SortedMap<String, Double> percents = new TreeMap<>();
+        chosen.forEach((what, count) -> percents.put(what.substring(CHOSEN.length()), 100.0 * count / all));
+        return percents;
     }
 
     List<String> series() {

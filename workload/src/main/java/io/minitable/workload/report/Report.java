@@ -23,6 +23,9 @@ public final class Report {
         }
         text.append('\n');
         run.counts().forEach((what, count) -> text.append(format("%-44s %,12d", what, count)));
+        run.chosenPercents()
+                .forEach((origin, percent) ->
+                        text.append(format("%-44s %12.1f", "percent of automatic answers, " + origin, percent)));
         long writes = run.total(Measurements.WRITE).getTotalCount();
         if (writes > 0) {
             text.append(format("%-44s %,12.0f", "writes a second", run.perSecond(Measurements.WRITE)));

@@ -1,5 +1,6 @@
 package io.minitable.workload.run;
 
+import com.google.common.base.Ascii;
 import io.minitable.core.Rate;
 import io.minitable.workload.history.Event;
 import io.minitable.workload.history.Recorder;
@@ -16,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,8 @@ final class Analysts implements Closeable {
     /** What an answer states after a break in the cluster's clock. It is stale, and so a miss. */
     private static final Duration UNKNOWN_AGE = Duration.ofDays(36_500);
 
+    private static final int REASON_LENGTH = 90;
+
     private final Plan plan;
     private final Measurements measurements;
     private final List<ReaderPool> pools;
@@ -34,9 +38,9 @@ final class Analysts implements Closeable {
     private final AnswerAges ages = new AnswerAges();
     private final Set<String> kindsOfErrorSeen = ConcurrentHashMap.newKeySet();
 
-    /** One panel of one refresh. */
+    /** One panel of one refresh. A null rate is the automatic one. */
     interface Question {
-        Event.Stamp ask(SampleReader reader, Rate rate) throws SQLException;
+        Event.Stamp ask(SampleReader reader, @Nullable Rate rate) throws SQLException;
     }
 
     /** One analyst's panels. */
@@ -47,13 +51,17 @@ final class Analysts implements Closeable {
     Analysts(Target target, Plan plan, Measurements measurements) {
         this.plan = plan;
         this.measurements = measurements;
-        this.pools = plan.samples.stream()
-                .map(rate -> new ReaderPool(target, plan, rate.toString()))
+        this.pools = IntStream.range(0, plan.samples.size())
+                .mapToObj(pool -> new ReaderPool(target, plan, SampleReader.settingOf(rateOf(pool))))
                 .toList();
         this.probes = new ReaderPool(target, plan, "off");
     }
 
-    /** Whether the query was refused because its estimate would mislead. */
+    private @Nullable Rate rateOf(int pool) {
+        return plan.autoError == null ? plan.samples.get(pool) : null;
+    }
+
+    /** Whether the query was refused because its estimate would mislead, or miss {@code minitable.max_error}. */
     static boolean isBiased(SQLException failed) {
         return "0A000".equals(failed.getSQLState());
     }
@@ -85,20 +93,32 @@ final class Analysts implements Closeable {
     }
 
     private void refreshPanel(Question panel, int sample, long dueMicros) {
-        Rate rate = plan.samples.get(sample);
+        Rate rate = rateOf(sample);
         try {
             Event.Stamp stamp = pools.get(sample).use(reader -> panel.ask(reader, rate));
             if (stamp.ageMillis() < UNKNOWN_AGE.toMillis()) {
-                measurements.record(Measurements.ANSWER_AGE + rate, stamp.end(), ages.ageMicros(stamp));
+                measurements.record(Measurements.ANSWER_AGE + stamp.origin(), stamp.end(), ages.ageMicros(stamp));
             } else {
                 measurements.count("answers of unknown age", 1);
             }
-            measurements.record(Measurements.PANEL + rate, stamp.end(), stamp.end() - dueMicros);
+            measurements.record(Measurements.PANEL + stamp.origin(), stamp.end(), stamp.end() - dueMicros);
             measurements.count(Measurements.MISSED_ANSWERS, stamp.stale() ? 1 : 0);
+            if (rate == null) {
+                measurements.count(Measurements.CHOSEN + stamp.origin(), 1);
+            }
         } catch (SQLException failed) {
             measurements.count(isBiased(failed) ? Measurements.BIASED_ANSWERS : Measurements.MISSED_ANSWERS, 1);
             countError("panel", failed);
+            if (isBiased(failed)) {
+                measurements.count("refused: " + reasonOf(failed), 1);
+            }
         }
+    }
+
+    /** The first line of the message without its numbers, so that refusals of one kind are counted together. */
+    private static String reasonOf(SQLException refusal) {
+        String line = String.valueOf(refusal.getMessage()).lines().findFirst().orElse("");
+        return Ascii.truncate(line.replace("ERROR: ", "").replaceAll("\\d[\\d.]*", "N"), REASON_LENGTH, "...");
     }
 
     /** Lists a random range of this part's keys in every ready sample, taking turns with the other parts. */

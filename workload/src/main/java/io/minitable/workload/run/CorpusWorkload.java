@@ -203,31 +203,39 @@ final class CorpusWorkload implements Phases {
     private record Candidate(long lot, Evidence.Answer answer) {}
 
     private Stamp ask(
-            Analyst.Statement statement, SampleReader reader, Rate rate, Map<String, Candidate> answers, Run run)
+            Analyst.Statement statement,
+            SampleReader reader,
+            @Nullable Rate rate,
+            Map<String, Candidate> answers,
+            Run run)
             throws SQLException {
         List<List<@Nullable String>> rows = new ArrayList<>();
         Stamp stamp;
         try {
             stamp = reader.read(statement.sql(), rate, rows, Evidence::cells);
         } catch (SQLException failed) {
-            String failure = failed.getSQLState() + ", " + statement.panel() + ", " + rate;
+            String failure = failed.getSQLState() + ", " + statement.panel() + ", " + SampleReader.settingOf(rate);
             run.measurements().count("  " + failure, 1);
             if (failuresSeen.add(failure)) {
                 LOG.warn("First {}: {}", failure, failed.getMessage());
             }
             throw failed;
         }
-        if (rate.compareTo(keysWithin) == 0) {
+        Rate read = Rate.parse(stamp.percentOfKeys() + "%");
+        if (read.compareTo(keysWithin) >= 0) {
             run.measurements()
-                    .record("  at " + rate + ", " + statement.panel() + ":", stamp.end(), stamp.end() - stamp.start());
+                    .record(
+                            "  at " + stamp.origin() + ", " + statement.panel() + ":",
+                            stamp.end(),
+                            stamp.end() - stamp.start());
             answers.merge(
-                    statement.panel(),
+                    statement.panel() + " at " + stamp.origin(),
                     new Candidate(
                             ThreadLocalRandom.current().nextLong(),
                             new Evidence.Answer(
                                     statement.panel(),
                                     statement.sql(),
-                                    100 / rate.percent().doubleValue(),
+                                    100 / read.percent().doubleValue(),
                                     stamp.watermark(),
                                     rows)),
                     (one, other) -> one.lot < other.lot ? one : other);

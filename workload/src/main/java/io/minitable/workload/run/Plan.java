@@ -61,6 +61,15 @@ public final class Plan {
     @Option(names = "--refresh-seconds", description = "How often each analyst refreshes.")
     int refreshSeconds = 60;
 
+    @Option(
+            names = "--auto",
+            arity = "0..1",
+            fallbackValue = "5%",
+            paramLabel = "MAX_ERROR",
+            description = "Analysts leave the choice of a sample to the automatic rate, with an error of 5%% or this.")
+    @Nullable
+    Rate autoError;
+
     @Option(names = "--burst", description = "All analysts refresh within the same second.")
     boolean burst;
 

@@ -16,14 +16,16 @@ import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A SQL connection that reads samples, and turns each answer into an event. For one thread at a time. */
 final class SampleReader implements AutoCloseable {
     private static final Pattern NOTICE =
-            Pattern.compile("sample=([\\d.]+)% watermark=(\\d+) age_ms=(\\d+) stale=(true|false)");
+            Pattern.compile("sample=(off|[\\d.]+)%?(?: by=\\S+)? watermark=(\\d+) age_ms=(\\d+) stale=(true|false)");
 
     private final Connection connection;
     private final Plan plan;
@@ -45,10 +47,18 @@ final class SampleReader implements AutoCloseable {
                                     sampleSetting,
                                     plan.maxStalenessSeconds,
                                     ThreadLocalRandom.current().nextBoolean() ? "refuse" : "mark"));
+            if (plan.autoError != null) {
+                execute("SET minitable.max_error = '" + plan.autoError + "'");
+            }
         } catch (SQLException failed) {
             connection.close();
             throw failed;
         }
+    }
+
+    /** As {@code minitable.sample} takes it. Null is the automatic rate. */
+    static String settingOf(@Nullable Rate rate) {
+        return Objects.toString(rate, "auto");
     }
 
     private void execute(String sql) throws SQLException {
@@ -77,7 +87,7 @@ final class SampleReader implements AutoCloseable {
         return rates.stream().filter(rate -> rate.compareTo(covered) <= 0).toList();
     }
 
-    Event.Estimate estimate(Panel panel, Rate rate) throws SQLException {
+    Event.Estimate estimate(Panel panel, @Nullable Rate rate) throws SQLException {
         List<Event.Group> groups = new ArrayList<>();
         Stamp stamp = read(Dashboard.sql(panel, plan.table), rate, groups, row -> {
             String name = panel.groupBy() == Panel.Dimension.HOUR
@@ -126,7 +136,8 @@ final class SampleReader implements AutoCloseable {
         return new Event.Seen(row.getString(1), row.getLong(2), page);
     }
 
-    <T> Stamp read(String sql, Rate rate, List<T> into, RowReader<T> reader) throws SQLException {
+    /** @param rate the sample that must answer, or null if the gateway chooses */
+    <T> Stamp read(String sql, @Nullable Rate rate, List<T> into, RowReader<T> reader) throws SQLException {
         long start = Recorder.nowMicros();
         try (Statement statement = connection.createStatement();
                 ResultSet rows = statement.executeQuery(sql)) {
@@ -136,7 +147,7 @@ final class SampleReader implements AutoCloseable {
             }
             Matcher notice = findNotice(statement.getWarnings(), rate);
             return new Stamp(
-                    Plan.percent(rate),
+                    notice.group(1),
                     Long.parseLong(notice.group(2)),
                     Long.parseLong(notice.group(3)),
                     Boolean.parseBoolean(notice.group(4)),
@@ -148,14 +159,14 @@ final class SampleReader implements AutoCloseable {
         }
     }
 
-    private static Matcher findNotice(SQLWarning first, Rate rate) {
+    private static Matcher findNotice(SQLWarning first, @Nullable Rate rate) {
         for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
             Matcher notice = NOTICE.matcher(String.valueOf(warning.getMessage()));
-            if (notice.find() && notice.group(1).equals(Plan.percent(rate))) {
+            if (notice.find() && (rate == null || notice.group(1).equals(Plan.percent(rate)))) {
                 return notice;
             }
         }
-        throw new IllegalStateException("a read of the " + rate + " sample came without its watermark");
+        throw new IllegalStateException("a read at " + settingOf(rate) + " came without its watermark");
     }
 
     @Override

@@ -56,6 +56,8 @@ class CheckerTest {
             listing(stamp("25", 2, 3), DELETED_ROW),
             new Event.SourceRead(Keys.ALL, List.of(KEPT_SECOND, UNSAMPLED_ROW), 6 * SECOND, 6 * SECOND + 1)));
 
+    private Coverage coverage = new Coverage("100", 1);
+
     private static String firstKey(LongPredicate signedHash) {
         int number = 0;
         while (!signedHash.test(Coverage.hash("org.example/" + number))) {
@@ -95,7 +97,7 @@ class CheckerTest {
     }
 
     private void record(Event... more) throws IOException {
-        try (Recorder recorder = new Recorder(dir, new Coverage("100", 1))) {
+        try (Recorder recorder = new Recorder(dir, coverage)) {
             events.forEach(recorder::record);
             List.of(more).forEach(recorder::record);
         }
@@ -307,5 +309,17 @@ class CheckerTest {
         events.removeIf(event -> !(event instanceof Write));
 
         assertFaults(List.of(Fault.NOTHING_TO_CHECK));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 5, 2,", "100, 5, 1, WRONG_ESTIMATE", "50, 5, 1,", "50, 1, 1, WATERMARK_WENT_BACK"})
+    void anAutomaticReadOfTheSourceIsCheckedAsFarAsTheHistoryHasItsKeys(
+            String covered, long timestamp, double count, Fault fault) throws IOException {
+        coverage = new Coverage(covered, 1);
+        Panel panel = new Panel(Panel.Dimension.LANG, Panel.Measure.COUNT, null, null, 200, null, null, null, null, 0);
+
+        assertFaults(
+                Stream.ofNullable(fault).toList(),
+                new Event.Estimate(stamp(Stamp.SOURCE, timestamp, 7), panel, List.of(new Group("eng", count))));
     }
 }
