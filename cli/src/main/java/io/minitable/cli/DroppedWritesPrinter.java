@@ -8,6 +8,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.state.Mutations;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +47,7 @@ final class DroppedWritesPrinter {
         boolean isPartial = Mutations.removes(mutation) || Mutations.isPatch(mutation);
         List<Integer> given = schema.columnsIn(mutation.getValue());
         List<@Nullable Object> values =
-                new ArrayList<>(schema.decode(Key.from(mutation.getKey()), mutation.getValue()));
+                new ArrayList<>(GeneratedColumns.decode(schema, Key.from(mutation.getKey()), mutation.getValue()));
         IntStream.range(0, values.size())
                 .filter(position -> isPartial
                         && !given.contains(position)

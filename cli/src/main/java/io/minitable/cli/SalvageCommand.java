@@ -17,6 +17,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sample.store.ColumnShard;
 import io.minitable.sample.store.ColumnStorage;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
 import io.minitable.tablet.state.ReplayedTablets;
@@ -230,7 +231,7 @@ final class SalvageCommand implements Callable<Integer> {
     }
 
     private static void print(TableSchema schema, StoredRow row, CSVPrinter out) throws IOException {
-        print(schema, schema.decode(Key.from(row.getKey()), row.getValue()), out);
+        print(schema, GeneratedColumns.decode(schema, Key.from(row.getKey()), row.getValue()), out);
     }
 
     static void print(TableSchema schema, List<@Nullable Object> values, CSVPrinter out) throws IOException {

@@ -27,6 +27,18 @@ final class Refusals {
             case NO_DEFAULT ->
                 SqlState.FEATURE_NOT_SUPPORTED.error(
                         "the table has a new column whose default cannot be filled in", REOPEN);
+            case GENERATED_VALUE ->
+                SqlState.GENERATED_ALWAYS.error(
+                        "the write gives a generated column of row (" + key + ") another value than its key does",
+                        "Leave such columns out, or give them null.");
+            case GENERATION_FAILS ->
+                new SqlState("22000")
+                        .error(
+                                "a generated column cannot be computed from the key (" + key + ")",
+                                "An INSERT of this key tells why.");
+            case GENERATED_NULL ->
+                SqlState.NOT_NULL_VIOLATION.error(
+                        "a generated column that is NOT NULL would be null for the key (" + key + ")");
             case FOREIGN_CELLS -> WriteShapes.misfit();
             case null, default -> SqlState.INTERNAL_ERROR.error("a tablet gave the unknown result " + result);
         };

@@ -26,6 +26,9 @@ final class RowReads {
 
     private final Routes routes;
     private final Table.RowSizes sizes;
+    /** What all the requests have in common. */
+    private final GetRequest template;
+
     private final Function<TabletCall<GetRequest, GetResponse>, CompletableFuture<GetResponse>> caller;
     private final Map<Key, StoredRow> found = new HashMap<>();
     private final CompletableFuture<Map<Key, StoredRow>> result = new CompletableFuture<>();
@@ -34,9 +37,11 @@ final class RowReads {
     RowReads(
             Routes routes,
             Table.RowSizes sizes,
+            GetRequest template,
             Function<TabletCall<GetRequest, GetResponse>, CompletableFuture<GetResponse>> caller) {
         this.routes = routes;
         this.sizes = sizes;
+        this.template = template;
         this.caller = caller;
     }
 
@@ -91,7 +96,7 @@ final class RowReads {
         private GetRequest to(TabletRoute tablet) {
             KeyRange range = Messages.range(tablet.getKeys());
             GetRequest.Builder request =
-                    GetRequest.newBuilder().setTableId(routes.tableId()).setTabletId(tablet.getTabletId());
+                    template.toBuilder().setTableId(routes.tableId()).setTabletId(tablet.getTabletId());
             elsewhere.clear();
             for (Key key : keys) {
                 if (range.contains(key)) {

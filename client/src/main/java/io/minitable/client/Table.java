@@ -9,6 +9,7 @@ import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
+import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.SweepRequest;
 import io.minitable.protocol.SweptPage;
 import io.minitable.protocol.TabletRoute;
@@ -183,8 +184,7 @@ public final class Table {
         return call(new TabletCall<>(
                         key,
                         TabletMethods.GET,
-                        tablet -> GetRequest.newBuilder()
-                                .setTableId(id())
+                        tablet -> newGet().setTableId(id())
                                 .setTabletId(tablet.getTabletId())
                                 .addKeys(key.toByteString())
                                 .setMaxBytes(maxBytes)
@@ -202,10 +202,25 @@ public final class Table {
     /** As the other {@code getAll}, for a caller that must know how much memory the rows can take. */
     public CompletableFuture<List<Optional<Row>>> getAll(List<Key> keys, RowSizes sizes) {
         List<Key> asked = List.copyOf(keys);
-        return session.read(asked, sizes)
+        return session.read(asked, sizes, newGet().build())
                 .thenApply(found -> asked.stream()
                         .map(key -> Optional.ofNullable(found.get(key)).map(row -> Row.of(schema(), row)))
                         .toList());
+    }
+
+    private GetRequest.Builder newGet() {
+        return generating().map(GetRequest.newBuilder()::setGenerating).orElseGet(GetRequest::newBuilder);
+    }
+
+    private ScanRequest.Builder newScan() {
+        return generating().map(ScanRequest.newBuilder()::setGenerating).orElseGet(ScanRequest::newBuilder);
+    }
+
+    /** What tablets need to compute generated columns for a program. A gateway computes its own. */
+    private Optional<SchemaDescriptor> generating() {
+        return checksShapes && !schema().generatedColumns().isEmpty()
+                ? Optional.of(table.descriptor().getSchema())
+                : Optional.empty();
     }
 
     private Optional<Row> onlyRow(GetResponse response) {
@@ -231,7 +246,7 @@ public final class Table {
         return call(new TabletCall<>(
                         keys.start(),
                         TabletMethods.SCAN,
-                        tablet -> ScanRequest.newBuilder()
+                        tablet -> newScan()
                                 .setTableId(id())
                                 .setTabletId(tablet.getTabletId())
                                 .setKeys(Messages.of(keys))

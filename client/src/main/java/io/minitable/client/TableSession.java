@@ -3,6 +3,7 @@ package io.minitable.client;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.StoredRow;
 import io.minitable.protocol.SweepRequest;
@@ -158,9 +159,9 @@ final class TableSession {
         return result;
     }
 
-    CompletableFuture<Map<Key, StoredRow>> read(List<Key> keys, Table.RowSizes sizes) {
+    CompletableFuture<Map<Key, StoredRow>> read(List<Key> keys, Table.RowSizes sizes, GetRequest template) {
         return admission.read(() ->
-                environment.loop().submit(() -> new RowReads(routes, sizes, this::start).read(keys)));
+                environment.loop().submit(() -> new RowReads(routes, sizes, template, this::start).read(keys)));
     }
 
     CompletableFuture<SweptPage> sweep(SweepRequest request, WriteDeadline deadline, Runnable check) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param defaultSql the default for new rows, where that is not {@code defaultValue}
  * @param dropped whether it only holds its position, so that no other column reads its cells
  * @param hidden whether it is the key that a table without a primary key was given, which SQL shows only where it is named
+ * @param generation how it follows from the key, if it does. The source's cell of such a column is never read.
  */
 public record Column(
         String name,
@@ -17,17 +18,18 @@ public record Column(
         @Nullable Object defaultValue,
         @Nullable String defaultSql,
         boolean dropped,
-        boolean hidden) {
+        boolean hidden,
+        @Nullable Generation generation) {
 
     /** Its values are random, so that rows spread over the tablets, and a sample has its share of rows that are equal. */
-    public static final Column ROW_ID = new Column("_rowid", ColumnType.UUID, true, null, null, false, true);
+    public static final Column ROW_ID = new Column("_rowid", ColumnType.UUID, true, null, null, false, true, null);
 
     public Column {
         defaultValue = defaultValue == null ? null : type.coerce(defaultValue);
     }
 
     public Column(String name, ColumnType type, boolean notNull, @Nullable Object defaultValue) {
-        this(name, type, notNull, defaultValue, null, false, false);
+        this(name, type, notNull, defaultValue, null, false, false, null);
     }
 
     /** A column that may be NULL, and is by default. */
@@ -36,21 +38,47 @@ public record Column(
     }
 
     public Column withName(String newName) {
-        return new Column(newName, type, notNull, defaultValue, defaultSql, dropped, hidden);
+        return new Column(newName, type, notNull, defaultValue, defaultSql, dropped, hidden, generation);
     }
 
     public Column withNotNull(boolean required) {
-        return new Column(name, type, required, defaultValue, defaultSql, dropped, hidden);
+        return new Column(name, type, required, defaultValue, defaultSql, dropped, hidden, generation);
     }
 
     public Column withDefaultSql(String sql) {
-        return new Column(name, type, notNull, defaultValue, sql, dropped, hidden);
+        return new Column(name, type, notNull, defaultValue, sql, dropped, hidden, generation);
+    }
+
+    public Column withDefaultValue(@Nullable Object value) {
+        return new Column(name, type, notNull, value, defaultSql, dropped, hidden, generation);
+    }
+
+    public Column generatedAs(Generation expression) {
+        return new Column(name, type, notNull, null, null, dropped, hidden, expression);
+    }
+
+    public boolean isGenerated() {
+        return generation != null && !dropped;
+    }
+
+    /** The error for a write that gives this generated column a value. */
+    public MinitableException notWritable() {
+        return SqlState.GENERATED_ALWAYS.error(
+                "column \"" + name + "\" is generated from the key, and cannot be given a value",
+                "Leave it out, or write DEFAULT.");
     }
 
     /** What stays of the column at this position once it is dropped. */
     public Column asDropped(int position) {
         return new Column(
-                "........pg.dropped." + (position + 1) + "........", type, false, defaultValue, null, true, false);
+                "........pg.dropped." + (position + 1) + "........",
+                type,
+                false,
+                defaultValue,
+                null,
+                true,
+                false,
+                generation);
     }
 
     /** The value as this column stores it, or an error if the column does not take it. */

@@ -21,6 +21,7 @@ public record SqlState(String code) {
     public static final SqlState OUTCOME_UNKNOWN = new SqlState("40003");
     public static final SqlState INSUFFICIENT_PRIVILEGE = new SqlState("42501");
     public static final SqlState SYNTAX_ERROR = new SqlState("42601");
+    public static final SqlState GENERATED_ALWAYS = new SqlState("428C9");
     public static final SqlState DUPLICATE_COLUMN = new SqlState("42701");
     public static final SqlState UNDEFINED_COLUMN = new SqlState("42703");
     public static final SqlState UNDEFINED_OBJECT = new SqlState("42704");

@@ -33,6 +33,7 @@ public final class TableSchema {
     private final List<Column> columns;
     private final List<Integer> keyColumns;
     private final List<Integer> valueColumns;
+    private final List<Integer> generatedColumns;
     /** For each cell of a row, its column's position or {@link #DROPPED}. */
     private final int[] cellColumns;
 
@@ -76,6 +77,8 @@ public final class TableSchema {
                 .filter(i -> !keyColumns.contains(i))
                 .boxed()
                 .toList();
+        this.generatedColumns =
+                valueColumns.stream().filter(i -> columns.get(i).isGenerated()).toList();
         this.keyTypes = keyColumns.stream().map(i -> columns.get(i).type()).toList();
         if (columns.size() > MAX_COLUMNS) {
             throw new SqlState("54011").error("tables can have at most " + MAX_COLUMNS + " columns");
@@ -114,6 +117,11 @@ public final class TableSchema {
     }
 
     private static Column asKeyColumn(Column column) {
+        if (column.isGenerated()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                    "key column \"" + column.name() + "\" cannot be generated",
+                    "Generated columns are computed from the key.");
+        }
         if (!column.type().canBeKey()) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
                     "key column \"" + column.name() + "\" cannot have type " + column.type(),
@@ -176,6 +184,15 @@ public final class TableSchema {
         return valueColumns;
     }
 
+    /** The positions of the columns that are {@linkplain Generation computed from the key}, which {@link #decode} does not do. */
+    public List<Integer> generatedColumns() {
+        return generatedColumns;
+    }
+
+    public List<String> keyNames() {
+        return keyColumns.stream().map(i -> columns.get(i).name()).toList();
+    }
+
     public List<ColumnType> keyTypes() {
         return keyTypes;
     }
@@ -233,8 +250,19 @@ public final class TableSchema {
         return key;
     }
 
-    public Key keyOf(List<? extends @Nullable Object> row) {
-        requireSize(row, columns.size(), "row");
+    /** The row with a value for each column. A writer may leave out all those that are generated. */
+    private List<? extends @Nullable Object> whole(List<? extends @Nullable Object> given) {
+        if (generatedColumns.isEmpty() || given.size() + generatedColumns.size() != columns.size()) {
+            requireSize(given, columns.size(), "row");
+            return given;
+        }
+        List<@Nullable Object> row = new ArrayList<>(given);
+        generatedColumns.forEach(position -> row.add(position, null));
+        return row;
+    }
+
+    public Key keyOf(List<? extends @Nullable Object> given) {
+        List<? extends @Nullable Object> row = whole(given);
         List<@Nullable Object> keyValues = new ArrayList<>(keyColumns.size());
         for (int position : keyColumns) {
             keyValues.add(row.get(position));
@@ -258,11 +286,13 @@ public final class TableSchema {
     }
 
     /** The same cells, not to be stored. The defaults of added columns take no room in a stored row, so these may be over its limit. */
-    public ByteString imageOf(List<? extends @Nullable Object> row) {
-        requireSize(row, columns.size(), "row");
+    public ByteString imageOf(List<? extends @Nullable Object> given) {
+        List<? extends @Nullable Object> row = whole(given);
         RowValue.Builder cells = new RowValue.Builder(384);
         for (int position : cellColumns) {
-            cells.add(position == DROPPED ? null : columns.get(position).coerce(row.get(position)));
+            boolean isEmpty = position == DROPPED
+                    || (row.get(position) == null && columns.get(position).isGenerated());
+            cells.add(isEmpty ? null : columns.get(position).coerce(row.get(position)));
         }
         return cells.build();
     }
@@ -278,6 +308,9 @@ public final class TableSchema {
             if (position == DROPPED) {
                 cells.add(null);
             } else if (changes.containsKey(position)) {
+                if (columns.get(position).isGenerated()) {
+                    throw columns.get(position).notWritable();
+                }
                 cells.add(columns.get(position).coerce(changes.get(position)));
             } else {
                 cells.addAbsent();
@@ -340,6 +373,7 @@ public final class TableSchema {
             if (position != DROPPED
                     && cells.isAbsent()
                     && columns.get(position).notNull()
+                    && !columns.get(position).isGenerated()
                     && columns.get(position).defaultValue() == null) {
                 return true;
             }

@@ -5,6 +5,7 @@ import io.minitable.core.ArrayCells;
 import io.minitable.core.Cells;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Generation;
 import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.core.TableSchema;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowLayout {
     private final TableSchema schema;
+    private final Generation.Values generated;
     private final Field[] keyFields;
     private final Field[] valueFields;
     private final boolean keepsKey;
@@ -35,7 +37,7 @@ public final class RowLayout {
     /** A row is walked only as far as its last kept column. */
     private final int valueFieldsRead;
 
-    private record Field(String name, Column column, String type, CellType cell, boolean kept) {
+    private record Field(int position, String name, Column column, String type, CellType cell, boolean kept) {
         @Nullable
         Object raw(@Nullable Object value) {
             return value == null
@@ -46,12 +48,14 @@ public final class RowLayout {
     }
 
     /** A layout with the columns at the positions that {@code kept} accepts. */
-    public RowLayout(TableSchema schema, IntPredicate kept) {
-        this(schema, kept, null);
+    public RowLayout(TableSchema schema, IntPredicate kept, Generation.Values generated) {
+        this(schema, kept, generated, null);
     }
 
     /** The same, but a {@link #scan} has a last column of this name, which numbers each batch's rows from 0. */
-    public RowLayout(TableSchema schema, IntPredicate kept, @Nullable String numberColumn) {
+    public RowLayout(
+            TableSchema schema, IntPredicate kept, Generation.Values generated, @Nullable String numberColumn) {
+        this.generated = generated;
         this.numberColumn = numberColumn;
         this.schema = schema;
         this.keyFields = fields(schema, schema.keyColumns(), kept);
@@ -60,9 +64,9 @@ public final class RowLayout {
         this.valueFieldsRead = Stream.of(valueFields).map(Field::kept).toList().lastIndexOf(true) + 1;
     }
 
-    /** A layout with all the columns. Adding a column to the schema adds one at the end. */
+    /** A layout with all the columns, of a table that has no generated ones. Adding a column to the schema adds one at the end. */
     public static RowLayout of(TableSchema schema) {
-        return new RowLayout(schema, _ -> true);
+        return new RowLayout(schema, _ -> true, (_, _) -> null);
     }
 
     private static Field[] fields(TableSchema schema, List<Integer> positions, IntPredicate kept) {
@@ -70,7 +74,8 @@ public final class RowLayout {
                 .map(position -> {
                     Column column = schema.columns().get(position);
                     String type = typeOf(column.type());
-                    return new Field(columnName(position), column, type, CellType.of(type), kept.test(position));
+                    return new Field(
+                            position, columnName(position), column, type, CellType.of(type), kept.test(position));
                 })
                 .toArray(Field[]::new);
     }
@@ -188,7 +193,11 @@ public final class RowLayout {
             Field field = valueFields[i];
             cells.next();
             if (field.kept) {
-                writer.addRaw(field.cell, raw(field, cells, value));
+                writer.addRaw(
+                        field.cell,
+                        field.column.isGenerated()
+                                ? field.raw(generated.valueAt(field.position, key))
+                                : raw(field, cells, value));
             }
         }
     }

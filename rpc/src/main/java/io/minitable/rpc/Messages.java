@@ -5,6 +5,7 @@ import io.minitable.core.Cells;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Expiry;
+import io.minitable.core.Generation;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -152,6 +153,10 @@ public final class Messages {
         if (column.defaultSql() != null) {
             message.setDefaultSql(column.defaultSql());
         }
+        if (column.generation() != null) {
+            message.setGeneratedSql(column.generation().sql())
+                    .addAllGeneratedKeyNames(column.generation().keyNames());
+        }
         if (column.defaultValue() != null) {
             message.setDefaultCell(ByteString.copyFrom(Cells.encode(column.defaultValue())));
         }
@@ -173,7 +178,10 @@ public final class Messages {
                 defaultValue,
                 column.hasDefaultSql() ? column.getDefaultSql() : null,
                 column.getDropped(),
-                column.getHidden());
+                column.getHidden(),
+                column.hasGeneratedSql()
+                        ? new Generation(column.getGeneratedSql(), column.getGeneratedKeyNamesList())
+                        : null);
     }
 
     public static Failure of(MinitableException error) {

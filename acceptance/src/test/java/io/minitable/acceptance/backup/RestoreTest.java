@@ -57,6 +57,7 @@ class RestoreTest {
                 "CREATE TABLE docs (id int PRIMARY KEY, body text NOT NULL)",
                 "INSERT INTO docs SELECT n, md5(n::text) FROM generate_series(1, 5000) n",
                 "ALTER TABLE docs ADD COLUMN status int DEFAULT 200",
+                "ALTER TABLE docs ADD COLUMN bucket int GENERATED ALWAYS AS (id / 100) STORED",
                 "CREATE TABLE \"No Rows\" (id int PRIMARY KEY)",
                 "CALL minitable.create_sample('docs', '10%')");
         rows = cluster.query(ROWS);

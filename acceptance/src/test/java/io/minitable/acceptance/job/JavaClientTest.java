@@ -2,6 +2,7 @@ package io.minitable.acceptance.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.minitable.acceptance.TestCluster;
 import io.minitable.client.ClientOptions;
@@ -19,6 +20,7 @@ import io.minitable.protocol.Mutation;
 import io.minitable.rpc.Futures;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -253,5 +255,46 @@ class JavaClientTest {
                         error -> assertThat(error.state()).isEqualTo(SqlState.UNDEFINED_TABLE));
         assertThat(client.table("client_gone").scan(KeyRange.ALL)).isEmpty();
         assertThatThrownBy(() -> client.table("client_never")).hasMessageContaining("does not exist");
+    }
+
+    @Test
+    void aGeneratedColumnIsReadAndNeverWritten() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE client_generated (host text NOT NULL GENERATED ALWAYS AS (split_part(url, '/', 1)) STORED, gone int, url text PRIMARY KEY, hits int)",
+                "ALTER TABLE client_generated DROP gone");
+        try {
+            Table old = client.table("client_generated");
+            old.put(List.of("a/1", 1)).join();
+            cluster.execute(
+                    "ALTER TABLE client_generated ADD page int GENERATED ALWAYS AS (split_part(url, '/', 2)::int) STORED");
+            Table table = client.table("client_generated");
+            old.put(Arrays.asList(null, "b/2", 2)).join();
+            table.put(List.of("c", "c/3", 3, 3)).join();
+            Row row = table.get(table.key("a/1")).join().orElseThrow();
+            table.write(Write.put(row.key(), row.value())).join();
+
+            assertThat(row.values()).containsExactly("a", "a/1", 1, 1);
+            assertThat(old.getAll(List.of(old.key("b/2")))
+                            .join()
+                            .getFirst()
+                            .orElseThrow()
+                            .values())
+                    .containsExactly("b", "b/2", 2);
+            assertThat(stateOf(() -> table.write(Write.put(table.key("d/1"), row.value()))
+                            .join()))
+                    .isEqualTo("428C9");
+            assertThat(stateOf(
+                            () -> table.update(row.key(), Map.of("host", "z")).join()))
+                    .isEqualTo("428C9");
+            assertThat(stateOf(() -> old.put(List.of("e/x", 1)).join())).isEqualTo("22000");
+            assertThat(table.scan(KeyRange.ALL).map(each -> each.get("host") + ":" + each.get("page")))
+                    .containsExactly("a:1", "b:2", "c:3");
+        } finally {
+            cluster.execute("DROP TABLE client_generated");
+        }
+    }
+
+    private static String stateOf(ThrowingCallable write) {
+        return MinitableException.from(catchThrowable(write)).state().code();
     }
 }

@@ -1,6 +1,7 @@
 package io.minitable.acceptance.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.acceptance.TestCluster;
 import io.minitable.cli.load.ExportCommand;
@@ -11,6 +12,7 @@ import io.minitable.engine.Sql;
 import io.minitable.node.Commands;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -222,5 +224,32 @@ class FoldersTest {
 
         assertThat(run(0, new ExportCommand(), out, "export_empty")).contains("0 rows to 1 file");
         assertThat(run(1, new ExportCommand(), out, "export_empty")).contains("exists already");
+    }
+
+    @Test
+    void generatedColumnsComeBackFromAnExportAndACopy() throws IOException, SQLException {
+        String table = "export_generated";
+        cluster.execute(
+                "CREATE TABLE " + table
+                        + " (url text PRIMARY KEY, host text GENERATED ALWAYS AS (split_part(url, '/', 1)) STORED, n int)",
+                "INSERT INTO " + table + " (url, n) VALUES ('a/1', 1)");
+        try (Connection connection = cluster.connect()) {
+            run(0, new ExportCommand(), folder.resolve("out"), table);
+            cluster.execute("TRUNCATE " + table);
+            run(0, new ImportCommand(), folder.resolve("out"), table);
+            var copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            var copied = new StringWriter();
+            copies.copyIn("COPY " + table + " FROM STDIN", new StringReader("b/2\t2\n"));
+            copies.copyOut("COPY " + table + " TO STDOUT", copied);
+
+            assertThat(copied).hasToString("a/1\t1\nb/2\t2\n");
+            assertThatThrownBy(() ->
+                            copies.copyIn("COPY " + table + " (url, host) FROM STDIN", new StringReader("c\tc\n")))
+                    .hasFieldOrPropertyWithValue("SQLState", "42P10");
+            assertThat(cluster.value("SELECT string_agg(host, ',' ORDER BY n) FROM " + table))
+                    .isEqualTo("a,b");
+        } finally {
+            cluster.execute("DROP TABLE " + table);
+        }
     }
 }

@@ -27,6 +27,7 @@ import org.postgresql.PGConnection;
  * @param types from {@link Types}, or {@link #JSON}
  * @param typeNames as in {@code pg_type}
  * @param required the columns that cannot be NULL
+ * @param generated the columns that are computed from the key, which are not among the others. A file may have them, as an export does.
  * @param zone that of the session
  */
 record Target(
@@ -35,6 +36,7 @@ record Target(
         List<Integer> types,
         List<String> typeNames,
         Set<String> required,
+        Set<String> generated,
         boolean hasKey,
         ZoneId zone) {
     static final int UNKNOWN = -1;
@@ -45,6 +47,8 @@ record Target(
 
     private static final String REQUIRED =
             "SELECT column_name FROM information_schema.columns WHERE table_name = ? AND is_nullable = 'NO'";
+    private static final String GENERATED =
+            "SELECT column_name FROM information_schema.columns WHERE table_name = ? AND is_generated = 'ALWAYS'";
     private static final String KEYS = "SELECT constraint_name FROM information_schema.table_constraints"
             + " WHERE table_name = ? AND constraint_type = 'PRIMARY KEY'";
 
@@ -53,9 +57,13 @@ record Target(
         List<String> columns = new ArrayList<>();
         List<Integer> types = new ArrayList<>();
         List<String> typeNames = new ArrayList<>();
+        Set<String> generated = namesOf(connection, GENERATED, table);
         try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM " + sqlName)) {
             ResultSetMetaData metadata = statement.getMetaData();
             for (int column = 1; column <= metadata.getColumnCount(); column++) {
+                if (generated.contains(metadata.getColumnLabel(column))) {
+                    continue;
+                }
                 columns.add(metadata.getColumnLabel(column));
                 typeNames.add(metadata.getColumnTypeName(column));
                 types.add(typeNames.getLast().equals("jsonb") ? JSON : metadata.getColumnType(column));
@@ -68,6 +76,7 @@ record Target(
                 types,
                 typeNames,
                 namesOf(connection, REQUIRED, table),
+                generated,
                 !namesOf(connection, KEYS, table).isEmpty(),
                 TimeZones.parse(zone));
     }
@@ -129,7 +138,10 @@ record Target(
         List<Integer> positions = new ArrayList<>();
         for (String name : names) {
             int position = positionOf(name);
-            if (position == UNKNOWN && !options.skipUnknownColumns && !name.isBlank()) {
+            if (position == UNKNOWN
+                    && !options.skipUnknownColumns
+                    && !name.isBlank()
+                    && generated.stream().map(Target::plain).noneMatch(plain(name)::equals)) {
                 throw RowSource.badFile(
                         place,
                         "table " + sqlName + " has no column \"" + name + "\"",

@@ -89,7 +89,7 @@ final class Alterations {
             }
         }
         for (Column added : after.columns().subList(before.getColumnsCount(), schema.getColumnsCount())) {
-            if (added.notNull() && added.defaultValue() == null) {
+            if (added.notNull() && added.defaultValue() == null && !added.isGenerated()) {
                 throw SqlState.NOT_NULL_VIOLATION.error(
                         "column \"" + added.name() + "\" of relation \"" + table.name()
                                 + "\" would contain null values",

@@ -1,14 +1,17 @@
 package io.minitable.gateway.admin;
 
 import io.minitable.core.Column;
+import io.minitable.core.Generation;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.Defaults;
 import io.minitable.sql.bind.WrittenDefault;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Statement;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +24,11 @@ final class ColumnChanges {
     }
 
     /** A column of a new table. */
-    Column column(Statement.ColumnDefinition definition) {
+    Column column(Statement.ColumnDefinition definition, List<String> keyNames) {
         Column column = new Column(definition.name(), Binder.columnType(definition.type()), definition.notNull(), null);
+        if (definition.generatedSql() != null) {
+            return column.generatedAs(new Generation(definition.generatedSql(), keyNames));
+        }
         String sql = definition.defaultSql();
         if (sql == null) {
             return column;
@@ -38,7 +44,7 @@ final class ColumnChanges {
             case Statement.AddColumn add ->
                 add.ifNotExists() && schema.hasColumn(add.column().name())
                         ? skip(schema, add.column().name(), "already exists")
-                        : schema.withColumn(added(add.column()));
+                        : added(schema, column(add.column(), schema.keyNames()));
             case Statement.DropColumn drop ->
                 drop.ifExists() && !schema.hasColumn(drop.column())
                         ? skip(schema, drop.column(), "does not exist")
@@ -100,8 +106,12 @@ final class ColumnChanges {
     }
 
     /** The rows that exist take the value that the default has now. */
-    private Column added(Statement.ColumnDefinition definition) {
-        Column column = column(definition);
+    private TableSchema added(TableSchema schema, Column column) {
+        if (column.isGenerated()) {
+            GeneratedColumns.requireComputable(
+                    schema.withColumn(column), schema.columns().size());
+            return schema.withColumn(column);
+        }
         if (Defaults.isVolatile(column, context.namespace())) {
             throw Errors.unsupported(
                     "a new column whose DEFAULT differs from row to row",
@@ -112,11 +122,14 @@ final class ColumnChanges {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
                     "a new NOT NULL column needs a DEFAULT, for the rows that exist");
         }
-        return new Column(column.name(), column.type(), column.notNull(), value, column.defaultSql(), false, false);
+        return schema.withColumn(column.withDefaultValue(value));
     }
 
     /** A constant is computed here, once. */
     private Column withDefault(Column column, String sql) {
+        if (column.isGenerated()) {
+            throw Errors.syntax("column \"" + column.name() + "\" is a generated column, and has no default");
+        }
         var _ = Defaults.isVolatile(column.withDefaultSql(sql), context.namespace());
         Column written = column.withDefaultSql(WrittenDefault.pinned(column, sql, context.namespace()));
         return WrittenDefault.isConstant(column, sql)

@@ -11,6 +11,7 @@ import io.minitable.gateway.statement.StatementContext;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Views;
 import io.minitable.sql.bind.ViewBinder;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Statement;
@@ -95,12 +96,15 @@ public final class Definitions {
     }
 
     private TableSchema schemaOf(Statement.CreateTable create) {
+        List<String> key = create.primaryKey().isEmpty() ? List.of(Column.ROW_ID.name()) : create.primaryKey();
         List<Column> columns = create.columns().stream()
-                .map(new ColumnChanges(context)::column)
+                .map(column -> new ColumnChanges(context).column(column, key))
                 .toList();
-        return create.primaryKey().isEmpty()
-                ? TableSchema.of(Trees.append(columns, Column.ROW_ID), Column.ROW_ID.name())
-                : TableSchema.of(columns, create.primaryKey().toArray(String[]::new));
+        TableSchema schema = TableSchema.of(
+                create.primaryKey().isEmpty() ? Trees.append(columns, Column.ROW_ID) : columns,
+                key.toArray(String[]::new));
+        schema.generatedColumns().forEach(position -> GeneratedColumns.requireComputable(schema, position));
+        return schema;
     }
 
     private static boolean isSplits(Statement.TableOption option) {
@@ -176,7 +180,11 @@ public final class Definitions {
             }
             schema = new ColumnChanges(context).apply(schema, alteration);
         }
-        context.awaitChange(controllers.alterTable(table, schema, cascading));
+        var oldKeys = new OldKeys(context, table, schema);
+        oldKeys.requireUndoable(alter);
+        context.awaitTentativeChange(controllers.alterTable(table, schema, cascading));
+        oldKeys.checkOrUndo();
+        context.markWritten();
         noteCascade(catalog.views().withReaders(readers), List.of());
     }
 

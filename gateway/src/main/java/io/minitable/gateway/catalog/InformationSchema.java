@@ -60,13 +60,13 @@ final class InformationSchema {
           column_default varchar, is_nullable varchar, data_type varchar, character_maximum_length int4,
           numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, datetime_precision int4,
           udt_name name, udt_catalog name, character_octet_length int4, dtd_identifier name, is_updatable varchar,
+          is_generated varchar, generation_expression varchar,
           udt_schema name=pg_catalog, interval_type varchar, interval_precision int4, character_set_catalog name,
           character_set_schema name, character_set_name name, collation_catalog name, collation_schema name,
           collation_name name, domain_catalog name, domain_schema name, domain_name name, scope_catalog name,
           scope_schema name, scope_name name, maximum_cardinality int4, is_self_referencing varchar=NO,
           is_identity varchar=NO, identity_generation varchar, identity_start varchar, identity_increment varchar,
-          identity_maximum varchar, identity_minimum varchar, identity_cycle varchar=NO, is_generated varchar=NEVER,
-          generation_expression varchar""",
+          identity_maximum varchar, identity_minimum varchar, identity_cycle varchar=NO""",
                     view -> SessionView.rowsFor(
                             view.listed(),
                             (each, rows) ->
@@ -122,7 +122,7 @@ final class InformationSchema {
                 table.name(),
                 column.name(),
                 (int) column.number(),
-                column.defaultSql(),
+                column.isGenerated() ? null : column.defaultSql(),
                 yesOrNo(!column.notNull()),
                 type.isArray() ? "ARRAY" : type.sqlName(),
                 (type == PgType.VARCHAR || type == PgType.BPCHAR) && stored.precision() > 0 ? stored.precision() : null,
@@ -134,7 +134,9 @@ final class InformationSchema {
                 view.session().database(),
                 octetLength(column),
                 Short.toString(column.number()),
-                yesOrNo(table.isStored()));
+                yesOrNo(table.isStored()),
+                column.isGenerated() ? "ALWAYS" : "NEVER",
+                column.isGenerated() ? column.defaultSql() : null);
     }
 
     private static @Nullable Integer octetLength(Listed.Attribute column) {

@@ -1,16 +1,21 @@
 package io.minitable.gateway.catalog;
 
+import com.google.common.collect.Streams;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Generation;
+import io.minitable.core.TableSchema;
 import io.minitable.gateway.admin.ExpiryOptions;
 import io.minitable.gateway.statement.TableOids;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Defaults;
 import io.minitable.sql.parse.Keywords;
+import io.minitable.sql.parse.Parser;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +44,7 @@ record Listed(
      * One column.
      *
      * @param number its position, from 1
-     * @param defaultSql its default as an expression
+     * @param defaultSql its default as an expression, or what generates it
      */
     record Attribute(
             short number,
@@ -47,7 +52,8 @@ record Listed(
             PgType type,
             @Nullable ColumnType stored,
             boolean notNull,
-            @Nullable String defaultSql) {
+            @Nullable String defaultSql,
+            boolean isGenerated) {
         int modifier() {
             return stored == null ? -1 : PgType.modifier(stored);
         }
@@ -65,7 +71,7 @@ record Listed(
         List<Attribute> attributes = new ArrayList<>();
         for (Table.Field field : table.columns()) {
             attributes.add(new Attribute(
-                    (short) (attributes.size() + 1), field.name(), field.type().kind(), null, false, null));
+                    (short) (attributes.size() + 1), field.name(), field.type().kind(), null, false, null, false));
         }
         return new Listed(
                 oid,
@@ -88,7 +94,8 @@ record Listed(
                     PgType.of(column.type()),
                     column.type(),
                     column.notNull(),
-                    Defaults.sqlOf(column)));
+                    column.generation() == null ? Defaults.sqlOf(column) : sqlOf(column.generation(), table.schema()),
+                    column.isGenerated()));
         }
         return new Listed(
                 TableOids.of(table),
@@ -106,6 +113,17 @@ record Listed(
                 null);
     }
 
+    /** With the names that the key's columns have now. */
+    private static String sqlOf(Generation generation, TableSchema schema) {
+        Map<String, String> renamed = new HashMap<>();
+        Streams.forEachPair(generation.keyNames().stream(), schema.keyNames().stream(), (was, now) -> {
+            if (!was.equals(now)) {
+                renamed.put(was, quote(now));
+            }
+        });
+        return Parser.replaceNames(generation.sql(), renamed);
+    }
+
     private static Listed of(ViewDescriptor view, Catalog catalog) {
         List<Attribute> attributes = new ArrayList<>();
         for (ViewDescriptor.Column column : view.getColumnsList()) {
@@ -115,7 +133,8 @@ record Listed(
                     PgType.ofOid(column.getTypeOid()).orElseThrow(),
                     null,
                     false,
-                    null));
+                    null,
+                    false));
         }
         String renames = view.getSourcesList().stream()
                 .flatMap(source -> renames(source, catalog))

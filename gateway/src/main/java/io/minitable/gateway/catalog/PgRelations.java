@@ -25,8 +25,8 @@ final class PgRelations {
                     relpartbound text""", view -> SessionView.rowsFor(view.listed(), PgRelations::addClasses)),
             table("pg_attribute", """
           attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attnotnull bool,
-          atthasdef bool, attstorage char, attstattarget int4=-1, attndims int4=0, attcompression char=,
-          atthasmissing bool=f, attidentity char=, attgenerated char=, attisdropped bool=f, attislocal bool=t,
+          atthasdef bool, attstorage char, attgenerated char, attstattarget int4=-1, attndims int4=0, attcompression char=,
+          atthasmissing bool=f, attidentity char=, attisdropped bool=f, attislocal bool=t,
           attinhcount int4=0, attcollation oid=0, attacl _text, attoptions _text, attfdwoptions _text""", view -> SessionView.rowsFor(view.listed(), PgRelations::addAttributes)),
             table(
                     "pg_attrdef",
@@ -143,7 +143,8 @@ final class PgRelations {
                 column.modifier(),
                 column.notNull(),
                 hasDefault,
-                "p");
+                "p",
+                column.isGenerated() ? "s" : "");
     }
 
     private static void addDefaults(Listed table, List<@Nullable Object[]> rows) {

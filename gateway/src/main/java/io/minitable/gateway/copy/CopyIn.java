@@ -8,6 +8,7 @@ import io.minitable.core.ColumnType;
 import io.minitable.core.MinitableException;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
@@ -69,12 +70,7 @@ public final class CopyIn {
                 context.newestCatalog().requireTable(StatementContext.userTable(requireNonNull(copy.table())));
         List<Column> columns = current.schema().columns();
         this.table = new Table.Stored(current.name(), current.id(), current.schema());
-        this.names = copy.columns().isEmpty()
-                ? current.schema().visibleColumns().stream()
-                        .map(columns::get)
-                        .map(Column::name)
-                        .toList()
-                : copy.columns();
+        this.names = copy.columns().isEmpty() ? usualColumns(current.schema()) : copy.columns();
         this.positions = names.stream().map(current.schema()::positionOf).toList();
         this.types = positions.stream()
                 .map(position -> PgType.of(columns.get(position).type()))
@@ -94,9 +90,26 @@ public final class CopyIn {
                         .filter(position ->
                                 !positions.contains(position) || copy.options().containsKey("default"))
                         .toList());
+        for (int position : positions) {
+            if (columns.get(position).isGenerated()) {
+                throw new SqlState("42P10")
+                        .error(
+                                "column \"" + columns.get(position).name() + "\" is a generated column",
+                                "Leave it out of the COPY.");
+            }
+        }
         if (Set.copyOf(names).size() < names.size()) {
             throw SqlState.DUPLICATE_COLUMN.error("a column is specified more than once");
         }
+    }
+
+    /** Those of a COPY that names none. */
+    static List<String> usualColumns(TableSchema schema) {
+        return schema.visibleColumns().stream()
+                .map(schema.columns()::get)
+                .filter(column -> !column.isGenerated())
+                .map(Column::name)
+                .toList();
     }
 
     public static Plan plan(Statement.Copy copy, StatementContext context) {

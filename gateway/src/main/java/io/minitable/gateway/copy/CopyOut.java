@@ -46,7 +46,7 @@ public final class CopyOut {
 
     public static Plan plan(Statement.Copy copy, Parameters parameters, StatementContext context) {
         CopyOptions options = CopyOptions.of(copy.options());
-        Plan query = Queries.plan(copy.query() == null ? wholeTable(copy) : copy.query(), parameters, context);
+        Plan query = Queries.plan(copy.query() == null ? wholeTable(copy, context) : copy.query(), parameters, context);
         return new Plan(query.parameterTypes(), null, () -> {
             CopyOut out = new CopyOut(options, requireNonNull(query.columns()), context);
             try (Rows rows = query.action().get().rows()) {
@@ -57,10 +57,17 @@ public final class CopyOut {
         });
     }
 
-    private static Query wholeTable(Statement.Copy copy) {
-        List<Query.Item> items = copy.columns().isEmpty()
+    /** Generated columns are left out unless they are named, so that COPY FROM takes the rows back. */
+    private static Query wholeTable(Statement.Copy copy, StatementContext context) {
+        List<String> names = copy.columns();
+        if (names.isEmpty()
+                && context.namespace().table(requireNonNull(copy.table())).orElse(null) instanceof Table.Stored stored
+                && !stored.schema().generatedColumns().isEmpty()) {
+            names = CopyIn.usualColumns(stored.schema());
+        }
+        List<Query.Item> items = names.isEmpty()
                 ? List.of(new Query.Item(new Expression.Star(null), null))
-                : copy.columns().stream()
+                : names.stream()
                         .map(name -> new Query.Item(Expression.ColumnName.of(name), null))
                         .toList();
         return Query.select(items, List.of(new FromItem.TableName(requireNonNull(copy.table()), null)), null);

@@ -3,6 +3,7 @@ package io.minitable.gateway.statement;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
+import io.minitable.sql.generated.GeneratedColumns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -82,7 +83,7 @@ public interface Rows extends AutoCloseable {
 
     /** A stored row as the variables of its table's scan hold it. */
     static @Nullable Object[] ofScan(TableSchema schema, Key key, ByteString value, long timestamp) {
-        List<@Nullable Object> row = new ArrayList<>(schema.decode(key, value));
+        List<@Nullable Object> row = new ArrayList<>(GeneratedColumns.decode(schema, key, value));
         row.add(timestamp);
         return row.toArray();
     }

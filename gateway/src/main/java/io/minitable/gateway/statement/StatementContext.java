@@ -200,6 +200,11 @@ public final class StatementContext {
         return open(query, session.settings().reads().withSample(null));
     }
 
+    /** Starts a query of the source as it is now, however much it reads. */
+    public Rows scanWhole(BoundQuery query) {
+        return open(query, ReadSettings.DEFAULTS.allowingLargeScans());
+    }
+
     private QueryResult start(BoundQuery query, ReadSettings reads) {
         held().requireUnwritten(query.relation());
         LastRename rename = LastRename.of(query.relation(), services.cluster().catalog());
@@ -299,9 +304,15 @@ public final class StatementContext {
 
     /** Waits for a change that the controllers make, and passes on what they have to say. */
     public void awaitChange(CompletableFuture<String> change) {
+        awaitTentativeChange(change);
+        markWritten();
+    }
+
+    /** The same for a change that the statement takes back if it fails, and otherwise {@linkplain #markWritten marks}. */
+    public void awaitTentativeChange(CompletableFuture<String> change) {
         try {
             String notice = cancellation.await(change);
-            markWritten();
+            markUnrepeatable();
             if (!notice.isEmpty()) {
                 session.notice(notice);
             }

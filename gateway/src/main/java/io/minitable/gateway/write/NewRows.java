@@ -10,6 +10,7 @@ import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
@@ -92,7 +93,9 @@ public final class NewRows implements AutoCloseable {
             row.set(schema.keyColumns().getFirst(), UUID.randomUUID());
             return of(Mutation.Kind.PUT, schema, row);
         }
-        return Change.of(kind, schema.keyOf(row), schema.encode(row), 0);
+        Key key = schema.keyOf(row);
+        GeneratedColumns.of(schema).require(key);
+        return Change.of(kind, key, schema.encode(row), 0);
     }
 
     static MinitableException duplicate(StatementContext context, Table.Stored table, Key key) {

@@ -14,6 +14,7 @@ import io.minitable.protocol.Mutation;
 import io.minitable.query.execute.RowExpressions;
 import io.minitable.sql.bind.BoundWrite;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
@@ -127,7 +128,7 @@ final class RowRule {
         @Nullable Object[] row = Arrays.copyOf(target, inputs.size());
         int next = target.length;
         if (!excluded.isEmpty()) {
-            for (Object value : schema.decode(stored.key(), proposed)) {
+            for (Object value : GeneratedColumns.decode(schema, stored.key(), proposed)) {
                 row[next++] = value;
             }
         }

@@ -40,6 +40,10 @@ public record ReadSettings(
         return new ReadSettings(rate, maxStaleness, markStale, minWatermark, readAt, allowLargeScans, null);
     }
 
+    public ReadSettings allowingLargeScans() {
+        return new ReadSettings(sample, maxStaleness, markStale, minWatermark, readAt, true, auto);
+    }
+
     public ReadSettings withMinWatermark(long minimum) {
         return new ReadSettings(
                 sample, maxStaleness, markStale, OptionalLong.of(minimum), readAt, allowLargeScans, auto);

@@ -17,6 +17,7 @@ import io.minitable.rpc.Rpc;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
 import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.plan.Read;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -346,7 +347,7 @@ final class SourceRows {
     }
 
     private static @Nullable Object[] columnsOf(Row row, List<Integer> positions) {
-        List<@Nullable Object> values = row.values();
+        List<@Nullable Object> values = GeneratedColumns.decode(row.schema(), row.key(), row.bytes());
         @Nullable Object[] picked = new Object[positions.size()];
         for (int i = 0; i < picked.length; i++) {
             int position = positions.get(i);

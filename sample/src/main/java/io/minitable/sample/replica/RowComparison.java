@@ -10,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the source's rows of some keys with a replica's, which are shown to it one by one. */
 final class RowComparison {
@@ -42,7 +44,11 @@ final class RowComparison {
     }
 
     private Object[] values(StoredRow row) {
-        return schema.decode(Key.from(row.getKey()), row.getValue()).stream()
+        List<@Nullable Object> values = schema.decode(Key.from(row.getKey()), row.getValue());
+        // Only samples store what is generated from the key.
+        return IntStream.range(0, values.size())
+                .filter(position -> schema.columns().get(position).generation() == null)
+                .<@Nullable Object>mapToObj(values::get)
                 .map(value -> value instanceof List<?> elements ? elements.toArray() : value)
                 .toArray();
     }

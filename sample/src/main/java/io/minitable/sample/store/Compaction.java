@@ -99,10 +99,11 @@ record Compaction(List<Slice> sources, boolean intoBase) {
                 .orElse(true);
     }
 
-    /** Rewrites a block that keeps under a quarter of its rows, or that holds on to a retired dictionary. */
+    /** Rewrites a block that keeps under a quarter of its rows, lacks a generated column, or holds on to a retired dictionary. */
     static Optional<Compaction> ofWasteful(BandState band, Dictionaries dictionaries) {
         return band.parts().stream()
                 .filter(part -> part.visibility.keptCount() < part.block().rowCount() / 4
+                        || part.block().lacksGeneratedColumn()
                         || !part.block().dictionaryNumbers().stream().allMatch(dictionaries::isCurrent))
                 .findFirst()
                 .flatMap(part -> of(List.of(part), part.stored.inBase));

@@ -17,7 +17,7 @@ public record LoneTable(TableSchema schema, ZoneId timeZone, Instant now) implem
 
     @Override
     public Optional<Table> table(Name name) {
-        return Optional.of(new Table.Stored(name.name(), 1, schema));
+        return Optional.of(new Table.Stored(name.name(), Math.max(1, schema.tableId()), schema));
     }
 
     @Override

@@ -157,6 +157,9 @@ final class WriteBinder {
     }
 
     private Scalar assigned(int position, Scalar value) {
+        if (columns.get(position).isGenerated()) {
+            throw columns.get(position).notWritable();
+        }
         return assigned(context, columns.get(position), value);
     }
 
@@ -200,6 +203,9 @@ final class WriteBinder {
         for (int index = 0; index < written.size(); index++) {
             int position = positions.get(index);
             Scalar value = value(position, written.get(index).value(), expressions);
+            if (columns.get(position).isGenerated()) {
+                continue;
+            }
             if (!table.schema().keyColumns().contains(position)) {
                 assignments.add(new Assignment(position, value));
             } else if (!value.equals(target.columns().get(position))
@@ -212,6 +218,7 @@ final class WriteBinder {
         }
         if (assignments.isEmpty() && !written.isEmpty()) {
             int unchanged = table.schema().valueColumns().stream()
+                    .filter(position -> !columns.get(position).isGenerated())
                     .findFirst()
                     .orElseThrow(
                             () -> Errors.unsupported("updating a table that has only key columns", "Use DO NOTHING."));

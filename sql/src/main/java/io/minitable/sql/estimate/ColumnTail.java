@@ -4,6 +4,7 @@ import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.TailRow;
 import io.minitable.rpc.TailRows;
+import io.minitable.sql.generated.GeneratedColumns;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +31,7 @@ public record ColumnTail(List<Row> rows, Set<Integer> omitted, double typicalSiz
         for (TailRow row : kept) {
             Key key = Key.from(row.getKey());
             double weight = 1 / TailRows.chance(row);
-            List<@Nullable Object> values = new ArrayList<>(schema.decode(key, row.getValue()));
+            List<@Nullable Object> values = new ArrayList<>(GeneratedColumns.decode(schema, key, row.getValue()));
             values.add(row.getCommitTimestamp());
             values.add(weight);
             rows.add(new Row(key, values, weight));

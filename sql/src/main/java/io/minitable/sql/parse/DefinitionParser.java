@@ -234,19 +234,36 @@ final class DefinitionParser {
         TypeName type = TypeParser.parse(tokens);
         boolean notNull = false;
         String defaultSql = null;
+        String generatedSql = null;
         while (true) {
             skipConstraintName();
-            tokens.refuse("a column with", "unique", "check", "references", "generated", "collate");
+            tokens.refuse("a column with", "unique", "check", "references", "collate");
             if (tokens.accept("primary", "key")) {
                 declareKey(key, List.of(name));
             } else if (tokens.accept("not", "null")) {
                 notNull = true;
             } else if (tokens.accept("default")) {
                 defaultSql = tokens.textOf(() -> queries.expressions().above(Level.PATTERN));
+            } else if (generatedSql == null && tokens.accept("generated")) {
+                generatedSql = generation();
+            } else if (defaultSql != null && generatedSql != null) {
+                throw Errors.syntax("both default and generation expression specified for column \"" + name + "\"");
             } else if (!tokens.accept("null")) {
-                return new ColumnDefinition(name, type, notNull, defaultSql);
+                return new ColumnDefinition(name, type, notNull, defaultSql, generatedSql);
             }
         }
+    }
+
+    /** No query can tell a stored column from a virtual one. */
+    private String generation() {
+        if (tokens.at("by") || tokens.at("always", "as", "identity")) {
+            throw Errors.unsupported("an identity column", "Use a uuid with DEFAULT gen_random_uuid().");
+        }
+        tokens.expect("always");
+        tokens.expect("as");
+        String sql = tokens.parenthesized(() -> tokens.textOf(queries.expressions()::expression));
+        tokens.acceptAny("stored", "virtual");
+        return sql;
     }
 
     private void skipConstraintName() {

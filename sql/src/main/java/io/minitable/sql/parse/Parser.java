@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -94,18 +96,36 @@ public final class Parser {
 
     /** The text, with the value of each of its quoted strings replaced. */
     public static String replaceStrings(String text, UnaryOperator<String> replacer) {
+        return replace(
+                text,
+                (token, _) -> Optional.of(token)
+                        .filter(_ -> token.kind() == Kind.STRING)
+                        .map(_ -> replacer.apply(token.text()))
+                        .filter(value -> !value.equals(token.text()))
+                        .map(value -> "'" + value.replace("'", "''") + "'"));
+    }
+
+    /** The text, with SQL in place of some names. Those of functions stay. */
+    public static String replaceNames(String text, Map<String, String> replacements) {
+        return replace(
+                text,
+                (token, next) -> Optional.ofNullable(replacements.get(token.text()))
+                        .filter(_ -> (token.kind() == Kind.WORD || token.kind() == Kind.QUOTED_NAME) && !next.is("(")));
+    }
+
+    /** The replacer is given each token and the one after it. */
+    private static String replace(String text, BiFunction<Token, Token, Optional<String>> replacer) {
         var replaced = new StringBuilder();
         var lexer = new Lexer(text);
         int copied = 0;
-        for (Token token = lexer.next(); token.kind() != Token.Kind.END; token = lexer.next()) {
-            String value = token.kind() == Token.Kind.STRING ? replacer.apply(token.text()) : token.text();
-            if (!value.equals(token.text())) {
-                replaced.append(text, copied, token.start())
-                        .append('\'')
-                        .append(value.replace("'", "''"))
-                        .append('\'');
+        for (Token token = lexer.next(); token.kind() != Kind.END; ) {
+            Token next = lexer.next();
+            Optional<String> replacement = replacer.apply(token, next);
+            if (replacement.isPresent()) {
+                replaced.append(text, copied, token.start()).append(replacement.get());
                 copied = token.end();
             }
+            token = next;
         }
         return replaced.append(text, copied, text.length()).toString();
     }

@@ -78,7 +78,8 @@ public sealed interface Statement
             String name,
             TypeName type,
             boolean notNull,
-            @Nullable String defaultSql) {}
+            @Nullable String defaultSql,
+            @Nullable String generatedSql) {}
 
     /** The key is empty if none was declared, in a column or for the table. */
     record CreateTable(

@@ -12,6 +12,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.FragmentSql;
 import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.storage.StoreException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ final class TabletQuery implements PageSource<WorkerSession> {
     private QueryPage read(WorkerSession session) {
         if (scan == null) {
             Fragment fragment = Fragments.decode(query);
-            var layout = new RowLayout(schema, fragment.positionsRead()::get);
+            var layout = new RowLayout(schema, fragment.positionsRead()::get, GeneratedColumns.of(schema));
             scan = new Scan(fragment, layout, new Pieces(ranges, layout));
         }
         WorkerPage page = chunkHasMore ? session.nextPage(pageBytes) : startChunk(session, scan);

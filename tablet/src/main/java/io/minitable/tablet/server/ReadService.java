@@ -1,5 +1,9 @@
 package io.minitable.tablet.server;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -12,6 +16,7 @@ import io.minitable.protocol.PinRef;
 import io.minitable.protocol.Redirect;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
+import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TabletVersion;
 import io.minitable.protocol.VersionRequest;
 import io.minitable.rpc.Environment;
@@ -23,6 +28,7 @@ import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
 import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
@@ -35,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients' reads, which are linearizable or of a pin. The smallest have their rows loaded, and the others run on a view. */
@@ -51,11 +58,15 @@ public final class ReadService {
 
     private static final int MAX_READS_OFF_LOOP = 256;
     private static final int MAX_READS_LOADING = 16_384;
+    private static final int MAX_KEPT_SCHEMAS = 256;
 
     private final Environment environment;
     private final Replicas replicas;
     private final Worker worker;
     private final AtomicInteger readsOffLoop = new AtomicInteger();
+    private final LoadingCache<SchemaDescriptor, GeneratedColumns> generated = CacheBuilder.newBuilder()
+            .maximumSize(MAX_KEPT_SCHEMAS)
+            .build(CacheLoader.from(schema -> GeneratedColumns.of(Messages.schema(schema))));
     private int readsLoading;
 
     public ReadService(Environment environment, Replicas replicas) {
@@ -112,10 +123,12 @@ public final class ReadService {
             GetRequest request, List<Key> keys, Function<Key, @Nullable StoredRow> lookUp, Claim reply) {
         int maxBytes = limit(request.getMaxBytes());
         GetResponse.Builder response = GetResponse.newBuilder();
+        UnaryOperator<StoredRow> whole = withGenerated(request.getGenerating());
         long bytes = 0;
         for (Key key : keys) {
             StoredRow row = lookUp.apply(key);
             if (row != null && row.value().length >= request.getMinValueBytes()) {
+                row = whole.apply(row);
                 bytes += size(row);
                 makeRoom(reply, bytes, maxBytes);
                 response.addRows(row.toMessage());
@@ -143,9 +156,11 @@ public final class ReadService {
         int maxRows = request.getMaxRows() > 0 ? request.getMaxRows() : Integer.MAX_VALUE;
         int maxBytes = limit(request.getMaxBytes());
         ScanResponse.Builder page = ScanResponse.newBuilder();
+        UnaryOperator<StoredRow> whole = withGenerated(request.getGenerating());
         long bytes = 0;
         try (RowCursor rows = tablet.rows(keys.intersection(tablet.range()).orElseThrow(), HashBand.ALL)) {
-            for (StoredRow row = rows.next(); row != null; row = rows.next()) {
+            for (StoredRow stored = rows.next(); stored != null; stored = rows.next()) {
+                StoredRow row = whole.apply(stored);
                 if (page.getRowsCount() == maxRows
                         || bytes >= PAGE_BYTES
                         || (bytes > 0 && bytes + size(row) > maxBytes)) {
@@ -159,6 +174,19 @@ public final class ReadService {
         keys.after(tablet.range())
                 .ifPresent(rest -> page.setResumeKey(rest.start().toByteString()));
         return page.build();
+    }
+
+    /** The reader's schema is used, and not the catalog's, which a server that has just started may lack. */
+    private UnaryOperator<StoredRow> withGenerated(SchemaDescriptor schema) {
+        if (schema.getColumnsCount() == 0) {
+            return UnaryOperator.identity();
+        }
+        GeneratedColumns columns = generated.getUnchecked(schema);
+        return row -> new StoredRow(
+                row.key(),
+                row.commitTimestamp(),
+                columns.fill(row.key(), UnsafeByteOperations.unsafeWrap(row.value()))
+                        .toByteArray());
     }
 
     private static int limit(int askedBytes) {

@@ -1,13 +1,18 @@
 package io.minitable.tablet.server;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.Column;
+import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.RowValue;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.Mutation.Refusal;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.state.Mutations;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 
 /**
@@ -27,6 +32,42 @@ final class Screening {
 
     static WriteRequest forFullDisk(WriteRequest request) {
         return each(request, mutation -> Mutations.removes(mutation) ? mutation : refused(mutation, Refusal.DISK_FULL));
+    }
+
+    /** Refuses the rows whose keys give a generated column no value, or another one than the row has. */
+    static WriteRequest forGeneratedColumns(WriteRequest request, TableSchema schema) {
+        if (schema.generatedColumns().isEmpty()) {
+            return request;
+        }
+        GeneratedColumns generated = GeneratedColumns.of(schema);
+        return each(request, mutation -> {
+            try {
+                if (isWholeRow(mutation) || mutation.getKind() == Mutation.Kind.UPSERT) {
+                    generated.require(Key.from(mutation.getKey()));
+                }
+                return request.getFollowsCatalog() || agreesWithKey(mutation, schema, generated)
+                        ? mutation
+                        : refused(mutation, Refusal.GENERATED_VALUE);
+            } catch (MinitableException failure) {
+                return refused(
+                        mutation,
+                        failure.is(SqlState.NOT_NULL_VIOLATION) ? Refusal.GENERATED_NULL : Refusal.GENERATION_FAILS);
+            }
+        });
+    }
+
+    /** A row that a program has read may be written back as it is. */
+    private static boolean agreesWithKey(Mutation mutation, TableSchema schema, GeneratedColumns generated) {
+        var cells = new RowValue.Cursor(mutation.getValue().toByteArray());
+        for (int position : schema.valueColumns()) {
+            cells.next();
+            Column column = schema.columns().get(position);
+            Object given = column.isGenerated() ? cells.value(column) : null;
+            if (given != null && !Objects.deepEquals(given, generated.valueAt(position, Key.from(mutation.getKey())))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Whether {@link #forColumns} would leave the request as it is. */

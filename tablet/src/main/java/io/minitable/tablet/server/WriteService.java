@@ -104,15 +104,15 @@ public final class WriteService {
         if (diskFull.getAsBoolean()) {
             return propose(request, Screening.forFullDisk(request), replica);
         }
-        TableSchema schema = request.getFollowsCatalog()
-                ? null
-                : TableColumns.of(replica.tablet().record(), cluster.catalog()).orElse(null);
-        if (schema == null || Screening.fits(request, schema)) {
-            return propose(request, request, replica);
+        TableSchema schema =
+                TableColumns.of(replica.tablet().record(), cluster.catalog()).orElse(null);
+        WriteRequest checked = schema == null ? request : Screening.forGeneratedColumns(request, schema);
+        if (schema == null || request.getFollowsCatalog() || Screening.fits(checked, schema)) {
+            return propose(request, checked, replica);
         }
         Instant now = Micros.toInstant(Math.max(clock.lowerBoundMicros(), replica.last()));
         var added = new AddedColumns(schema, now, environment.random(), defaults);
-        WriteRequest screened = Screening.forColumns(request, schema, added);
+        WriteRequest screened = Screening.forColumns(checked, schema, added);
         if (!added.needsEngine()) {
             return propose(request, screened, replica);
         }

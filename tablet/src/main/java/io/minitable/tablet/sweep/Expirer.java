@@ -18,6 +18,7 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.LoggedExpiry;
@@ -168,7 +169,10 @@ public final class Expirer {
         Expiry expiry = schema.expiry().orElseThrow();
         Predicate<@Nullable Object> hasExpired = expiry.expiredAt(Micros.toInstant(nowMicros));
         return rows -> rows.stream()
-                .filter(row -> hasExpired.test(schema.valueAt(expiry.column(), row.key(), row.value())))
+                .filter(row -> hasExpired.test(
+                        schema.columns().get(expiry.column()).isGenerated()
+                                ? GeneratedColumns.of(schema).valueAt(expiry.column(), row.key())
+                                : schema.valueAt(expiry.column(), row.key(), row.value())))
                 .toList();
     }
 

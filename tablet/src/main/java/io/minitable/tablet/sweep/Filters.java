@@ -11,6 +11,7 @@ import io.minitable.protocol.RowBatch;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.FragmentSql;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import io.minitable.tablet.api.StoredRow;
@@ -38,7 +39,8 @@ public interface Filters {
         return (schema, conditions, rows) -> {
             Scalar.Variable number = Columns.added(0, SqlType.BIGINT);
             var fragment = new Fragment(conditions, List.of(), List.of(number), false, List.of(), List.of(), null);
-            var layout = new RowLayout(schema, fragment.positionsRead()::get, Columns.name(number));
+            var layout = new RowLayout(
+                    schema, fragment.positionsRead()::get, GeneratedColumns.of(schema), Columns.name(number));
             RowLayout.BatchBuilder builder = layout.new BatchBuilder();
             rows.forEach(row -> builder.add(row.key(), row.commitTimestamp(), row.value()));
             List<RowBatch> batches = List.of(builder.build());

@@ -3,6 +3,7 @@ package io.minitable.tablet.tail;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
@@ -11,6 +12,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.core.ValueRange;
 import io.minitable.protocol.TailRow;
 import io.minitable.rpc.TailRows;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
@@ -32,6 +34,7 @@ final class TabletTail {
     private static final int MAX_FULL_COLUMNS = 32;
 
     private final TableSchema schema;
+    private final GeneratedColumns generated;
     private final Map<Integer, Tail> tails = new TreeMap<>();
     private final Map<Integer, Limits> limits = new TreeMap<>();
     private final boolean needsKey;
@@ -88,6 +91,7 @@ final class TabletTail {
     /** Starts empty. Each column takes between these bytes and twice as many, or less in a table with many columns. */
     TabletTail(TableSchema schema, long maxBytes) {
         this.schema = schema;
+        this.generated = GeneratedColumns.of(schema);
         List<Integer> numeric = new ArrayList<>();
         for (int position = 0; position < schema.columns().size(); position++) {
             ColumnType type = schema.columns().get(position).type();
@@ -131,7 +135,12 @@ final class TabletTail {
         for (Integer position : schema.valueColumns()) {
             cells.next();
             if (limits.containsKey(position)) {
-                offer(position, row, hash, cells.value(schema.columns().get(position)));
+                Column column = schema.columns().get(position);
+                offer(
+                        position,
+                        row,
+                        hash,
+                        column.isGenerated() ? generated.valueAt(position, row.key()) : cells.value(column));
             }
         }
     }

@@ -154,6 +154,10 @@ public final class Block {
     }
 
     private BlockColumn defaultColumn(int columnId) {
+        TableSchema schema = shard.schema();
+        if (schema.columns().get(columnId).isGenerated()) {
+            return parse(columnId, ColumnLayout.of(GeneratedCells.of(this, schema, columnId)), null);
+        }
         byte[] constant = ColumnBuilder.constant(shard.schema().columns().get(columnId), rowCount());
         return parse(columnId, ColumnLayout.of(constant), shard.defaultOf(columnId));
     }
@@ -161,6 +165,12 @@ public final class Block {
     /** How many columns the table had when the block was made. */
     int storedColumns() {
         return footer.getSectionsCount() - OWN_COLUMNS;
+    }
+
+    /** Whether a generated column was added after it was made, so that each scan of that column has to compute it. */
+    public boolean lacksGeneratedColumn() {
+        List<Integer> generated = shard.schema().generatedColumns();
+        return !generated.isEmpty() && generated.getLast() >= storedColumns();
     }
 
     public IntegerColumn commits() {

@@ -3,6 +3,7 @@ package io.minitable.vector.block;
 import io.minitable.core.Cells;
 import io.minitable.core.Column;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** One column of a block in the making. Rows are set in any order, once each. The others are NULL. */
 sealed interface ColumnBuilder {
@@ -31,6 +32,13 @@ sealed interface ColumnBuilder {
 
     /** Sets a row from its {@link Cells cell}. */
     void set(int row, byte[] source, int offset, int length);
+
+    default void set(int row, @Nullable Object value) {
+        if (value != null) {
+            byte[] cell = Cells.encode(value);
+            set(row, cell, 0, cell.length);
+        }
+    }
 
     /** Sets each of the rows {@code to} as the row at the same place in {@code from}, which rise. */
     void copy(BlockColumn source, int[] from, int[] to);

@@ -1,14 +1,15 @@
 package io.minitable.vector.block;
 
-import io.minitable.core.Cells;
 import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.StoredRow;
+import io.minitable.sql.generated.GeneratedColumns;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns rows as the source sends them into blocks. */
 public final class RowEncoder {
@@ -49,8 +50,13 @@ public final class RowEncoder {
                 .toList();
         ColumnBuilder[] keyColumns =
                 schema.keyColumns().stream().map(columns::get).toArray(ColumnBuilder[]::new);
+        GeneratedColumns generated = GeneratedColumns.of(schema);
+        // Null for a generated column, whose cell is not read.
+        @Nullable
         ColumnBuilder[] valueColumns =
                 schema.valueColumns().stream().map(columns::get).toArray(ColumnBuilder[]::new);
+        schema.generatedColumns()
+                .forEach(position -> valueColumns[schema.valueColumns().indexOf(position)] = null);
         byte[][] defaults = schema.valueColumns().stream()
                 .map(position -> ShardColumns.defaultCell(schema.columns().get(position)))
                 .toArray(byte[][]::new);
@@ -68,6 +74,9 @@ public final class RowEncoder {
             commits[row] = stored.getCommitTimestamp();
             setKey(keyColumns, row, key.values(schema.keyTypes()));
             setValue(valueColumns, defaults, row, stored.getValue().toByteArray());
+            for (int position : schema.generatedColumns()) {
+                columns.get(position).set(row, generated.valueAt(position, key));
+            }
         }
         var block = new BlockWriter(shard, schema, row -> Key.from(rows.get(row).getKey()), hashes, commits, weights);
         columns.forEach(block::add);
@@ -76,21 +85,24 @@ public final class RowEncoder {
 
     private static void setKey(ColumnBuilder[] columns, int row, List<Object> values) {
         for (int i = 0; i < columns.length; i++) {
-            byte[] cell = Cells.encode(values.get(i));
-            columns[i].set(row, cell, 0, cell.length);
+            columns[i].set(row, values.get(i));
         }
     }
 
-    private static void setValue(ColumnBuilder[] columns, byte[][] defaults, int row, byte[] value) {
+    private static void setValue(@Nullable ColumnBuilder[] columns, byte[][] defaults, int row, byte[] value) {
         var cell = new RowValue.Cursor(value);
         for (int i = 0; i < columns.length; i++) {
             cell.next();
+            ColumnBuilder column = columns[i];
+            if (column == null) {
+                continue;
+            }
             if (cell.isAbsent()) {
                 if (defaults[i] != null) {
-                    columns[i].set(row, defaults[i], 0, defaults[i].length);
+                    column.set(row, defaults[i], 0, defaults[i].length);
                 }
             } else if (!cell.isNull()) {
-                columns[i].set(row, value, cell.offset(), cell.length());
+                column.set(row, value, cell.offset(), cell.length());
             }
         }
     }
