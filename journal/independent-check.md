@@ -447,7 +447,7 @@ These were checked on an earlier commit, and not on `285adcf`:
 | fourth, on `ae2a7b0` | Every probe in the tables of writes, reads and operations. Among them are batches and pipelines, ordered Java writes, panels and scans beside PostgreSQL, bounds, the hash's vectors, `force_tablet`, the rolling restart, cancelling, and TLS and users. |
 | fifth, on `f978cb1` | The probes of counters, loads and queries. They cover functions in writes, kept plans, `COPY` and `import`, full disks, and drains that wait. |
 
-No independent check has covered these. [guarantees.md](../docs/guarantees.md#how-it-is-tested) names the project's own tests.
+No independent check has covered these. [guarantees.md](../docs/internals/testing.md) names the project's own tests.
 
 - The very instants that `0aeaf27`, `907467a` and `6a90bc6` fix. The sixth check's probes aim at the first two, but were not run on `f978cb1`, so
   they are not known to catch those bugs. No probe reset a store under a snapshot, or forced a tablet with a planned child.

@@ -7,7 +7,7 @@ made gigabytes of that. Tablet servers counted reads, and not their bytes.
 
 ## The design
 
-[memory.md](../docs/memory.md) has the uses and their limits. All are in one `MemoryAccount`.
+[memory.md](../docs/internals/memory.md) has the uses and their limits. All are in one `MemoryAccount`.
 
 - **Small claims are counted but never refused.** So short statements pass in any crowd, and new cursors are refused once the small claims are too many.
 - **Waits form no circle.** Uses have an order, and a statement waits for one only while it holds earlier ones. A claim gives up its bytes before it waits for more, and a use that holds
