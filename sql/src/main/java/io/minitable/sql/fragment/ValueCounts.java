@@ -11,9 +11,11 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of {@link PartialAggregate.Function#VALUE_COUNTS}: distinct codes, and how often each occurs.
@@ -46,11 +48,36 @@ public final class ValueCounts {
         return type.is(PgType.TEXT) || type.is(PgType.VARCHAR) || type.is(PgType.BYTEA) || type.is(PgType.UUID);
     }
 
-    /** Writes the wide code of a string into two places of an array. */
-    public static void wideCode(byte[] cell, SqlType type, long[] halves, int at) {
-        var code = ByteBuffer.wrap(type.is(PgType.UUID) ? cell : SHA_256.get().digest(cell));
-        halves[at] = code.getLong();
-        halves[at + 1] = code.getLong();
+    /** Works out the wide codes of strings, for one thread. */
+    public static final class WideCoder {
+        private final @Nullable MessageDigest digest;
+        private final ByteBuffer latest = ByteBuffer.allocate(4 * Long.BYTES);
+
+        public WideCoder(SqlType type) {
+            this.digest = type.is(PgType.UUID) ? null : SHA_256.get();
+        }
+
+        public void read(byte[] cell, int offset, int length) {
+            if (digest == null) {
+                System.arraycopy(cell, offset, latest.array(), 0, 2 * Long.BYTES);
+                return;
+            }
+            digest.update(cell, offset, length);
+            try {
+                digest.digest(latest.array(), 0, latest.capacity());
+            } catch (DigestException impossible) {
+                throw new AssertionError(impossible);
+            }
+        }
+
+        /** The first half of the code of the string that was read last. */
+        public long code() {
+            return latest.getLong(0);
+        }
+
+        public long secondHalf() {
+            return latest.getLong(Long.BYTES);
+        }
     }
 
     private static MessageDigest newDigest() {

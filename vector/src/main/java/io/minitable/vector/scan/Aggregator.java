@@ -60,7 +60,8 @@ final class Aggregator implements Sink {
                                 : compiler.value(first))
                 : input.arguments().stream()
                         .map(argument -> input.pool() != GroupLayout.NONE
-                                ? compiler.key(argument, groups.pool(input.pool()))
+                                ? StringPool.orWideCodes(
+                                        compiler.key(argument, groups.pool(input.pool())), argument.type())
                                 : Domain.hasOrderedCells(argument.type())
                                         ? new Strings(Compiler.unrelabelled(argument))
                                         : compiler.number(argument))
@@ -148,7 +149,7 @@ final class Aggregator implements Sink {
             Updates counted = x.hasNulls ? withoutNulls(input, updates, x, y) : updates;
             var arguments = new Accumulator.Arguments(
                     x.values,
-                    !input.isInHalves ? y.values : x.isWide ? x.highs : Vector.ZEROS,
+                    x.isWide ? x.highs : input.isInHalves ? Vector.ZEROS : y.values,
                     first instanceof Strings strings ? strings : null);
             for (Accumulator state : input.states) {
                 if (removing) {

@@ -1,7 +1,6 @@
 package io.minitable.vector.scan;
 
 import com.google.common.collect.Iterators;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.minitable.protocol.GroupChanges;
 import io.minitable.protocol.GroupsVersion;
@@ -15,6 +14,8 @@ import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageCodec;
+import io.minitable.vector.pair.PairLog;
+import io.minitable.vector.pair.PairPage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the {@link GroupChanges} that bring one gateway's copy of some kept groups up to date. Hold the groups' lock meanwhile. */
 final class ChangedGroups {
@@ -32,21 +32,19 @@ final class ChangedGroups {
 
     private final Fragment fragment;
     private final Groups groups;
-    private final MemoryBudget.Account memory;
-    private final Runnable checkpoint;
+    private final Scan scan;
     private final List<Variable> totals = new ArrayList<>();
-    private final List<ValueTallies> states = new ArrayList<>();
+    private final List<PairLog> logs = new ArrayList<>();
     private final Deque<RowBatch> pieces = new ArrayDeque<>();
 
-    ChangedGroups(Fragment fragment, Groups groups, MemoryBudget.Account memory, Runnable checkpoint) {
+    ChangedGroups(Fragment fragment, Groups groups, Scan scan) {
         this.fragment = fragment;
         this.groups = groups;
-        this.memory = memory;
-        this.checkpoint = checkpoint;
+        this.scan = scan;
         List<Variable> results = fragment.results();
         for (int i = 0; i < fragment.aggregates().size(); i++) {
             if (fragment.aggregates().get(i).function() == PartialAggregate.Function.VALUE_COUNTS) {
-                states.add(groups.tallies(i));
+                logs.add(groups.tallies(i).log(scan));
             } else {
                 totals.add(results.get(fragment.outputs().size() + i));
             }
@@ -63,27 +61,20 @@ final class ChangedGroups {
                 .setStamp(groups.stamps().seal())
                 .setLineage(groups.stamps().lineage())
                 .setGroupCount(groups.size())
-                .addAllLogLengths(
-                        states.stream().map(state -> state.log().length()).toList())
+                .addAllLogLengths(logs.stream().map(PairLog::length).toList())
                 .build();
         boolean isWhole = known.getLineage() != version.getLineage()
-                || !IntStream.range(0, states.size())
-                        .allMatch(i -> states.get(i).log().reachesBackTo(known.getLogLengths(i)));
+                || !IntStream.range(0, logs.size()).allMatch(i -> logs.get(i).reachesBackTo(known.getLogLengths(i)));
         var header = GroupChanges.newBuilder().setVersion(version).setIsWhole(isWhole);
         try {
             int[] unknown = IntStream.range(isWhole ? 0 : known.getGroupCount(), groups.size())
                     .toArray();
             inPages(unknown, this::writeKeys);
             inPages(isWhole ? unknown : groups.stamps().changedSince(known.getStamp()), this::writeTotals);
-            for (int i = 0; i < states.size(); i++) {
-                var pairs = new PairWriter(i, states.get(i).widener());
-                if (isWhole) {
-                    states.get(i).forEach(pairs);
-                } else {
-                    states.get(i).log().replay(known.getLogLengths(i), pairs);
+            for (int i = 0; i < logs.size(); i++) {
+                for (PairPage page : logs.get(i).after(isWhole ? 0 : known.getLogLengths(i))) {
+                    add(GroupChanges.newBuilder().addPairs(page.encoded()).addPairStates(i), 0);
                 }
-                pairs.flush();
-                header.addPairCounts(pairs.written);
             }
         } finally {
             groups.trim();
@@ -101,12 +92,13 @@ final class ChangedGroups {
     /** Also those of groups without rows, which may get some again. */
     private void writeKeys(int[] numbers) {
         List<Variable> keys = fragment.results().subList(0, fragment.outputs().size());
-        var page = new Page(numbers.length, columns(groups.source(numbers, memory), keys, Bitmaps.all(numbers.length)));
+        var page = new Page(
+                numbers.length, columns(groups.source(numbers, scan.memory()), keys, Bitmaps.all(numbers.length)));
         PageCodec.encode(page).forEach(bytes -> add(GroupChanges.newBuilder().addKeys(bytes), 0));
     }
 
     private void writeTotals(int[] numbers) {
-        Frame frame = groups.frame(numbers, memory);
+        Frame frame = groups.frame(numbers, scan.memory());
         long[] live = frame.detach();
         List<Column> columns = new ArrayList<>();
         columns.add(integers(numbers.length, i -> numbers[i]));
@@ -129,69 +121,15 @@ final class ChangedGroups {
     private static Column integers(int count, IntToLongFunction number) {
         long[] numbers = new long[count];
         Arrays.setAll(numbers, number);
-        return integers(count, numbers);
-    }
 
-    private static Column integers(int count, long[] numbers) {
         return Column.ofNumbers(SqlType.BIGINT, count, numbers, null);
     }
 
-    /** Collects batches of one state's pairs into pages. */
-    private final class PairWriter implements PairCounts.Batches {
-        private final int state;
-        private final ValueTallies.@Nullable Widener widener;
-        private long[] owners = {};
-        private long[] counts = {};
-        private long[] values = {};
-        private int size;
-        private long written;
-
-        PairWriter(int state, ValueTallies.@Nullable Widener widener) {
-            this.state = state;
-            this.widener = widener;
-        }
-
-        @Override
-        public void accept(int[] moreGroups, long[] moreValues, int[] moreCounts, int count) {
-            owners = Longs.ensureCapacity(owners, size + count, size);
-            counts = Longs.ensureCapacity(counts, size + count, size);
-            values = Longs.ensureCapacity(values, size + count, size);
-            for (int i = 0; i < count; i++) {
-                owners[size + i] = moreGroups[i];
-                counts[size + i] = moreCounts[i];
-                values[size + i] = moreValues[i];
-            }
-            size += count;
-            written += count;
-            if (size >= PAGE_ROWS) {
-                flush();
-            }
-        }
-
-        void flush() {
-            if (size == 0) {
-                return;
-            }
-            List<Column> columns = new ArrayList<>(
-                    List.of(integers(size, _ -> state), integers(size, owners), integers(size, counts)));
-            if (widener == null) {
-                columns.add(integers(size, values));
-            } else {
-                long[] halves = widener.widen(values, size);
-                columns.add(integers(size, i -> halves[2 * i]));
-                columns.add(integers(size, i -> halves[2 * i + 1]));
-            }
-            PageCodec.encode(new Page(size, columns))
-                    .forEach(bytes -> add(GroupChanges.newBuilder().addPairs(bytes), 0));
-            size = 0;
-        }
-    }
-
     private void add(GroupChanges.Builder changes, int rowCount) {
-        checkpoint.run();
+
         RowBatch piece =
                 RowBatch.newBuilder().setChanges(changes).setRowCount(rowCount).build();
-        memory.add(piece.getSerializedSize());
+        scan.charge(piece.getSerializedSize());
         pieces.add(piece);
     }
 }

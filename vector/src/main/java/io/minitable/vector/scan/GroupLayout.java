@@ -244,7 +244,7 @@ final class GroupLayout {
                                 floats,
                                 input.pool == NONE
                                         ? null
-                                        : () -> pools.get(input.pool).widener(type, wideCodes));
+                                        : numbers -> pools.get(input.pool).widen(numbers, type, wideCodes));
                 }));
     }
 }

@@ -17,6 +17,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
+import io.minitable.vector.pair.Workers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The parallel passes of one query over blocks, within its share of memory. */
-final class Scan {
+final class Scan implements Workers {
     private static final Duration GRACE = Duration.ofSeconds(1);
 
     private final ScanPool pool;
@@ -91,6 +92,23 @@ final class Scan {
             spentNanos.add(System.nanoTime() - startNanos);
         };
         pool.run(requester, units, worker, () -> worker);
+    }
+
+    @Override
+    public <U, W extends Consumer<U>> List<W> run(List<U> units, Supplier<W> maker) {
+        Queue<W> made = new ConcurrentLinkedQueue<>();
+        Supplier<Consumer<U>> watched = () -> {
+            W worker = maker.get();
+            made.add(worker);
+            return unit -> {
+                long startNanos = System.nanoTime();
+                checkpoint.run();
+                worker.accept(unit);
+                spentNanos.add(System.nanoTime() - startNanos);
+            };
+        };
+        pool.run(requester, units, watched.get(), watched);
+        return List.copyOf(made);
     }
 
     /** Frames of the same groups that want only those which a cut chooses. */

@@ -199,7 +199,7 @@ public final class ScanExecutor {
 
         private Results results(Fragment fragment, Groups groups, Subscription subscription) {
             if (ChangedGroups.areWanted(subscription, groups)) {
-                var changes = new ChangedGroups(fragment, groups, account, checkpoint);
+                var changes = new ChangedGroups(fragment, groups, scan);
                 return new Results(fragment.results(), changes.since(subscription.getKnown()), !isScanned);
             }
             return results(fragment, groups, !isScanned);

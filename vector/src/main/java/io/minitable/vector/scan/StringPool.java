@@ -1,7 +1,5 @@
 package io.minitable.vector.scan;
 
-import static java.util.Objects.requireNonNull;
-
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
@@ -10,7 +8,9 @@ import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.IndirectColumn;
 import io.minitable.vector.block.Memory;
+import io.minitable.vector.block.PlainColumn;
 import io.minitable.vector.block.StringBatch;
+import io.minitable.vector.pair.PairList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -148,22 +148,18 @@ final class StringPool {
         return new IndirectColumn.Codes(adopted, adoptedCount, own);
     }
 
-    /** For the numbers that it has given out so far. */
-    synchronized ValueTallies.Widener widener(SqlType type, WideCodes cache) {
-        WideCodes.Table first = adopted == null ? null : cache.of(adopted, type);
-        WideCodes.Table rest = own == null ? null : cache.of(own, type);
-        int firstCount = adoptedCount;
-        return (numbers, count) -> {
-            long[] codes = new long[2 * count];
-            for (int i = 0; i < count; i++) {
-                if (numbers[i] < firstCount) {
-                    requireNonNull(first).copy((int) numbers[i], codes, 2 * i);
-                } else {
-                    requireNonNull(rest).copy((int) numbers[i] - firstCount, codes, 2 * i);
-                }
-            }
-            return codes;
-        };
+    /** The pairs with the wide codes of their strings in place of the numbers. */
+    PairList widen(PairList numbers, SqlType type, WideCodes cache) {
+        return cache.widen(numbers, strings(), type);
+    }
+
+    /** Makes an expression of numbers give wide codes for the columns whose values seldom repeat. Numbering those would only queue the threads. */
+    static Expression orWideCodes(Expression numbered, SqlType type) {
+        return numbered instanceof Numbers numbers
+                ? batch -> numbers.strings.open(batch) instanceof PlainColumn
+                        ? WideCodes.of(numbers.strings, batch, type)
+                        : numbers.evaluate(batch)
+                : numbered;
     }
 
     /** Lets go of every dictionary that its numbers do not depend on. */

@@ -1,17 +1,25 @@
 package io.minitable.vector.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.type.SqlType;
+import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.block.IndirectColumn;
+import io.minitable.vector.pair.PairList;
 import java.util.Arrays;
 
 /** Keeps the {@linkplain ValueCounts wide codes} of dictionaries' entries, for all queries. Any thread may use it. */
 final class WideCodes {
     private final Cache<Dictionary, long[]> known;
 
+    private final long maxBytes;
+
     WideCodes(long maxBytes) {
+        this.maxBytes = maxBytes;
         this.known = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .weakKeys()
@@ -21,28 +29,64 @@ final class WideCodes {
                 .build();
     }
 
-    /** The codes of the entries that a dictionary has now. Threads may race to fill one in, as they write the same. */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Table(Dictionary dictionary, SqlType type, long[] halves) {
-        void copy(int entry, long[] out, int at) {
-            out[at] = halves[2 * entry];
-            out[at + 1] = halves[2 * entry + 1];
-            if (out[at] == 0 || out[at + 1] == 0) {
-                ValueCounts.wideCode(dictionary.get(entry), type, out, at);
-                System.arraycopy(out, at, halves, 2 * entry, 2);
+    /** The code of each string of a batch, as its two halves. */
+    static Vector of(Strings strings, Selection batch, SqlType type) {
+        Vector codes = strings.evaluate(batch).widen();
+        var coder = new ValueCounts.WideCoder(type);
+        for (int i = 0; i < codes.count; i++) {
+            if (!codes.isNull(i)) {
+                BytesColumn.Reader cell = strings.at(codes.values[i]);
+                coder.read(cell.bytes(), cell.offset(), cell.length());
+                codes.values[i] = coder.code();
+                codes.highs[i] = coder.secondHalf();
             }
         }
+        return codes;
     }
 
-    Table of(Dictionary dictionary, SqlType type) {
+    /** The pairs with the codes of their strings in place of the numbers. Threads may race to fill a code in, as they write the same. */
+    PairList widen(PairList numbers, IndirectColumn.Codes strings, SqlType type) {
+        long[] halves = strings.first() == null ? new long[0] : tableOf(strings.first());
+        int limit = Math.min(strings.firstCount(), halves.length / 2);
+        long[] found = new long[2 * numbers.size()];
+        for (int i = 0; i < numbers.size(); i++) {
+            if (numbers.code(i) < limit) {
+                found[2 * i] = halves[2 * (int) numbers.code(i)];
+                found[2 * i + 1] = halves[2 * (int) numbers.code(i) + 1];
+            }
+        }
+        var wide = new PairList(true);
+        var coder = new ValueCounts.WideCoder(type);
+        for (int i = 0; i < numbers.size(); i++) {
+            if (found[2 * i] == 0 || found[2 * i + 1] == 0) {
+                int number = (int) numbers.code(i);
+                byte[] cell = number < strings.firstCount()
+                        ? requireNonNull(strings.first()).get(number)
+                        : requireNonNull(strings.rest()).get(number - strings.firstCount());
+                coder.read(cell, 0, cell.length);
+                found[2 * i] = coder.code();
+                found[2 * i + 1] = coder.secondHalf();
+                if (number < limit) {
+                    System.arraycopy(found, 2 * i, halves, 2 * number, 2);
+                }
+            }
+            wide.add(numbers.owner(i), found[2 * i], found[2 * i + 1], numbers.count(i));
+        }
+        return wide;
+    }
+
+    /** Two places for each entry, which are 0 until it is needed. A dictionary that is too large to keep has none. */
+    private long[] tableOf(Dictionary dictionary) {
         int size = dictionary.size();
-        long[] halves = known.asMap()
-                .compute(
-                        dictionary,
-                        (_, old) -> old == null
-                                ? new long[2 * size]
-                                : old.length < 2 * size ? Arrays.copyOf(old, 2 * (size + size / 8)) : old);
-        return new Table(dictionary, type, halves);
+        int length = 2 * (size + size / 8);
+        return (long) Long.BYTES * length > maxBytes / 2
+                ? new long[0]
+                : known.asMap()
+                        .compute(
+                                dictionary,
+                                (_, old) -> old == null
+                                        ? new long[length]
+                                        : old.length < 2 * size ? Arrays.copyOf(old, length) : old);
     }
 
     long sizeBytes() {

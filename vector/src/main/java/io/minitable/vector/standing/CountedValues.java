@@ -1,21 +1,39 @@
 package io.minitable.vector.standing;
 
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
+import io.minitable.vector.pair.DistinctCounts;
+import io.minitable.vector.pair.PairPile;
 
 /** One state of all the shards together: how often each value occurs in each hash part of each scope. */
-sealed interface CountedValues permits DistinctCounts, RankedValues {
-    /** Changes of counts. Only wide codes have second halves. */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Pairs(int[] scopes, int[] parts, long[] counts, long[] codes, long @Nullable [] secondHalves) {}
-
+sealed interface CountedValues permits CountedValues.Distinct, RankedValues {
     void makeRoom(int scopeCount);
 
-    /** Prepares for so many more pairs. */
-    default void expect(long count) {}
+    /** Applies some changes, whose owners are a scope above a hash part. The checkpoint may throw. */
+    void add(PairPile changes, Runnable checkpoint);
 
-    /** Tells {@code room} of a large allocation before it is made. */
-    void add(Pairs pairs, LongConsumer room);
+    /** About how much memory some changes take, together with what {@link #add} makes of them. */
+    long bytesToApply(PairPile changes);
 
     long sizeBytes();
+
+    record Distinct(DistinctCounts counts) implements CountedValues {
+        @Override
+        public void makeRoom(int scopeCount) {
+            counts.makeRoom(scopeCount);
+        }
+
+        @Override
+        public void add(PairPile changes, Runnable checkpoint) {
+            counts.add(changes, SpareCores.SHARED, checkpoint);
+        }
+
+        @Override
+        public long bytesToApply(PairPile changes) {
+            return 2 * changes.sizeBytes();
+        }
+
+        @Override
+        public long sizeBytes() {
+            return counts.sizeBytes();
+        }
+    }
 }

@@ -18,6 +18,7 @@ import io.minitable.vector.page.Encoding;
 import io.minitable.vector.page.History;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageCodec;
+import io.minitable.vector.pair.PairPage;
 import io.minitable.vector.scan.KeyTable;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -87,7 +88,7 @@ public final class MergedGroups {
     /**
      * Takes in the next part of a shard's answer.
      *
-     * @param room is told after each page, and before a table grows, how many more bytes than {@link #sizeBytes} are needed. It may throw
+     * @param room is told now and then how many more bytes than {@link #sizeBytes} are needed. It may throw
      */
     public void apply(int shard, GroupChanges changes, LongConsumer room) {
         if (changes.getIsWhole()) {
@@ -103,9 +104,7 @@ public final class MergedGroups {
                     * Math.max(0, changes.getVersion().getGroupCount() - copy.groupCount()));
             copy.moveTo(changes.getVersion());
         }
-        if (summaries != null && changes.getIsWhole()) {
-            summaries.expect(changes.getPairCountsList());
-        }
+
         Column number = Column.ofNumbers(SqlType.BIGINT, 0, new long[0], null);
         for (ByteString page : changes.getKeysList()) {
             addKeys(shard, PageCodec.decode(page, key -> keys.get(key).view(0)));
@@ -118,12 +117,11 @@ public final class MergedGroups {
                     changedRows);
             room.accept(0);
         }
-        for (ByteString page : changes.getPairsList()) {
-            Page pairs = PageCodec.decode(page, _ -> number);
-            copy.count(pairs);
-            requireNonNull(summaries).add(pairs, copy, room);
-            room.accept(0);
+        for (int i = 0; i < changes.getPairsCount(); i++) {
+            copy.notePairs();
+            requireNonNull(summaries).add(changes.getPairStates(i), PairPage.decode(changes.getPairs(i)), copy);
         }
+        room.accept(0);
     }
 
     private void addKeys(int shard, Page page) {

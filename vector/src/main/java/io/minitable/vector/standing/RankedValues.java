@@ -3,21 +3,21 @@ package io.minitable.vector.standing;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.plan.Summary;
 import io.minitable.sql.statistics.Quantiles;
+import io.minitable.vector.pair.PairPile;
 import io.minitable.vector.standing.Resolution.Stretch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 
 /** The values of each scope in order, as finely as their {@link Resolution} tells them apart. */
 final class RankedValues implements CountedValues {
     private final Resolution resolution;
-    private final int partCount;
+    private final int partBits;
     private final List<RankedCounts> scopes = new ArrayList<>();
     private long sizeBytes;
 
-    RankedValues(Resolution resolution, int partCount) {
+    RankedValues(Resolution resolution, int partBits) {
         this.resolution = resolution;
-        this.partCount = partCount;
+        this.partBits = partBits;
     }
 
     Resolution resolution() {
@@ -31,15 +31,19 @@ final class RankedValues implements CountedValues {
     @Override
     public void makeRoom(int scopeCount) {
         while (scopes.size() < scopeCount) {
-            scopes.add(new RankedCounts(partCount, bytes -> sizeBytes += bytes));
+            scopes.add(new RankedCounts(1 << partBits, bytes -> sizeBytes += bytes));
         }
     }
 
     @Override
-    public void add(Pairs pairs, LongConsumer room) {
-        for (int i = 0; i < pairs.scopes().length; i++) {
-            scopes.get(pairs.scopes()[i]).add(pairs.codes()[i], pairs.parts()[i], pairs.counts()[i]);
-        }
+    public void add(PairPile changes, Runnable checkpoint) {
+        changes.forEach(pairs -> {
+            checkpoint.run();
+            for (int i = 0; i < pairs.size(); i++) {
+                int scope = pairs.owner(i) >> partBits;
+                scopes.get(scope).add(pairs.code(i), pairs.owner(i) - (scope << partBits), pairs.count(i));
+            }
+        });
     }
 
     /** The ranks that a quantile is made of, from 1 for the least of so many values: two if it interpolates, and none if it is NULL. */
@@ -98,6 +102,11 @@ final class RankedValues implements CountedValues {
 
     private double doubleOf(long value) {
         return resolution.isInteger() ? (double) value : ValueCounts.doubleOf(value);
+    }
+
+    @Override
+    public long bytesToApply(PairPile changes) {
+        return changes.sizeBytes() + 3L * Long.BYTES * changes.pairCount();
     }
 
     @Override

@@ -6,12 +6,12 @@ import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
-import io.minitable.vector.page.ColumnAppender;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageCodec;
+import io.minitable.vector.pair.PairList;
+import io.minitable.vector.pair.PairPage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the plain rows that a shard has sent, as it does from DuckDB, into a whole answer that has no version. */
@@ -46,32 +46,26 @@ public final class RowsAsChanges {
         changes.addAllKeys(PageCodec.encode(Page.of(keyTypes, rows.size(), rows.iterator())));
         changes.addAllTotals(PageCodec.encode(Page.of(totalTypes, rows.size(), totals.iterator())));
         for (int state = 0; firstState + state < fragment.results().size(); state++) {
-            Page pairs = pairs(rows, state);
-            if (pairs.rowCount() > 0) {
-                changes.addAllPairs(PageCodec.encode(pairs));
+            PairList pairs = pairs(rows, state);
+            if (pairs.size() > 0) {
+                changes.addPairs(PairPage.of(pairs).encoded()).addPairStates(state);
             }
         }
         groupCount += rows.size();
         return changes.build();
     }
 
-    private Page pairs(List<@Nullable Object[]> rows, int state) {
+    private PairList pairs(List<@Nullable Object[]> rows, int state) {
         PartialAggregate counted = fragment.aggregates().get(firstState - keyTypes.size() + state);
         boolean isWide = ValueCounts.hasWideCodes(counted.arguments().getFirst().type());
-        List<ColumnAppender> columns = Stream.generate(() -> new ColumnAppender(SqlType.BIGINT, 0))
-                .limit(isWide ? 5 : 4)
-                .toList();
-        int count = 0;
+        var pairs = new PairList(isWide);
         for (int i = 0; i < rows.size(); i++) {
             if (rows.get(i)[firstState + state] instanceof byte[] encoded) {
-                for (var entry = new ValueCounts.Cursor(encoded, isWide); entry.next(); count++) {
-                    long[] pair = {state, groupCount + i, entry.count(), entry.code(), entry.secondHalf()};
-                    for (int column = 0; column < columns.size(); column++) {
-                        columns.get(column).addNumber(pair[column]);
-                    }
+                for (var entry = new ValueCounts.Cursor(encoded, isWide); entry.next(); ) {
+                    pairs.add(groupCount + i, entry.code(), entry.secondHalf(), entry.count());
                 }
             }
         }
-        return new Page(count, columns.stream().map(ColumnAppender::finish).toList());
+        return pairs;
     }
 }

@@ -21,7 +21,7 @@ final class ShardCopy {
     /** For each row, its group plus one, or 0 if this shard has no rows with its keys. */
     private int[] liveGroups = {};
 
-    private long countedValues;
+    private boolean hasPairs;
 
     ShardCopy(List<GrowingColumn> merged) {
         this.totals = merged.stream().map(GrowingColumn::sibling).toList();
@@ -86,13 +86,12 @@ final class ShardCopy {
     }
 
     /** Notes a page of {@code GroupChanges.pairs}, which are merged with no copy. */
-    void count(Page pairs) {
-        countedValues += Arrays.stream(pairs.columns().get(2).values(), 0, pairs.rowCount())
-                .sum();
+    void notePairs() {
+        hasPairs = true;
     }
 
     boolean hasPairs() {
-        return countedValues != 0;
+        return hasPairs;
     }
 
     long sizeBytes() {

@@ -7,8 +7,10 @@ import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.plan.Gathering;
 import io.minitable.sql.plan.Summary;
 import io.minitable.vector.block.Bitmaps;
-import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;
+import io.minitable.vector.pair.DistinctCounts;
+import io.minitable.vector.pair.PairPage;
+import io.minitable.vector.pair.PairPile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** The merged states of a read, and a column for each of its summaries in each subset of the sample. */
@@ -30,6 +31,10 @@ public final class SummaryColumns {
     private final int[] subsets;
 
     private final List<CountedValues> states = new ArrayList<>();
+    /** For each state, the changes that have come since the last {@link #settle}. */
+    private final List<PairPile> pending = new ArrayList<>();
+
+    private final int partBits;
     private final List<GrowingColumn> columns = new ArrayList<>();
     private boolean isResolved = true;
 
@@ -38,6 +43,7 @@ public final class SummaryColumns {
             Gathering.Summarized wanted, List<PartialAggregate> counted, Map<Integer, Resolution> resolutions) {
         int partCount = wanted.subsets().size() > 1 ? Probe.PARTS : 1;
         this.wanted = wanted;
+        this.partBits = Integer.numberOfTrailingZeros(partCount);
         this.scopes = new Scopes(partCount > 1);
         this.subsets = wanted.subsets().stream()
                 .mapToInt(subset -> IntStream.range(0, partCount)
@@ -55,8 +61,9 @@ public final class SummaryColumns {
                     ValueCounts.hasWideCodes(state.arguments().getFirst().type());
             states.add(
                     resolution == null
-                            ? new DistinctCounts(isWide, partCount, subsets, mostTimes)
-                            : new RankedValues(resolution, partCount));
+                            ? new CountedValues.Distinct(new DistinctCounts(isWide, partBits, subsets, mostTimes))
+                            : new RankedValues(resolution, partBits));
+            pending.add(new PairPile(isWide));
         }
         wanted.summaries()
                 .forEach(summary -> wanted.subsets().forEach(_ -> columns.add(new GrowingColumn(summary.type()))));
@@ -72,28 +79,12 @@ public final class SummaryColumns {
         columns.forEach(column -> column.makeRoom(scopes.rowCount()));
     }
 
-    void expect(List<Long> pairCounts) {
-        for (int state = 0; state < pairCounts.size(); state++) {
-            states.get(state).expect(pairCounts.get(state));
-        }
-    }
-
-    /** Takes in a page of {@code GroupChanges.pairs}, which is all of one state. */
-    void add(Page page, ShardCopy shard, LongConsumer room) {
-        List<long[]> sent = page.columns().stream().map(Column::values).toList();
-        long[] groups = sent.get(1);
-        int[] owners = new int[page.rowCount()];
-        int[] parts = new int[page.rowCount()];
-        for (int i = 0; i < owners.length; i++) {
-            int row = shard.rowOf((int) groups[i]);
-            owners[i] = scopes.scopeOf(row);
-            parts[i] = scopes.partOf(row);
-        }
-        states.get((int) sent.getFirst()[0])
-                .add(
-                        new CountedValues.Pairs(
-                                owners, parts, sent.get(2), sent.get(3), sent.size() > 4 ? sent.get(4) : null),
-                        room);
+    /** Takes in a page of {@code GroupChanges.pairs}, whose owners are a shard's groups. */
+    void add(int state, PairPage page, ShardCopy shard) {
+        pending.get(state).add(page, group -> {
+            int row = shard.rowOf(group);
+            return (scopes.scopeOf(row) << partBits) | scopes.partOf(row);
+        });
     }
 
     void detach() {
@@ -102,6 +93,12 @@ public final class SummaryColumns {
 
     /** Reads the summaries anew for the scopes of some rows, and reports each row that it writes. */
     void settle(int[] changedRows, IntConsumer written, Runnable checkpoint) {
+        for (int state = 0; state < states.size(); state++) {
+            if (pending.get(state).pairCount() > 0) {
+                states.get(state).add(pending.get(state), checkpoint);
+                pending.get(state).clear();
+            }
+        }
         var changed = new BitSet();
         for (int row : changedRows) {
             changed.set(scopes.scopeOf(row));
@@ -132,7 +129,10 @@ public final class SummaryColumns {
         for (int scope : batch) {
             int first = scopes.firstRow(scope);
             if (summary instanceof Summary.Distinct distinct) {
-                column.set(first, ((DistinctCounts) state).valuesSeen(scope, subset, distinct.times()), 0);
+                column.set(
+                        first,
+                        ((CountedValues.Distinct) state).counts().valuesSeen(scope, subset, distinct.times()),
+                        0);
             } else {
                 isResolved &= ((RankedValues) state)
                         .write((Summary.Quantile) summary, scope, subsets[subset], share, column, first);
@@ -166,8 +166,12 @@ public final class SummaryColumns {
         return Map.copyOf(Maps.transformValues(refinements, refinement -> refinement.next(fewPairs)));
     }
 
+    /** Pending changes count with the room that applying them takes. */
     long sizeBytes() {
         return scopes.sizeBytes()
+                + IntStream.range(0, states.size())
+                        .mapToLong(state -> states.get(state).bytesToApply(pending.get(state)))
+                        .sum()
                 + states.stream().mapToLong(CountedValues::sizeBytes).sum()
                 + columns.stream().mapToLong(GrowingColumn::sizeBytes).sum();
     }

@@ -1,4 +1,4 @@
-package io.minitable.vector.scan;
+package io.minitable.vector.pair;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -9,7 +9,7 @@ import java.util.Arrays;
  * A count for each place of a range, in one byte. What overflows is carried into a wider array, which only those stretches have that
  * need it. Ids mostly occur a few times each, so their counts take a quarter of the memory and of the cache.
  */
-public final class DenseCounts {
+final class DenseCounts {
     private static final int STRETCH = 1024;
     private static final int[] NO_CARRIES = {};
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -23,9 +23,7 @@ public final class DenseCounts {
     /** By stretch. A count is its low byte plus 256 times its carry. */
     private final int[][] carries;
 
-    private long carryBytes;
-
-    public DenseCounts(int length) {
+    DenseCounts(int length) {
         this.length = length;
         this.lows = new byte[Math.ceilDiv(length, Long.BYTES) * Long.BYTES];
         this.carries = new int[Math.ceilDiv(length, STRETCH)][];
@@ -36,13 +34,13 @@ public final class DenseCounts {
         return length;
     }
 
-    public long get(int place) {
+    long get(int place) {
         int[] high = carries[place / STRETCH];
         return Byte.toUnsignedInt(lows[place]) + (high.length == 0 ? 0 : (long) high[place % STRETCH] << Byte.SIZE);
     }
 
-    /** No count may fall below 0. */
-    public void add(int place, long more) {
+    /** A count below 0 has a negative carry. */
+    void add(int place, long more) {
         long sum = Byte.toUnsignedInt(lows[place]) + more;
         lows[place] = (byte) sum;
         if (sum >> Byte.SIZE != 0) {
@@ -54,7 +52,6 @@ public final class DenseCounts {
         int stretch = place / STRETCH;
         if (carries[stretch].length == 0) {
             carries[stretch] = new int[Math.min(STRETCH, length - stretch * STRETCH)];
-            carryBytes += (long) Integer.BYTES * carries[stretch].length;
         }
         carries[stretch][place % STRETCH] += more;
     }
@@ -77,38 +74,30 @@ public final class DenseCounts {
         }
     }
 
-    int nonZeroCount() {
-        int count = 0;
-        for (int place = 0; place < length; place++) {
-            count += Long.signum(get(place));
-        }
-        return count;
-    }
-
     int stretchCount() {
         return carries.length;
     }
 
-    /** Writes the places of a stretch whose counts are not 0, and those counts, and says how many there are: at most 1,024. */
-    int list(int stretch, long[] places, int[] counts) {
+    /** Appends a pair for each place of a stretch whose count is not 0. Its code is the place plus {@code first}. */
+    void list(int stretch, int owner, long first, PairList into) {
         int end = Math.min(length, (stretch + 1) * STRETCH);
-        int found = 0;
+        into.makeRoom(STRETCH);
+        int size = into.size;
         if (carries[stretch].length > 0) {
             for (int place = stretch * STRETCH; place < end; place++) {
-                places[found] = place;
-                counts[found] = (int) get(place);
-                found += Integer.signum(counts[found]);
+                long count = get(place);
+                into.set(size, owner, first + place, 0, count);
+                size += 1 & Long.signum(count);
             }
-            return found;
-        }
-        for (int from = stretch * STRETCH; from < end; from += Long.SIZE) {
-            for (long rest = nonZero(from, Math.min(end, from + Long.SIZE)); rest != 0; rest &= rest - 1) {
-                int place = from + Long.numberOfTrailingZeros(rest);
-                places[found] = place;
-                counts[found++] = Byte.toUnsignedInt(lows[place]);
+        } else {
+            for (int from = stretch * STRETCH; from < end; from += Long.SIZE) {
+                for (long rest = nonZero(from, Math.min(end, from + Long.SIZE)); rest != 0; rest &= rest - 1) {
+                    int place = from + Long.numberOfTrailingZeros(rest);
+                    into.set(size++, owner, first + place, 0, Byte.toUnsignedInt(lows[place]));
+                }
             }
         }
-        return found;
+        into.size = size;
     }
 
     /** A bit for each of up to 64 low bytes that is not 0. The product gathers the top bits of a word's bytes. */
@@ -120,9 +109,5 @@ public final class DenseCounts {
             bits |= ((tops * 0x0002_0408_1020_4081L) >>> (Long.SIZE - Byte.SIZE)) << (at - from);
         }
         return bits;
-    }
-
-    public long sizeBytes() {
-        return lows.length + (long) Integer.BYTES * carries.length + carryBytes;
     }
 }

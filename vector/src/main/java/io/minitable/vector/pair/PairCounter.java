@@ -1,0 +1,140 @@
+package io.minitable.vector.pair;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the pairs of one thread's rows. What no {@linkplain Runs run} takes is listed, and full lists are packed into pages. Only the repeats
+ * that are cheap to notice are added up meanwhile, so no row waits for a large hash table.
+ */
+public final class PairCounter {
+    private static final int FIRST_PAIRS = 2 * PairPile.BATCH_PAIRS;
+    private static final int MOST_PAIRS = 2 * PairPage.CACHED_PAIRS;
+    private static final int RECENT_BITS = 13;
+
+    private final @Nullable UnaryOperator<PairList> widener;
+    private final PairList numbers = new PairList(false);
+    private final PairList wideCodes = new PairList(true);
+    private Runs runs = new Runs();
+    private PairPile pile;
+    /** By a pair's hash, the place in {@link #numbers} where it may have been listed last. */
+    private final char[] recent = new char[1 << RECENT_BITS];
+
+    private int listLimit = FIRST_PAIRS;
+    private long pileLimit = 8L * MOST_PAIRS;
+
+    /** With a widener, the codes are wide. Values may then still come as numbers, for which it gives the codes. */
+    public PairCounter(@Nullable UnaryOperator<PairList> widener) {
+        this.widener = widener;
+        this.pile = new PairPile(widener != null);
+    }
+
+    /** Counts some rows, once each or minus once. All owners are below {@code ownerCount}. */
+    public void add(int[] owners, long[] values, int size, int sign, int ownerCount) {
+        numbers.makeRoom(size);
+        for (int i = 0; i < size; i++) {
+            if (!runs.add(owners[i], values[i], sign)) {
+                list(owners[i], values[i], sign);
+            }
+        }
+        if (numbers.size + PairPile.BATCH_PAIRS > listLimit) {
+            runs.learnFrom(numbers, ownerCount);
+            if (listLimit < MOST_PAIRS) {
+                listLimit *= 2;
+            } else if (numbers.size > MOST_PAIRS / 2) {
+                spill(numbers);
+            }
+        }
+    }
+
+    private void list(int owner, long value, int sign) {
+        int hash = (int) (((value + owner * 0x9E37_79B1L) * 0x9E37_79B9_7F4A_7C15L) >>> (Long.SIZE - RECENT_BITS));
+        int place = recent[hash];
+        if (numbers.codes[place] == value && numbers.owners[place] == owner && place < numbers.size) {
+            numbers.counts[place] += sign;
+        } else {
+            recent[hash] = (char) numbers.size;
+            numbers.set(numbers.size++, owner, value, value, sign);
+        }
+    }
+
+    /** Likewise for rows whose wide codes are known.  */
+    public void addWide(int[] owners, long[] codes, long[] secondHalves, int size, int sign) {
+        PairList list = wideCodes;
+        list.makeRoom(size);
+        for (int i = 0; i < size; i++) {
+            list.set(list.size + i, owners[i], codes[i], secondHalves[i], sign);
+        }
+        list.size += size;
+        if (list.size + PairPile.BATCH_PAIRS > MOST_PAIRS) {
+            spill(list);
+        }
+    }
+
+    /** Adding up the pile whenever it has tripled bounds its memory by the distinct pairs, and not by the rows. */
+    private void spill(PairList full) {
+        pack(full, pile::add);
+        if (pile.pairCount() > pileLimit) {
+            if (pile.isRepetitive()) {
+                pile = PairPile.of(widener != null, pile.summed(Workers.ALONE));
+            }
+            pileLimit = Math.max(pileLimit, 3 * pile.pairCount());
+        }
+    }
+
+    /** Empties a list into a page. */
+    private void pack(PairList list, Consumer<PairPage> pages) {
+        if (list.size > 0) {
+            pages.accept(PairPage.of(widener == null || list.isWide ? list : widener.apply(list)));
+            list.size = 0;
+        }
+    }
+
+    private void packLists() {
+        pack(numbers, pile::add);
+        pack(wideCodes, pile::add);
+    }
+
+    /** Takes over another thread's pairs, whose owners have the numbers here that {@code into} gives. */
+    public void merge(PairCounter other, int[] into) {
+        other.packLists();
+        pile.addAll(other.pile, into);
+        runs.merge(other.runs, into);
+    }
+
+    /** Each pair once, with its count. If this fails, it can be called again. */
+    public List<PairPage> summed(Workers workers) {
+        packLists();
+        for (RunReader reader : workers.run(runs.pieces(), RunReader::new)) {
+            reader.pages.forEach(pile::add);
+            pack(reader.list, pile::add);
+        }
+        runs = new Runs();
+        return pile.summed(workers);
+    }
+
+    private final class RunReader implements Consumer<Runs.Piece> {
+        final PairList list = new PairList(false);
+        final List<PairPage> pages = new ArrayList<>();
+
+        @Override
+        public void accept(Runs.Piece piece) {
+            piece.read(list, () -> {
+                if (list.size + PairPile.BATCH_PAIRS > MOST_PAIRS) {
+                    pack(list, pages::add);
+                }
+            });
+        }
+    }
+
+    public long sizeBytes() {
+        return numbers.sizeBytes()
+                + wideCodes.sizeBytes()
+                + runs.sizeBytes()
+                + pile.sizeBytes()
+                + (long) Character.BYTES * recent.length;
+    }
+}
