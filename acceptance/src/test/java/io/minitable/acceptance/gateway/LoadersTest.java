@@ -30,8 +30,6 @@ class LoadersTest {
         TestCluster.shared()
                 .execute(
                         "CREATE ROLE " + ROLE + " LOGIN IN ROLE admin",
-                        // Spark reads 1,000 new tablets, perhaps before their sizes are known.
-                        "ALTER ROLE " + ROLE + " SET minitable.allow_large_scans = on",
                         "ALTER ROLE " + ROLE + " SET minitable.transactions = buffered",
                         "ALTER ROLE " + ROLE + " SET minitable.duplicate_keys = 'replace'");
     }

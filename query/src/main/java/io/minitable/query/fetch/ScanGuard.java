@@ -15,26 +15,39 @@ import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import io.minitable.sql.tree.Table.Stored;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Keeps a query that forgot its sample from scanning a huge source, or a large table from being read as a small one. */
 final class ScanGuard {
     private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration SIZE_LIFETIME = Duration.ofSeconds(2);
+    private static final Duration WAIT_FOR_SIZE = Duration.ofSeconds(30);
+    private static final Executor AFTER_A_PAUSE = CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
     private static final int REMEMBERED_TABLES = 10_000;
 
-    private final ControllerChannel controllers;
+    private final Function<LocateRequest, CompletableFuture<LocateResponse>> locator;
     private final int maxTablets;
     private final long freeBytes;
     private final int maxSmallRows;
     private final Cache<Long, Long> lastBytesByTable =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_TABLES).build();
-    private final LoadingCache<Long, CompletableFuture<Boolean>> lightByTable =
-            CacheBuilder.newBuilder().expireAfterWrite(SIZE_LIFETIME).build(CacheLoader.from(this::isLight));
+    private final LoadingCache<Long, CompletableFuture<Boolean>> lightByTable = CacheBuilder.newBuilder()
+            .expireAfterWrite(SIZE_LIFETIME)
+            .build(CacheLoader.from(tableId -> isLight(tableId, System.nanoTime())));
 
-    ScanGuard(Environment environment, Cluster cluster) {
-        Settings settings = environment.settings().orZero();
-        this.controllers = new ControllerChannel(environment, cluster);
+    static ScanGuard of(Environment environment, Cluster cluster) {
+        var controllers = new ControllerChannel(environment, cluster);
+        return new ScanGuard(
+                environment.settings().orZero(),
+                request -> controllers.call(RoutingMethods.LOCATE, request, SIZE_TIMEOUT));
+    }
+
+    ScanGuard(Settings settings, Function<LocateRequest, CompletableFuture<LocateResponse>> locator) {
+        this.locator = locator;
         this.maxTablets = settings.count("gateway.max_scan_tablets", 200);
         this.freeBytes = settings.bytes("gateway.free_scan_bytes", 1L << 30);
         this.maxSmallRows = settings.count("gateway.small_table_rows", 100_000);
@@ -44,27 +57,35 @@ final class ScanGuard {
         return maxTablets;
     }
 
-    /** A table whose size is not known is taken for what it last was, or else for heavy. */
-    private CompletableFuture<Boolean> isLight(long tableId) {
+    /** Asks the controllers. If they cannot say, a table is as large as it last was. */
+    private CompletableFuture<Optional<Long>> askBytes(long tableId) {
         LocateRequest request = LocateRequest.newBuilder()
                 .setTableId(tableId)
                 .setWantsSize(true)
                 .build();
-        return controllers
-                .call(RoutingMethods.LOCATE, request, SIZE_TIMEOUT)
+        return locator.apply(request)
                 .exceptionally(_ -> LocateResponse.getDefaultInstance())
                 .thenApply(response -> {
                     if (response.hasTableBytes()) {
                         lastBytesByTable.put(tableId, response.getTableBytes());
                     }
-                    Long bytes = lastBytesByTable.getIfPresent(tableId);
-                    return bytes != null && bytes < freeBytes;
+                    return Optional.ofNullable(lastBytesByTable.getIfPresent(tableId));
                 });
     }
 
-    /** It blocks for a moment if the tablets are too many, since they may hold next to nothing. */
-    void check(Stored table, int tablets, boolean allowLargeScans) {
-        if (tablets > maxTablets && !allowLargeScans && !Futures.await(lightByTable.getUnchecked(table.id()))) {
+    /** A table has no size until its tablets have reported, as when it or the controllers' leader is new. One that gets none is heavy. */
+    private CompletableFuture<Boolean> isLight(long tableId, long sinceNanos) {
+        return askBytes(tableId)
+                .thenCompose(bytes -> bytes.isPresent() || System.nanoTime() - sinceNanos > WAIT_FOR_SIZE.toNanos()
+                        ? CompletableFuture.completedFuture(bytes.isPresent() && bytes.get() < freeBytes)
+                        : Futures.done().thenComposeAsync(_ -> isLight(tableId, sinceNanos), AFTER_A_PAUSE));
+    }
+
+    /** It blocks for the table's size if the tablets are too many, since they may hold next to nothing. */
+    void check(Stored table, int tablets, boolean allowLargeScans, Cancellation cancellation) {
+        if (tablets > maxTablets
+                && !allowLargeScans
+                && (freeBytes == 0 || !cancellation.await(lightByTable.getUnchecked(table.id())))) {
             throw new ScanTooLarge(table.name(), maxTablets);
         }
     }

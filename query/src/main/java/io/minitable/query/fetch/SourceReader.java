@@ -63,7 +63,7 @@ public final class SourceReader {
     public SourceReader(Environment environment, Cluster cluster, MinitableClient client, Spools spools) {
         this.cluster = cluster;
         this.client = client;
-        this.guard = new ScanGuard(environment, cluster);
+        this.guard = ScanGuard.of(environment, cluster);
         this.snapshots = new Snapshots(environment);
         this.tablets = new TabletFetcher(environment.rpc(), spools, guard, environment.meters());
         this.rows = new SourceRows(environment.rpc(), guard, spools);

@@ -143,7 +143,7 @@ final class SourceRows {
                 rowCount += chunk == null ? 0 : chunk.rowCount();
                 checkSmall(read, rowCount);
                 if (rowCount >= GUARDED_ROWS) {
-                    guard.check(read.table(), tablets, mayScanAll);
+                    guard.check(read.table(), tablets, mayScanAll, cancellation);
                 }
                 return chunk;
             }

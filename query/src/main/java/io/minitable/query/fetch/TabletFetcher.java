@@ -97,7 +97,8 @@ final class TabletFetcher {
         List<Snapshot.Piece> pieces = inReadingOrder(read, inKeyOrder);
         boolean mayStopEarly = mayStopEarly(read);
         if (!mayStopEarly) {
-            guard.check(read.table(), pieces.size() - read.ranges().size() + 1, options.allowLargeScans());
+            guard.check(
+                    read.table(), pieces.size() - read.ranges().size() + 1, options.allowLargeScans(), cancellation);
         }
         boolean isReduced = read.fragment().aggregated() || read.fragment().top() != null;
         if (isReduced && !mayStopEarly) {
@@ -114,7 +115,7 @@ final class TabletFetcher {
                                     >= read.enough().rows()) {
                         return () -> null;
                     }
-                    guard.check(read.table(), piece - read.ranges().size() + 2, options.allowLargeScans());
+                    guard.check(read.table(), piece - read.ranges().size() + 2, options.allowLargeScans(), stop);
                     Spools.Spool rows = fetch(read, pieces.get(piece), options.trace(), stop);
                     rowCounts.set(piece, rows.rowCount());
                     return rows;

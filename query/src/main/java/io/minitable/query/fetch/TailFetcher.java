@@ -28,9 +28,10 @@ public final class TailFetcher {
     /** Replies are asked to reach back this far, so that one round serves the watermark that is chosen next. */
     private static final long USUAL_LAG_MICROS = TimeUnit.SECONDS.toMicros(2);
 
-    /** How long after a range went missing queries still wait: while it is being scanned, and otherwise. */
+    /** How long after a range went missing queries still wait: while it is being scanned, while its server is slow, and otherwise. */
     private static final Duration WAIT_FOR_SCAN = Duration.ofSeconds(15);
 
+    private static final Duration WAIT_FOR_REPLY = Duration.ofSeconds(5);
     private static final Duration WAIT_FOR_LEADER = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(50);
     private static final int MAX_COLUMNS = 64;
@@ -81,22 +82,26 @@ public final class TailFetcher {
         private final Cancellation cancellation;
         private final List<Answer> answers = new ArrayList<>();
 
-        private Scans(long wantedSince, Cancellation cancellation) {
+        Scans(long wantedSince, Cancellation cancellation) {
             this.wantedSince = wantedSince;
             this.cancellation = cancellation;
         }
 
         /** A bound can do without its tail, so it waits only for a table's first scan. Without limits a query is refused. */
-        private void await(StoredColumn column, TailRounds rounds) {
+        void await(StoredColumn column, TailRounds rounds) {
             while (true) {
                 TailRounds.Round round = rounds.recent(wantedSince, cancellation);
                 boolean isWorthIt = round.isScanning() && !(rounds.wantsRows() && round.wasEverWhole());
-                if (round.isWhole() || hasWaited(round, askedNanos, isWorthIt ? WAIT_FOR_SCAN : WAIT_FOR_LEADER)) {
+                if (round.isWhole() || hasWaited(round, askedNanos, isWorthIt ? WAIT_FOR_SCAN : patienceAfter(round))) {
                     answers.add(new Answer(column, rounds, round));
                     return;
                 }
                 cancellation.pause(POLL);
             }
+        }
+
+        private static Duration patienceAfter(TailRounds.Round round) {
+            return round.wasSlow() ? WAIT_FOR_REPLY : WAIT_FOR_LEADER;
         }
 
         private static boolean hasWaited(TailRounds.Round round, long sinceNanos, Duration patience) {
@@ -135,7 +140,7 @@ public final class TailFetcher {
             for (int asked = 0; !round.pieces().holdsAt(watermark); asked++) {
                 boolean isBeforeScan = round.wantedSince() <= watermark
                         && watermark < round.pieces().since();
-                if (isBeforeScan || hasWaited(round, startNanos, WAIT_FOR_LEADER)) {
+                if (isBeforeScan || hasWaited(round, startNanos, patienceAfter(round))) {
                     return Optional.empty();
                 }
                 cancellation.pause(asked == 0 ? Duration.ZERO : POLL);

@@ -62,6 +62,7 @@ final class TailRounds {
      * @param leaders the replies of the servers that lead any tablet, by address
      * @param gaps the keys that none of those has
      * @param missingSinceNanos since when rounds have had gaps, if this one has
+     * @param wasSlow whether it took so long that a gap may only be a busy server's late reply
      */
     record Round(
             TailPieces pieces,
@@ -69,7 +70,8 @@ final class TailRounds {
             List<KeyRange> gaps,
             long wantedSince,
             long startedNanos,
-            long missingSinceNanos) {
+            long missingSinceNanos,
+            boolean wasSlow) {
         boolean isWhole() {
             return gaps.isEmpty();
         }
@@ -101,7 +103,7 @@ final class TailRounds {
         long longAgo = System.nanoTime() - Duration.ofDays(1).toNanos();
         var nothing = new TailPieces(schema, position, List.of(), null);
         this.latest = CompletableFuture.completedFuture(
-                new Round(nothing, Map.of(), nothing.gaps(), Long.MAX_VALUE, longAgo, longAgo));
+                new Round(nothing, Map.of(), nothing.gaps(), Long.MAX_VALUE, longAgo, longAgo, false));
     }
 
     boolean wantsRows() {
@@ -152,7 +154,13 @@ final class TailRounds {
         }
         boolean isSameGap = !last.isWhole() && startedNanos - last.startedNanos < SAME_GAP.toNanos();
         return new Round(
-                pieces, leaders, gaps, wantedSince, startedNanos, isSameGap ? last.missingSinceNanos : startedNanos);
+                pieces,
+                leaders,
+                gaps,
+                wantedSince,
+                startedNanos,
+                isSameGap ? last.missingSinceNanos : startedNanos,
+                System.nanoTime() - startedNanos >= TIMEOUT.toNanos());
     }
 
     /** The last round's leaders, and those that the controllers name in time for its gaps. */

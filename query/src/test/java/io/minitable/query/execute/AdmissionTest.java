@@ -2,15 +2,19 @@ package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Settings;
 import io.minitable.engine.query.Lane;
 import io.minitable.engine.query.Requester;
+import io.minitable.engine.query.Turns;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class AdmissionTest {
     private final Admission admission = new Admission(Settings.defaults(), new SimpleMeterRegistry());
@@ -48,5 +52,25 @@ class AdmissionTest {
 
         assertThat(saved).isEqualTo(100);
         assertThat(more).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LONG_BUILD", "LONG_REPEAT", "SHORT_REPEAT"})
+    void dearQueriesRunFewAtATimeAndLeaveSeatsForLightOnesAndForAnotherUser(Lane dear) {
+        Turns lane = admission.turnsOf(dear, false);
+        for (int session = 0; session < 100; session++) {
+            lane.request(new Requester("ann", session));
+        }
+        for (String user : List.of("ann", "ann", "ann", "bob", "bob", "bob", "bob")) {
+            assertThat(admission
+                            .turnsOf(Lane.LIGHT, false)
+                            .request(new Requester(user, 100))
+                            .begun())
+                    .isDone();
+        }
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> lane.running() == lane.room() / 2);
+        assertThat(lane.request(new Requester("bob", 0)).begun()).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(lane.running()).isEqualTo(lane.room() / 2 + 1).isLessThan(10);
     }
 }

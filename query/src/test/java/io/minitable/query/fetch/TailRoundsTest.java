@@ -17,21 +17,25 @@ import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TailRoundsTest {
     private static final TableSchema SCHEMA = TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id");
+    private static final StoredColumn COLUMN = new StoredColumn(new Table.Stored("t", 1, SCHEMA), 0);
     private static final List<KeyRange> HALVES = KeyRange.ALL.splitAt(Key.of(10L));
 
     private final Map<KeyRange, Integer> leaders = new HashMap<>(Map.of(HALVES.getFirst(), 1, HALVES.getLast(), 2));
     private final List<KeyRange> lookups = new ArrayList<>();
     private final List<String> asked = new ArrayList<>();
-    private final TailRounds rounds =
-            new TailRounds(this::ask, this::locate, new StoredColumn(new Table.Stored("t", 1, SCHEMA), 0), true);
+    private final TailRounds rounds = new TailRounds(this::ask, this::locate, COLUMN, true);
+    private final Set<String> lateOnce = new HashSet<>();
     private long wantedSince = 100;
 
     private CompletableFuture<List<TabletRoute>> locate(KeyRange keys) {
@@ -52,6 +56,9 @@ class TailRoundsTest {
 
     private CompletableFuture<TailsReply> ask(String server, TailsRequest request) {
         asked.add(server);
+        if (lateOnce.remove(server)) {
+            return new CompletableFuture<TailsReply>().orTimeout(TailRounds.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        }
         TailsReply.Builder reply = TailsReply.newBuilder().setVersion(request.getKnownVersion() + 1);
         HALVES.stream()
                 .filter(half -> server.equals("server-" + leaders.get(half)))
@@ -79,5 +86,15 @@ class TailRoundsTest {
         assertThat(newRound().isWhole()).isTrue();
         assertThat(lookups).containsExactly(HALVES.getLast());
         assertThat(asked).containsExactlyInAnyOrder("server-1", "server-3");
+    }
+
+    @Test
+    void aServerThatWasTooSlowOnceIsAskedAgainBeforeBoundsGoWithoutTheirTail() {
+        lateOnce.add("server-2");
+        var scans = new TailFetcher.Scans(0, new Cancellation());
+
+        scans.await(COLUMN, rounds);
+
+        assertThat(scans.at(0).tails()).containsKey(COLUMN);
     }
 }

@@ -4,6 +4,7 @@ import static io.minitable.sql.function.Scalars.call;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
@@ -25,6 +26,7 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.TestShard;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -49,6 +51,7 @@ class ScanExecutorTest {
     private final ScanExecutor executor = new ScanExecutor(pool, 1 << 20, 64 << 20);
     private final AtomicInteger blocksRead = new AtomicInteger();
     private Runnable checkpoint = () -> {};
+    private Duration timeForBlock = Duration.ZERO;
     private boolean reuses = true;
     private boolean reused;
 
@@ -94,6 +97,7 @@ class ScanExecutorTest {
             @Override
             public Source source(Block block) {
                 blocksRead.incrementAndGet();
+                Uninterruptibles.sleepUninterruptibly(timeForBlock);
                 return Twin.NO_DERIVER.source(block);
             }
 
@@ -304,5 +308,37 @@ class ScanExecutorTest {
         checkpoint = () -> {};
         assertThat(value(total(Function.COUNT, X))).isEqualTo(3960L);
         assertThat(blocksRead).hasValue(0);
+    }
+
+    @Test
+    void aCancelledRefreshStopsBetweenBlocksOnceItsGraceIsOver() {
+        putMany(40, 100);
+        assertThat(value(total(Function.COUNT, X))).isEqualTo(4000L);
+        shard.delete(
+                LongStream.range(0, 40).mapToObj(block -> Key.of(block * 100)).toList());
+
+        timeForBlock = Duration.ofMillis(400);
+        checkpoint = () -> {
+            if (blocksRead.get() > 0) {
+                throw SqlState.QUERY_CANCELED.error("canceled");
+            }
+        };
+        assertFails(total(Function.COUNT, X), "57014");
+        assertThat(blocksRead).hasValueLessThan(10);
+
+        timeForBlock = Duration.ZERO;
+        checkpoint = () -> {};
+        assertThat(value(total(Function.COUNT, X))).isEqualTo(3960L);
+    }
+
+    @Test
+    void aQueryThatCannotBeCutIntoPartsThatFitFailsAloneAndGivesItsMemoryBack() {
+        putMany(4, 50_000);
+        var rows = new Fragment(List.of(), List.of(), List.of(N), false, List.of(), List.of(), null);
+
+        assertFails(rows.withTop(new Fragment.Top(rows.results(), List.of(), 1)), "53200");
+
+        assertThat(executor.workBytes()).isZero();
+        assertThat(run(countsBy(X))).containsExactly(new Object[] {1.0, 200_000L});
     }
 }
