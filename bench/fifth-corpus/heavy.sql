@@ -1,0 +1,9 @@
+-- Heavy ad-hoc queries, one a line, synthetic and model-made. :n is a random integer.
+SELECT path, count(*), avg(duration_ms) FROM api_requests WHERE response_bytes <> :n GROUP BY 1 ORDER BY 2 DESC LIMIT 100;
+SELECT service, count(DISTINCT trace_id), count(DISTINCT end_user_id), count(DISTINCT client_ip) FROM api_requests WHERE account_id <> :n GROUP BY 1;
+SELECT account_id, endpoint_id, percentile_cont(0.99) WITHIN GROUP (ORDER BY duration_ms) AS p99 FROM api_requests WHERE account_id <> :n GROUP BY 1, 2 HAVING count(*) > 1000 ORDER BY p99 DESC LIMIT 50;
+SELECT region, count(*) FROM api_requests WHERE attributes::text ILIKE '%async_audit%' OR concat_ws(' ', path, user_agent, error_message) ~* ('(timeout|cursor|deadlock).*' || :n) GROUP BY 1;
+SELECT count(*) FILTER (WHERE gap IS NULL OR gap > interval '30 minutes') AS sessions, count(*) AS calls FROM (SELECT started_at - lag(started_at) OVER (PARTITION BY end_user_id ORDER BY started_at) AS gap FROM api_requests WHERE end_user_id IS NOT NULL AND account_id <> :n) AS calls;
+SELECT failed.service, later.service, count(*), avg((later.status_code < 400)::int) FROM api_requests failed JOIN api_requests later ON later.trace_id = failed.trace_id AND later.started_at > failed.started_at WHERE failed.status_code >= 500 AND failed.account_id <> :n GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 30;
+WITH weeks AS (SELECT DISTINCT end_user_id, date_trunc('week', started_at) AS week FROM api_requests WHERE end_user_id IS NOT NULL AND account_id <> :n) SELECT cohort, week, count(*) FROM (SELECT week, min(week) OVER (PARTITION BY end_user_id) AS cohort FROM weeks) AS visits GROUP BY 1, 2 ORDER BY 1, 2;
+SELECT a.key, count(*), count(DISTINCT a.value) FROM api_requests r, jsonb_each_text(r.attributes) AS a WHERE r.response_bytes > :n % 1000 GROUP BY 1 ORDER BY 2 DESC;
