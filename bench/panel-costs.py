@@ -76,7 +76,7 @@ def export() -> dict[str, tuple[Path, list[tuple[str, str]]]]:
             columns = source.execute("SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute"
                                      " WHERE attrelid = %s::regclass AND attnum > 0 ORDER BY attnum", [table]).fetchall()
             file = WORK / f"{table}.csv"
-            subprocess.run(["psql", "-Xq", source.info.dsn.split(" options")[0], "-c", "SET minitable.allow_large_scans = on",
+            subprocess.run(["psql", "-Xq", source.info.dsn.split(" options")[0], "-c", "SET minitable.allow_large_scans = on; SET statement_timeout = 0",
                             "-c", f"\\copy {table} TO '{file}' (FORMAT csv)"], check=True)
             tables[table] = file, columns
     return tables
