@@ -173,12 +173,12 @@ public final class ControlClient {
     }
 
     /** Does not wait for the backfill. */
-    public CompletableFuture<String> createSample(String table, Rate rate) {
-        return change(CatalogChange.newBuilder().setCreateSample(sample(table, rate)));
+    public CompletableFuture<String> createSample(String table, Rate rate, String... by) {
+        return change(CatalogChange.newBuilder().setCreateSample(sample(table, rate, by)));
     }
 
-    public CompletableFuture<String> dropSample(String table, Rate rate) {
-        return change(CatalogChange.newBuilder().setDropSample(sample(table, rate)));
+    public CompletableFuture<String> dropSample(String table, Rate rate, String... by) {
+        return change(CatalogChange.newBuilder().setDropSample(sample(table, rate, by)));
     }
 
     /** Fails with 42710 if the name is taken. */
@@ -294,8 +294,11 @@ public final class ControlClient {
         return controllers.call(ControlMethods.LIST_NODES, Empty.getDefaultInstance(), ATTEMPT_TIMEOUT, TIMEOUT);
     }
 
-    private static SampleOfTable.Builder sample(String table, Rate rate) {
-        return SampleOfTable.newBuilder().setTable(table).setRate(rate.toString());
+    private static SampleOfTable.Builder sample(String table, Rate rate, String[] by) {
+        return SampleOfTable.newBuilder()
+                .setTable(table)
+                .setRate(rate.toString())
+                .addAllBy(List.of(by));
     }
 
     private CompletableFuture<String> change(CatalogChange.Builder change) {

@@ -4,6 +4,8 @@ import io.minitable.control.shard.ShardPlanner;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
+import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AuditCount;
 import io.minitable.protocol.AuditReply;
@@ -13,9 +15,9 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.SplitAtKey;
-import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.WatermarkReader;
@@ -24,9 +26,13 @@ import io.minitable.rpc.methods.ShardMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Operators' commands on samples. Any thread may call. Cancelling a future ends the wait, not the work. */
 public final class SampleClient {
@@ -41,10 +47,11 @@ public final class SampleClient {
     /**
      * What an audit found in one sample.
      *
+     * @param by the names of the sampling's columns, and empty for a row sample
      * @param rowsChecked the source's rows in the sample, each compared with every replica that could be reached
      * @param mismatches the keys that differed, summed over those replicas
      */
-    public record Audited(Rate rate, long watermark, long rowsChecked, long mismatches) {}
+    public record Audited(Rate rate, String by, long watermark, long rowsChecked, long mismatches) {}
 
     public SampleClient(Environment environment, Cluster cluster, ControlClient commands) {
         this.environment = environment;
@@ -70,7 +77,7 @@ public final class SampleClient {
     }
 
     /**
-     * Compares each ready sample with the source, smallest first. Replicas that differ start to rebuild themselves. It
+     * Compares each ready sample with the source, in their order. Replicas that differ start to rebuild themselves. It
      * fails with 57P03 if some shard has no replica that can be audited.
      */
     public CompletableFuture<List<Audited>> audit(String tableName) {
@@ -85,30 +92,43 @@ public final class SampleClient {
 
     private CompletableFuture<List<Audited>> audit(
             Catalog.Table asked, WatermarkReading reading, CompletableFuture<?> caller) {
-        TableDescriptor table =
-                reading.catalog().table(asked.id()).orElse(asked).descriptor();
-        List<Rate> rates = table.getSampleRatesList().stream()
-                .map(Rate::parse)
-                .filter(rate -> reading.isReady(table.getId(), rate))
-                .toList();
+        Catalog.Table table = reading.catalog().table(asked.id()).orElse(asked);
+        long watermark = reading.watermark(table.id());
+        SortedMap<Sampling, List<Rate>> ready = table.samples().stream()
+                .filter(sample -> reading.isReady(table.id(), sample))
+                .collect(Collectors.groupingBy(
+                        Sample::by, TreeMap::new, Collectors.mapping(Sample::rate, Collectors.toList())));
+        List<Audited> audited = new ArrayList<>();
+        // One sampling at a time, since a tablet server reads for only a few audits at once.
+        CompletableFuture<Void> done = Futures.done();
+        for (Map.Entry<Sampling, List<Rate>> each : ready.entrySet()) {
+            done = done.thenCompose(_ -> audit(table, each.getKey(), each.getValue(), watermark, caller))
+                    .thenAccept(audited::addAll);
+        }
+        return done.thenApply(_ -> audited);
+    }
+
+    private CompletableFuture<List<Audited>> audit(
+            Catalog.Table table, Sampling by, List<Rate> rates, long watermark, CompletableFuture<?> caller) {
         AuditRequest.Builder request = AuditRequest.newBuilder()
                 .setRequestId(environment.random().nextLong())
-                .setWatermark(reading.watermark(table.getId()))
+                .setWatermark(watermark)
+                .setBy(Messages.of(by))
                 .addAllLastHashes(rates.stream().map(Rate::lastHash).toList());
-        List<CompletableFuture<List<AuditReply>>> shards = table.getShardsList().stream()
-                .filter(shard -> !shard.getBuilding() && !rates.isEmpty())
+        List<CompletableFuture<List<AuditReply>>> shards = table.descriptor().getShardsList().stream()
+                .filter(shard -> !shard.getBuilding())
                 .map(shard -> audit(shard, request.setShardId(shard.getId()).build(), caller))
                 .toList();
         return Futures.all(shards).thenApply(replies -> {
             List<Audited> audited = new ArrayList<>();
             for (int i = 0; i < rates.size(); i++) {
-                audited.add(total(rates.get(i), request.getWatermark(), replies, i));
+                audited.add(total(rates.get(i), by.describe(table.schema()), watermark, replies, i));
             }
             return audited;
         });
     }
 
-    private static Audited total(Rate rate, long watermark, List<List<AuditReply>> shards, int position) {
+    private static Audited total(Rate rate, String by, long watermark, List<List<AuditReply>> shards, int position) {
         long rows = 0;
         long mismatches = 0;
         for (List<AuditReply> replicas : shards) {
@@ -117,7 +137,7 @@ public final class SampleClient {
             rows += counts.stream().mapToLong(AuditCount::getRowsChecked).max().orElseThrow();
             mismatches += counts.stream().mapToLong(AuditCount::getMismatches).sum();
         }
-        return new Audited(rate, watermark, rows, mismatches);
+        return new Audited(rate, by, watermark, rows, mismatches);
     }
 
     private CompletableFuture<List<AuditReply>> audit(

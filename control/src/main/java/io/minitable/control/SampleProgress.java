@@ -1,10 +1,10 @@
 package io.minitable.control;
 
-import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.protocol.TableSampleStatus;
-import io.minitable.protocol.TableWatermark;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.ReadyBands;
 
 /**
  * How far one sample is from being readable.
@@ -12,13 +12,12 @@ import io.minitable.rpc.cluster.Catalog;
  * @param fraction that of its slowest band, from 0 to 1
  */
 public record SampleProgress(boolean ready, double fraction) {
-    public static SampleProgress of(Catalog.Table table, Rate rate, TableSampleStatus status) {
-        TableWatermark watermark = status.getWatermark();
-        if (watermark.hasReady() && Messages.band(watermark.getReady()).encloses(rate.hashes())) {
+    public static SampleProgress of(Catalog.Table table, Sample sample, TableSampleStatus status) {
+        if (new ReadyBands(status.getWatermark()).cover(sample)) {
             return new SampleProgress(true, 1);
         }
         double fraction = table.descriptor().getBandsList().stream()
-                .filter(band -> Messages.band(band.getHashes()).overlaps(rate.hashes()))
+                .filter(band -> Messages.band(band.getHashes()).overlaps(sample.hashes()))
                 .mapToDouble(band -> band.getReady() ? 1 : status.getProgressOrDefault(band.getId(), 0))
                 .min()
                 .orElse(0);

@@ -1,5 +1,9 @@
 package io.minitable.core;
 
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
 /**
  * A slice of one sampling's hash range. Both bounds are unsigned and included, so that the whole range is a band too.
  * Bands of two samplings share no hash, though they may hold the same row.
@@ -35,9 +39,14 @@ public record HashBand(Sampling by, long first, long last) {
         return by.equals(other.by) && (contains(other.first) || other.contains(first));
     }
 
-    /** This band and all the lower hashes of its sampling. */
-    public HashBand fromZero() {
-        return new HashBand(by, 0, last);
+    /** For each sampling of some bands, in order, the hashes from 0 up to the highest that they have. */
+    public static List<HashBand> extents(List<HashBand> bands) {
+        SortedMap<Sampling, HashBand> extents = new TreeMap<>();
+        for (HashBand band : bands) {
+            extents.merge(
+                    band.by, new HashBand(band.by, 0, band.last), (one, other) -> one.encloses(other) ? one : other);
+        }
+        return List.copyOf(extents.values());
     }
 
     @Override

@@ -67,7 +67,13 @@ public final class Key implements Comparable<Key> {
 
     /** The key that has only this one's column at the index. Fails if there is none. */
     public Key column(int index) {
-        return new Key(KeyEncoding.column(bytes, index));
+        return new Key(
+                Arrays.copyOfRange(bytes, KeyEncoding.lengthOf(bytes, index), KeyEncoding.lengthOf(bytes, index + 1)));
+    }
+
+    /** The position that ends the keys whose first {@code columns} are the same as this one's. */
+    public Key endOfPrefix(int columns) {
+        return new Key(KeyEncoding.endOfPrefix(bytes, columns));
     }
 
     /** The key that has this one's columns and then the other's. */

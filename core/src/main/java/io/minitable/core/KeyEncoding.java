@@ -98,14 +98,20 @@ final class KeyEncoding {
         return XXH3.hashBytesToLong(framed.array(), 0, framed.position());
     }
 
-    static byte[] column(byte[] key, int index) {
+    /** Where the first {@code columns} of a key end. */
+    static int lengthOf(byte[] key, int columns) {
         Reader reader = new Reader(key);
-        int start = 0;
-        for (int column = 0; column <= index; column++) {
-            start = reader.position;
+        for (int column = 0; column < columns; column++) {
             reader.next();
         }
-        return Arrays.copyOfRange(key, start, reader.position);
+        return reader.position;
+    }
+
+    /** A position after all the keys with the same first {@code columns}, and before any later one. No tag is as high. */
+    static byte[] endOfPrefix(byte[] key, int columns) {
+        byte[] end = Arrays.copyOf(key, lengthOf(key, columns) + 1);
+        end[end.length - 1] = ESCAPE;
+        return end;
     }
 
     /** Such a key holds its one cell as it is, between a tag and the only zero, so hashing it needs no copy. */

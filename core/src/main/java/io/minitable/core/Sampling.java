@@ -3,6 +3,7 @@ package io.minitable.core;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -29,7 +30,7 @@ public record Sampling(List<Part> parts) implements Comparable<Sampling> {
     public static Sampling of(TableSchema schema, List<String> columnNames) {
         List<Part> parts = new ArrayList<>();
         for (String name : columnNames) {
-            Part part = partOf(schema, name);
+            Part part = partAt(schema, schema.positionOf(name)).orElseThrow(() -> undetermined(name));
             if (parts.contains(part)) {
                 throw SqlState.DUPLICATE_COLUMN.error("column \"" + name + "\" appears twice in by");
             }
@@ -39,14 +40,20 @@ public record Sampling(List<Part> parts) implements Comparable<Sampling> {
         return sampling.columns().equals(schema.keyColumns()) ? ROWS : sampling;
     }
 
-    private static Part partOf(TableSchema schema, String name) {
-        int position = schema.positionOf(name);
-        if (!schema.keyColumns().contains(position)) {
-            throw SqlState.INVALID_PARAMETER_VALUE.error(
-                    "cannot sample by column \"" + name + "\", because the primary key does not determine it",
-                    "An update must not move a row into or out of a sample. Name columns of the primary key.");
-        }
-        return new Part(position, schema.keyColumns().indexOf(position));
+    private static Optional<Part> partAt(TableSchema schema, int position) {
+        return Optional.of(new Part(position, schema.keyColumns().indexOf(position)))
+                .filter(part -> part.keyIndex >= 0);
+    }
+
+    private static MinitableException undetermined(String name) {
+        return SqlState.INVALID_PARAMETER_VALUE.error(
+                "cannot sample by column \"" + name + "\", because the primary key does not determine it",
+                "An update must not move a row into or out of a sample. Name columns of the primary key.");
+    }
+
+    /** Whether the table still has the columns that it was made by. */
+    public boolean fits(TableSchema schema) {
+        return parts.stream().allMatch(part -> partAt(schema, part.column).equals(Optional.of(part)));
     }
 
     public boolean isRows() {

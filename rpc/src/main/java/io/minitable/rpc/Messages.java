@@ -15,6 +15,7 @@ import io.minitable.core.Sample;
 import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ExpiryRule;
 import io.minitable.protocol.Failure;
@@ -57,6 +58,12 @@ public final class Messages {
 
     public static HashBand band(HashSpan span) {
         return new HashBand(sampling(span.getBy()), span.getFirst(), span.getLast());
+    }
+
+    /** As {@link HashBand#extents}. */
+    public static List<HashBand> extents(List<BandDescriptor> bands) {
+        return HashBand.extents(
+                bands.stream().map(band -> band(band.getHashes())).toList());
     }
 
     public static SamplingDescriptor of(Sampling by) {

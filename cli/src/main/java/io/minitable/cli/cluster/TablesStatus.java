@@ -9,6 +9,7 @@ import io.minitable.core.Micros;
 import io.minitable.protocol.TableSampleStatus;
 import io.minitable.protocol.TabletListing;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.ReadyBands;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
@@ -73,7 +74,7 @@ final class TablesStatus {
                 .filter(each -> each.getWatermark().getTableId() == table.id())
                 .findFirst()
                 .orElse(TableSampleStatus.getDefaultInstance());
-        boolean hasWatermark = status.getWatermark().hasReady();
+        boolean hasWatermark = !new ReadyBands(status.getWatermark()).isEmpty();
         long ageMicros =
                 view.samples().getClock().getNowMicros() - status.getWatermark().getWatermark();
         boolean hasAge = status.getWatermark().getWatermark()
@@ -82,7 +83,7 @@ final class TablesStatus {
         tables.add(
                 table.name(),
                 countTablets(table),
-                table.sampleRates().isEmpty() ? null : listSamples(table, status),
+                table.samples().isEmpty() ? null : listSamples(table, status),
                 hasWatermark ? age : null);
         if (hasWatermark && (!hasAge || ageMicros > LATE_MICROS)) {
             troubles.add(table.name(), "watermark", status.getHoldback().getExplanation());
@@ -100,10 +101,10 @@ final class TablesStatus {
     }
 
     private static String listSamples(Catalog.Table table, TableSampleStatus status) {
-        return table.sampleRates().stream()
-                .map(rate -> {
-                    SampleProgress progress = SampleProgress.of(table, rate, status);
-                    return rate
+        return table.samples().stream()
+                .map(sample -> {
+                    SampleProgress progress = SampleProgress.of(table, sample, status);
+                    return sample.describe(table.schema())
                             + (progress.ready()
                                     ? " ready"
                                     : " backfilling (%.0f%%)".formatted(100 * progress.fraction()));

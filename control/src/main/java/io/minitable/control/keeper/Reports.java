@@ -1,6 +1,7 @@
 package io.minitable.control.keeper;
 
 import io.minitable.protocol.BandDescriptor;
+import io.minitable.protocol.BandReport;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ReplicaReport;
@@ -81,6 +82,21 @@ public final class Reports {
     /** About how many rows the shard has. */
     public long rows(ShardDescriptor shard) {
         return of(shard).stream().mapToLong(ReplicaReport::getRows).max().orElse(0);
+    }
+
+    /** About how many rows it has in some bands. */
+    long rows(ShardDescriptor shard, List<BandDescriptor> bands) {
+        long most = 0;
+        for (ReplicaReport replica : of(shard)) {
+            long rows = 0;
+            for (BandDescriptor band : bands) {
+                rows += Span.band(replica, band.getId())
+                        .map(BandReport::getRows)
+                        .orElse(0L);
+            }
+            most = Math.max(most, rows);
+        }
+        return most;
     }
 
     private boolean isOld(Heard heard) {

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
+import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
@@ -23,6 +24,7 @@ import io.minitable.protocol.WatermarkReply;
 import io.minitable.protocol.WatermarkRequest;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.cluster.LagMeter;
@@ -318,9 +320,21 @@ public final class WatermarkKeeper implements ControlPlugin {
             return message.build();
         }
         message.setInDoubt(doubts.covers(table));
-        message.getReadyBuilder().setLast(ready.getLast().getHashes().getLast());
+        for (HashBand hashes : Messages.extents(ready)) {
+            List<BandDescriptor> bands = ready.stream()
+                    .filter(band -> hashes.encloses(Messages.band(band.getHashes())))
+                    .toList();
+            long rows = WatermarkRule.servingShards(table).stream()
+                    .mapToLong(shard -> reports.rows(shard, bands))
+                    .sum();
+            if (hashes.by().isRows()) {
+                message.setReady(Messages.of(hashes)).setRows(rows);
+            } else {
+                message.addReadySitesBuilder().setHashes(Messages.of(hashes)).setRows(rows);
+            }
+        }
         for (ShardDescriptor shard : WatermarkRule.servingShards(table)) {
-            message.setRows(message.getRows() + reports.rows(shard));
+
             for (NodeRef node : shard.getReplicasList()) {
                 if (reports.isCatchingUp(node)
                         || reports.span(shard, node, ready)

@@ -13,10 +13,13 @@ import io.minitable.protocol.WatermarkRecord;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Leads;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Works out how far a table's watermark may rise, and which bands become ready with it. */
@@ -58,15 +61,20 @@ final class WatermarkRule {
                         .build());
     }
 
-    /** Goes on without the ready bands from the first that no replica in reach has all of. They become ready again as new ones do. */
+    /** Goes on without each sampling's ready bands from the first that no replica in reach has all of. They become ready again as new ones do. */
     private static Optional<WatermarkRecord> withdrawal(
             TableDescriptor table, Reports reports, long era, long current) {
         List<BandDescriptor> ready = readyBands(table);
-        int held = 0;
-        while (held < ready.size() && isHeld(table, reports, ready.subList(0, held + 1))) {
-            held++;
+        List<BandDescriptor> held = new ArrayList<>();
+        for (List<BandDescriptor> bands : bySampling(ready)) {
+            for (BandDescriptor band : bands) {
+                if (!isHeld(table, reports, with(held, band))) {
+                    break;
+                }
+                held.add(band);
+            }
         }
-        long target = held == 0 || held == ready.size()
+        long target = held.isEmpty() || held.size() == ready.size()
                 ? current
                 : highestServed(table, reports, era, held).orElse(current);
         return target - current < WITHDRAWAL_MICROS
@@ -76,7 +84,7 @@ final class WatermarkRule {
                         .setWatermark(target)
                         .setAgedSince(agedSince(table, reports, target))
                         .addAllWithdrawnBandIds(ready.stream()
-                                .skip(held)
+                                .filter(band -> !held.contains(band))
                                 .map(BandDescriptor::getId)
                                 .toList())
                         .build());
@@ -88,30 +96,50 @@ final class WatermarkRule {
     }
 
     private static Optional<WatermarkRecord> rise(TableDescriptor table, Reports reports, long era, long current) {
-        int readyCount = readyBands(table).size();
+        List<BandDescriptor> ready = new ArrayList<>(readyBands(table));
         WatermarkRecord.Builder next = WatermarkRecord.newBuilder().setTableId(table.getId());
-        long target = readyCount == 0
+        long target = ready.isEmpty()
                 ? current
-                : highestServed(table, reports, era, readyCount).orElse(current);
+                : highestServed(table, reports, era, ready).orElse(current);
         long nearlyCurrent = target - NEARLY_CURRENT_MICROS;
-        for (int count = readyCount + 1; count <= table.getBandsCount(); count++) {
-            OptionalLong joined = highestServed(table, reports, era, count);
-            if (joined.isEmpty() || joined.getAsLong() < nearlyCurrent) {
-                break;
+        List<BandDescriptor> waiting = table.getBandsList().stream()
+                .filter(band -> !ready.contains(band))
+                .toList();
+        boolean isAwaited = false;
+        for (List<BandDescriptor> bands : bySampling(waiting)) {
+            for (BandDescriptor band : bands) {
+                OptionalLong joined = highestServed(table, reports, era, with(ready, band));
+                if (joined.isEmpty() || joined.getAsLong() < nearlyCurrent) {
+                    break;
+                }
+                if (joined.getAsLong() < current) {
+                    isAwaited = true;
+                    break;
+                }
+                target = joined.getAsLong();
+                ready.add(band);
+                next.addReadyBandIds(band.getId());
             }
-            if (joined.getAsLong() < current) {
-                // The watermark stands still until this band reaches it. Lower bands may still become ready.
-                target = next.getReadyBandIdsCount() > 0 ? target : current;
-                break;
-            }
-            target = joined.getAsLong();
-            next.addReadyBandIds(table.getBands(count - 1).getId());
         }
+        // The watermark stands still until an awaited band reaches it. Other bands may still become ready.
+        target = isAwaited && next.getReadyBandIdsCount() == 0 ? current : target;
         return target > current || next.getReadyBandIdsCount() > 0
                 ? Optional.of(next.setWatermark(target)
                         .setAgedSince(agedSince(table, reports, target))
                         .build())
                 : Optional.empty();
+    }
+
+    /** A backfill of one sampling holds up no band of another. */
+    private static Collection<List<BandDescriptor>> bySampling(List<BandDescriptor> bands) {
+        return bands.stream()
+                .collect(Collectors.groupingBy(
+                        band -> band.getHashes().getBy(), LinkedHashMap::new, Collectors.toList()))
+                .values();
+    }
+
+    private static List<BandDescriptor> with(List<BandDescriptor> bands, BandDescriptor another) {
+        return Stream.concat(bands.stream(), Stream.of(another)).toList();
     }
 
     /** What the replicas know of the timestamps after a watermark. Any later ones are given after the frontiers were. */
@@ -135,9 +163,17 @@ final class WatermarkRule {
                 .orElse(0);
     }
 
-    /** Bands become ready in hash order, so these are the first few. */
+    /** A sampling's bands become ready in hash order, so these are the first few of each. */
     static List<BandDescriptor> readyBands(TableDescriptor table) {
-        return table.getBandsList().stream().takeWhile(BandDescriptor::getReady).toList();
+        List<BandDescriptor> ready = new ArrayList<>();
+        boolean isUnbroken = true;
+        for (BandDescriptor band : table.getBandsList()) {
+            isUnbroken = band.getReady() && (isUnbroken || band.getHashes().getFirst() == 0);
+            if (isUnbroken) {
+                ready.add(band);
+            }
+        }
+        return ready;
     }
 
     static List<ShardDescriptor> servingShards(TableDescriptor table) {
@@ -146,8 +182,8 @@ final class WatermarkRule {
                 .toList();
     }
 
-    private static OptionalLong highestServed(TableDescriptor table, Reports reports, long era, int bandCount) {
-        List<BandDescriptor> bands = table.getBandsList().subList(0, bandCount);
+    private static OptionalLong highestServed(
+            TableDescriptor table, Reports reports, long era, List<BandDescriptor> bands) {
         return highestServed(table, reports, replica -> Span.inEra(era, replica, bands));
     }
 

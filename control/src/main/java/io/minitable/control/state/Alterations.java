@@ -1,6 +1,7 @@
 package io.minitable.control.state;
 
 import io.minitable.core.Column;
+import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.AddColumn;
@@ -84,6 +85,7 @@ final class Alterations {
                 List<String> readers = store.catalog().views().readersOf(table.name(), position);
                 if (!cascading.contains(position)) {
                     Views.requireUnread("column " + old.getName() + " of table " + table.name(), readers);
+                    requireUnsampled(table, position);
                 }
                 lostViews.addAll(readers);
             }
@@ -103,7 +105,21 @@ final class Alterations {
             }
         }
         views.dropWithReaders(lostViews);
-        put(altered.setSchema(schema));
+        put(SampleBands.fitted(altered.setSchema(schema).build()).toBuilder());
+    }
+
+    private static void requireUnsampled(Catalog.Table table, int position) {
+        for (Sample sample : table.samples()) {
+            if (sample.by().columns().contains(position)) {
+                throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
+                        "cannot drop column %s of table %s because the sample of %s depends on it"
+                                .formatted(
+                                        table.schema().columns().get(position).name(),
+                                        table.name(),
+                                        sample.describe(table.schema())),
+                        "Use DROP COLUMN ... CASCADE to drop the sample too.");
+            }
+        }
     }
 
     /**

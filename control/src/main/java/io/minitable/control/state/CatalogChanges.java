@@ -1,7 +1,7 @@
 package io.minitable.control.state;
 
 import io.minitable.core.Key;
-import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ControlCommand;
@@ -12,6 +12,7 @@ import io.minitable.protocol.SampleOfTable;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Views;
 import java.util.List;
 
@@ -129,11 +130,15 @@ final class CatalogChanges {
     }
 
     private void createSample(SampleOfTable sample) {
-        putSamples(SampleBands.withRate(table(sample.getTable()), Rate.parse(sample.getRate()), store::nextId));
+        Sample named = SampleBands.named(sample, store.catalog());
+        if (!named.by().isRows()) {
+            store.requireRoomFor(Messages.of(named.by()));
+        }
+        putSamples(SampleBands.with(table(sample.getTable()), named, store::nextId));
     }
 
     private void dropSample(SampleOfTable sample) {
-        putSamples(SampleBands.withoutRate(table(sample.getTable()), Rate.parse(sample.getRate())));
+        putSamples(SampleBands.without(table(sample.getTable()), SampleBands.named(sample, store.catalog())));
     }
 
     private void putSamples(TableDescriptor changed) {

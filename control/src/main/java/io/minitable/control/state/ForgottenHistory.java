@@ -226,7 +226,7 @@ final class ForgottenHistory {
         return reconciler
                 .map(both -> both.withRates(own, remembered))
                 .or(() -> Optional.of(remembered).filter(_ -> remembered.getSamplesVersion() > own.getSamplesVersion()))
-                .map(wanted -> SampleBands.withRatesOf(own, wanted, store::nextId))
+                .map(wanted -> SampleBands.withSamplesOf(own, wanted, store::nextId))
                 .orElse(own);
     }
 
@@ -266,12 +266,12 @@ final class ForgottenHistory {
         }
         Set<Long> abandoned = new LinkedHashSet<>(present.getAbandonedTabletIdsList());
         abandoned.addAll(remembered.getAbandonedTabletIdsList());
-        return present.toBuilder()
+        return SampleBands.fitted(present.toBuilder()
                 .setSchema(schema)
                 .setAlteredVersion(Math.max(present.getAlteredVersion(), remembered.getAlteredVersion()))
                 .clearAbandonedTabletIds()
                 .addAllAbandonedTabletIds(abandoned)
-                .build();
+                .build());
     }
 
     private void takeOutOfService(KeptTable kept) {

@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.minitable.core.Sample;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.ViewDescriptor;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -78,22 +80,21 @@ record Reconciler(Catalog own, Catalog remembered, Divergence divergence) {
 
     /** The table with the rates that it is to have. If they are too many, some of the remembered ones are left out. */
     TableDescriptor withRates(TableDescriptor ours, TableDescriptor theirs) {
-        List<String> rates = Stream.concat(
-                        ours.getSampleRatesList().stream()
-                                .filter(rate -> theirs.getSampleRatesList().contains(rate) || !takesRate(ours, rate)),
-                        theirs.getSampleRatesList().stream().filter(rate -> takesRate(ours, rate)))
+        List<Sample> remembered = Messages.samples(theirs);
+        List<Sample> samples = Stream.concat(
+                        Messages.samples(ours).stream()
+                                .filter(sample -> remembered.contains(sample) || !takes(ours, sample)),
+                        remembered.stream().filter(sample -> takes(ours, sample)))
                 .distinct()
-                .limit(SampleBands.MAX_RATES)
+                .limit(SampleBands.MAX_SAMPLES)
                 .toList();
-        return ours.toBuilder()
-                .clearSampleRates()
-                .addAllSampleRates(rates)
+        return Messages.withSamples(ours, samples).toBuilder()
                 .setSamplesVersion(Math.max(ours.getSamplesVersion(), theirs.getSamplesVersion()))
                 .build();
     }
 
-    private boolean takesRate(TableDescriptor table, String rate) {
-        return divergence.takesTheirs(Subjects.rate(table.getId(), rate));
+    private boolean takes(TableDescriptor table, Sample sample) {
+        return divergence.takesTheirs(Subjects.sample(table.getId(), sample));
     }
 
     /**

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
-import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ControlCommand;
@@ -13,6 +13,7 @@ import io.minitable.protocol.SampleOfTable;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.ViewDescriptor;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Names the things that two histories can change apart from each other. Catalogs store these numbers, so they never change. */
@@ -61,8 +63,9 @@ final class Subjects {
         return of("end", Long.toString(tableId));
     }
 
-    static long rate(long tableId, String rate) {
-        return of("rate", Long.toString(tableId), rate);
+    static long sample(long tableId, Sample sample) {
+        String by = sample.by().columns().stream().map(column -> " " + column).collect(Collectors.joining());
+        return of("rate", Long.toString(tableId), sample.rate() + by);
     }
 
     static long view(String name) {
@@ -109,9 +112,7 @@ final class Subjects {
         CatalogChange change = command.getChangeCatalog().getChange();
         if (change.hasCreateSample()) {
             SampleOfTable sample = change.getCreateSample();
-            changed.add(rate(
-                    after.requireTable(sample.getTable()).id(),
-                    Rate.parse(sample.getRate()).toString()));
+            changed.add(sample(after.requireTable(sample.getTable()).id(), SampleBands.named(sample, after)));
         }
         EditRole edit = change.getEditRole();
         if (edit.hasRevoke() || edit.hasKind()) {
@@ -155,9 +156,12 @@ final class Subjects {
         Map<Long, Fact> facts = new HashMap<>();
         for (TableDescriptor table : catalog.getTablesList()) {
             if (other.table(table.getId()).isPresent()) {
-                for (String rate : table.getSampleRatesList()) {
+                for (Sample sample : Messages.samples(table)) {
+                    String rate = sample.by().isRows()
+                            ? sample.rate().toString()
+                            : sample.describe(Messages.schema(table.getSchema()));
                     facts.put(
-                            rate(table.getId(), rate),
+                            sample(table.getId(), sample),
                             new Fact(
                                     "sample " + rate + " of table " + table.getName(), true, CatalogState::getVersion));
                 }

@@ -2,8 +2,13 @@ package io.minitable.control.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.HashBand;
 import io.minitable.core.Key;
+import io.minitable.core.Sampling;
 import io.minitable.core.Settings;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.BandReport;
 import io.minitable.protocol.ClockEra;
@@ -14,6 +19,7 @@ import io.minitable.protocol.ReplicaReport;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.WatermarkRecord;
+import io.minitable.rpc.Messages;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +37,7 @@ class WatermarkRuleTest {
     private final Reports reports = new Reports(world.start("keeper", Settings.defaults()));
     private final TableDescriptor.Builder table = TableDescriptor.newBuilder()
             .addBands(BandDescriptor.newBuilder().setId(1).setReady(true))
-            .addBands(BandDescriptor.newBuilder().setId(2))
+            .addBands(BandDescriptor.newBuilder().setId(2).setHashes(Messages.of(new HashBand(1, 2))))
             .addShards(ShardDescriptor.newBuilder()
                     .setId(1)
                     .setKeys(KeySpan.newBuilder().setEnd(Key.of("m").toByteString()))
@@ -138,6 +144,40 @@ class WatermarkRuleTest {
 
         report(1, 1, band(1, 0, 36));
         assertThat(next(5)).contains(record(36).toBuilder().setAgedSince(35_000).build());
+    }
+
+    @Example
+    void aBandOfSitesBecomesReadyWhileALargerBandOfRowsIsStillBeingFilled() {
+        table.addBands(bandOfSites());
+        report(1, 1, band(1, 0, 9000), band(2, 10, 5000), band(3, 10, 8950));
+        report(3, 2, band(1, 0, 9000), band(2, 10, 5000), band(3, 10, 9000));
+
+        assertThat(next(8900))
+                .contains(record(8950).toBuilder().addReadyBandIds(3).build());
+    }
+
+    @Example
+    void allSamplingsShareTheWatermarkUntilNoReplicaHasOneOfThem() {
+        table.addBands(bandOfSites().setReady(true));
+        report(1, 1, band(1, 0, 9000), band(3, 0, 4000));
+        report(3, 2, band(1, 0, 9000), band(3, 0, 9000));
+        assertThat(next(3000)).contains(record(4000));
+
+        report(1, 1, band(1, 0, 9000));
+        assertThat(next(4000))
+                .contains(record(9000).toBuilder().addWithdrawnBandIds(3).build());
+
+        report(1, 1, band(3, 0, 9000));
+        assertThat(next(4000))
+                .contains(record(9000).toBuilder().addWithdrawnBandIds(1).build());
+    }
+
+    private static BandDescriptor.Builder bandOfSites() {
+        var links = TableSchema.of(
+                List.of(Column.of("src", ColumnType.TEXT), Column.of("dst", ColumnType.TEXT)), "src", "dst");
+        return BandDescriptor.newBuilder()
+                .setId(3)
+                .setHashes(Messages.of(new HashBand(Sampling.of(links, List.of("src")), 0, 1)));
     }
 
     private Optional<WatermarkRecord> next(long currentMillis) {

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.control.ControlClient;
 import io.minitable.core.Key;
+import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
+import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Plan;
@@ -27,7 +30,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,6 +44,7 @@ public final class Procedures {
     private static final String SCHEMA = "minitable";
     private static final Argument TABLE = new Argument("table_name", PgType.TEXT);
     private static final Argument RATE = new Argument("rate", PgType.TEXT);
+    private static final Argument BY = new Argument("by", PgType.TEXT);
     private static final Argument KEY = new Argument("key", PgType.TEXT);
     private static final Argument TABLET = new Argument("tablet_id", PgType.INT8);
     private static final Argument NODE = new Argument("node", PgType.TEXT);
@@ -57,12 +63,8 @@ public final class Procedures {
     private static final Map<String, Procedure> PROCEDURES = new TreeMap<>(Map.ofEntries(
             entry("backup", new Procedure(List.of(LOCATION), 1, BackupCalls.COLUMNS, Procedures::backUp)),
             entry("restore", new Procedure(List.of(LOCATION, TABLE), 1, BackupCalls.COLUMNS, Procedures::restore)),
-            entry("create_sample", change(List.of(TABLE, RATE, WAIT), Procedures::createSample)),
-            entry(
-                    "drop_sample",
-                    change(
-                            List.of(TABLE, RATE),
-                            call -> call.controllers.dropSample(call.table().name(), Rate.parse(call.text(1))))),
+            entry("create_sample", change(List.of(TABLE, RATE, WAIT, BY), Procedures::createSample)),
+            entry("drop_sample", change(List.of(TABLE, RATE, BY), Procedures::dropSample)),
             entry(
                     "split_tablet",
                     change(
@@ -109,36 +111,40 @@ public final class Procedures {
             int required,
             @Nullable List<Table.Field> columns,
             Function<Procedures, Result> body) {
-        /** The last argument is repeated for the further columns of a key, and those not required may be left out. */
+        /** The last argument is repeated for the further columns of a key. */
         List<Argument> argumentsFor(int count) {
             List<Argument> all = new ArrayList<>(arguments);
             while (all.size() < count && all.getLast().equals(KEY)) {
                 all.add(KEY);
             }
-            while (Math.max(count, required) < all.size()) {
-                all.removeLast();
-            }
+
             return all;
         }
     }
 
     private final StatementContext context;
     private final ControlClient controllers;
-    private final List<@Nullable Object> values;
 
-    private Procedures(StatementContext context, List<@Nullable Object> values) {
+    /** By position. An argument that was left out has none. */
+    private final Map<Integer, Object> values = new TreeMap<>();
+
+    private Procedures(StatementContext context, Set<Integer> positions, List<@Nullable Object> given) {
         this.context = context;
         this.controllers = context.services().controllers().commands();
-        this.values = values;
-        if (values.contains(null)) {
-            throw new SqlState("22004").error("a procedure's arguments cannot be NULL");
+        for (int position : positions) {
+            Object value = given.get(values.size());
+            if (value == null) {
+                throw new SqlState("22004").error("a procedure's arguments cannot be NULL");
+            }
+            values.put(position, value);
         }
     }
 
-    /** A procedure that the controllers carry out. Its flags come last, and may be left out. */
+    /** A procedure that the controllers carry out. Its flags and {@code by} come last, and may be left out. */
     private static Procedure change(List<Argument> arguments, Function<Procedures, CompletableFuture<String>> body) {
-        int required = (int)
-                arguments.stream().filter(each -> each.type() != PgType.BOOL).count();
+        int required = (int) arguments.stream()
+                .filter(each -> each.type() != PgType.BOOL && !each.equals(BY))
+                .count();
         return new Procedure(arguments, required, null, call -> {
             call.context.awaitChange(body.apply(call));
             return Result.done("CALL");
@@ -155,17 +161,23 @@ public final class Procedures {
                     "The schema minitable has " + String.join(", ", PROCEDURES.keySet()) + ".");
         }
         List<Argument> arguments = procedure.argumentsFor(call.arguments().size());
+        NavigableMap<Integer, Expression> given = byPosition(call, arguments, procedure.required());
         BoundQuery bound = context.bindValues(
-                inOrder(call, arguments), arguments.stream().map(Argument::type).toList(), parameters);
+                List.copyOf(given.values()),
+                given.keySet().stream()
+                        .map(position -> arguments.get(position).type())
+                        .toList(),
+                parameters);
         return new Plan(bound.parameterTypes(), procedure.columns(), () -> {
             context.session().requireMayChange(Privilege.ADMIN, "CALL");
-            return procedure.body().apply(new Procedures(context, context.values(bound)));
+            return procedure.body().apply(new Procedures(context, given.keySet(), context.values(bound)));
         });
     }
 
-    private static List<Expression> inOrder(Statement.Call call, List<Argument> arguments) {
+    private static NavigableMap<Integer, Expression> byPosition(
+            Statement.Call call, List<Argument> arguments, int required) {
         List<String> names = arguments.stream().map(Argument::name).toList();
-        Map<Integer, Expression> byPosition = new TreeMap<>();
+        NavigableMap<Integer, Expression> byPosition = new TreeMap<>();
         for (Expression given : call.arguments()) {
             if (given instanceof Expression.NamedArgument named) {
                 byPosition.put(names.indexOf(named.name()), named.value());
@@ -173,12 +185,12 @@ public final class Procedures {
                 byPosition.put(byPosition.size(), given);
             }
         }
-        if (call.arguments().size() != names.size()
-                || !IntStream.range(0, names.size()).allMatch(byPosition::containsKey)) {
+        if (call.arguments().size() != byPosition.subMap(0, names.size()).size()
+                || !IntStream.range(0, required).allMatch(byPosition::containsKey)) {
             throw SqlState.UNDEFINED_FUNCTION.error(
                     "procedure " + call.procedure() + " takes the arguments " + String.join(", ", names));
         }
-        return List.copyOf(byPosition.values());
+        return byPosition;
     }
 
     private Result backUp() {
@@ -191,14 +203,18 @@ public final class Procedures {
 
     private CompletableFuture<String> createSample() {
         Catalog.Table table = table();
-        Rate rate = Rate.parse(text(1));
-        CompletableFuture<String> created = controllers.createSample(table.name(), rate);
+        var sample = new Sample(Sampling.of(table.schema(), List.of(columnNames(3))), Rate.parse(text(1)));
+        CompletableFuture<String> created = controllers.createSample(table.name(), sample.rate(), columnNames(3));
         if (!flag(2)) {
             return created;
         }
         context.awaitChange(created);
-        context.services().controllers().awaitSample(table, rate, context.cancellation());
+        context.services().controllers().awaitSample(table, sample, context.cancellation());
         return CompletableFuture.completedFuture("");
+    }
+
+    private CompletableFuture<String> dropSample() {
+        return controllers.dropSample(table().name(), Rate.parse(text(1)), columnNames(2));
     }
 
     private CompletableFuture<String> beginMaintenance() {
@@ -243,11 +259,24 @@ public final class Procedures {
     }
 
     private boolean flag(int index) {
-        return index < values.size() && (Boolean) requireNonNull(values.get(index));
+        return (Boolean) values.getOrDefault(index, false);
+    }
+
+    private String[] columnNames(int index) {
+        if (!values.containsKey(index)) {
+            return new String[0];
+        }
+        try {
+            return Parser.parseColumnNames(text(index)).toArray(String[]::new);
+        } catch (MinitableException _) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(
+                    "invalid list of columns \"" + text(index) + "\"",
+                    "Write their names with commas between them, as in by => 'tenant, day'. To sample by an expression, add a generated column.");
+        }
     }
 
     private long id() {
-        return (Long) requireNonNull(values.getFirst());
+        return (Long) requireNonNull(values.get(0));
     }
 
     private Catalog.Table table() {

@@ -8,6 +8,7 @@ import io.minitable.control.SampleProgress;
 import io.minitable.core.Key;
 import io.minitable.core.Micros;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.gateway.login.Users;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Rows;
@@ -36,7 +37,7 @@ final class ClusterTables {
     static final List<SystemTable> TABLES = List.of(
             table(
                     "samples",
-                    "table_name text, rate text, state text, progress float8, watermark int8, held_back_by text",
+                    "table_name text, rate text, state text, progress float8, watermark int8, held_back_by text, sampled_by text",
                     ClusterTables::samples),
             table(
                     "tablets",
@@ -92,7 +93,8 @@ final class ClusterTables {
             new Table.Field("rate", SqlType.TEXT),
             new Table.Field("watermark", SqlType.BIGINT),
             new Table.Field("rows_checked", SqlType.BIGINT),
-            new Table.Field("mismatches", SqlType.BIGINT));
+            new Table.Field("mismatches", SqlType.BIGINT),
+            new Table.Field("sampled_by", SqlType.TEXT));
 
     private ClusterTables() {}
 
@@ -115,7 +117,11 @@ final class ClusterTables {
                         .audit(StatementContext.tableNamedBy(view.catalog(), name)
                                 .name())),
                 audited -> row(
-                        audited.rate().toString(), audited.watermark(), audited.rowsChecked(), audited.mismatches()));
+                        audited.rate().toString(),
+                        audited.watermark(),
+                        audited.rowsChecked(),
+                        audited.mismatches(),
+                        Strings.emptyToNull(audited.by())));
     }
 
     private static SystemTable table(
@@ -131,13 +137,15 @@ final class ClusterTables {
         List<@Nullable Object[]> rows = new ArrayList<>();
         for (Catalog.Table table : view.catalog().tables()) {
             TableSampleStatus status = statuses.getOrDefault(table.id(), TableSampleStatus.getDefaultInstance());
-            rows.addAll(Rows.map(table.sampleRates(), rate -> sample(table, rate, status)));
+            rows.addAll(Rows.map(table.samples(), sample -> sample(table, sample, status)));
         }
         return rows;
     }
 
-    private static @Nullable Object[] sample(Catalog.Table table, Rate rate, TableSampleStatus status) {
-        SampleProgress progress = SampleProgress.of(table, rate, status);
+    private static @Nullable Object[] sample(Catalog.Table table, Sample sample, TableSampleStatus status) {
+        Rate rate = sample.rate();
+        String by = Strings.emptyToNull(sample.by().describe(table.schema()));
+        SampleProgress progress = SampleProgress.of(table, sample, status);
         if (progress.ready()) {
             return row(
                     table.name(),
@@ -145,9 +153,10 @@ final class ClusterTables {
                     "ready",
                     1.0,
                     status.getWatermark().getWatermark(),
-                    status.getHoldback().getExplanation());
+                    status.getHoldback().getExplanation(),
+                    by);
         }
-        return row(table.name(), rate.toString(), "backfilling", progress.fraction());
+        return row(table.name(), rate.toString(), "backfilling", progress.fraction(), null, null, by);
     }
 
     private static @Nullable Object[] tablet(TabletListing tablet) {

@@ -109,10 +109,11 @@ final class PgServer {
         Set<String> names =
                 new TreeSet<>(List.of(StartupSettings.DATABASE, view.session().database()));
         for (Catalog.Table each : view.catalog().tables()) {
-            each.descriptor()
-                    .getSampleRatesList()
-                    .forEach(rate -> names.addAll(List.of(
-                            StartupSettings.AUTO_DATABASE, StartupSettings.DATABASE + "@" + rate.replace("%", "pct"))));
+            each.samples()
+                    .forEach(sample -> names.addAll(List.of(
+                            StartupSettings.AUTO_DATABASE,
+                            StartupSettings.DATABASE + "@"
+                                    + sample.rate().toString().replace("%", "pct"))));
         }
         AtomicLong oids = new AtomicLong(FIRST_DATABASE_OID);
         return Rows.map(names, name -> row(oids.getAndIncrement(), name));

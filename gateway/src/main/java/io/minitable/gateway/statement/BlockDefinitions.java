@@ -69,7 +69,7 @@ final class BlockDefinitions {
 
     private static boolean hasSample(Catalog catalog, Table.Stored table) {
         return catalog.table(table.id())
-                .filter(known -> !known.sampleRates().isEmpty())
+                .filter(known -> !known.samples().isEmpty())
                 .isPresent();
     }
 

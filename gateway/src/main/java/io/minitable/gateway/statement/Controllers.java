@@ -2,7 +2,7 @@ package io.minitable.gateway.statement;
 
 import io.minitable.control.ControlClient;
 import io.minitable.control.SampleClient;
-import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.LostWritesList;
@@ -108,16 +108,16 @@ public final class Controllers {
     }
 
     /** Blocks until queries can read the sample. */
-    public void awaitSample(Catalog.Table table, Rate rate, Cancellation cancellation) {
+    public void awaitSample(Catalog.Table table, Sample sample, Cancellation cancellation) {
         while (true) {
             WatermarkReading reading = cancellation.await(watermarks.read(List.of(table.id()), TIMEOUT));
             boolean declared = reading.catalog().table(table.id()).stream()
-                    .anyMatch(known -> known.sampleRates().contains(rate));
+                    .anyMatch(known -> known.samples().contains(sample));
             if (!declared) {
                 throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                         "the sample was dropped, or its table truncated, before it was ready");
             }
-            if (reading.isReady(table.id(), rate)) {
+            if (reading.isReady(table.id(), sample)) {
                 return;
             }
             cancellation.await(loop.after(BACKFILL_POLL).thenApply(_ -> true));

@@ -103,7 +103,7 @@ final class LoneShard implements AutoCloseable {
     }
 
     long rowCount() {
-        return store.rowCount();
+        return store.rowCount(List.of(BAND));
     }
 
     /** The pages of the answer to a query. */

@@ -3,7 +3,7 @@ package io.minitable.lab.sim;
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
-import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.lab.sim.history.History;
 import io.minitable.lab.sim.history.SampleRead;
 import io.minitable.lab.sim.history.Version;
@@ -18,6 +18,7 @@ import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.sample.replica.PinnedRead;
 import io.minitable.sample.replica.ReadGate;
 import io.minitable.simulation.VirtualProcess;
+import io.minitable.sql.sampling.BandFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,21 +53,21 @@ final class Analyst {
     void act(long tableId) {
         var _ = readWatermark(tableId)
                 .thenAccept(reading -> reading.catalog().table(tableId).ifPresent(table -> {
-                    List<Rate> rates = readyRates(table, reading);
-                    if (!rates.isEmpty()) {
+                    List<Sample> samples = readySamples(table, reading);
+                    if (!samples.isEmpty()) {
                         long at = switch (random.nextInt(4)) {
                             case 0 -> history.recentWatermark(tableId, random).orElseThrow();
                             case 1 -> history.recentTimestamp(random).orElse(reading.watermark(tableId));
                             default -> reading.watermark(tableId);
                         };
-                        var _ = read(table, rates.get(random.nextInt(rates.size())), at);
+                        var _ = read(table, samples.get(random.nextInt(samples.size())), at);
                     }
                 }));
     }
 
-    static List<Rate> readyRates(Catalog.Table table, WatermarkReading reading) {
-        return table.sampleRates().stream()
-                .filter(rate -> reading.isReady(table.id(), rate))
+    static List<Sample> readySamples(Catalog.Table table, WatermarkReading reading) {
+        return table.samples().stream()
+                .filter(sample -> reading.isReady(table.id(), sample))
                 .toList();
     }
 
@@ -79,7 +80,7 @@ final class Analyst {
                 .thenApply(reading -> {
                     if (reading.catalog()
                             .table(tableId)
-                            .filter(table -> !readyRates(table, reading).isEmpty())
+                            .filter(table -> !readySamples(table, reading).isEmpty())
                             .isPresent()) {
                         long watermark = reading.watermark(tableId);
                         history.add(new WatermarkRead(
@@ -94,13 +95,13 @@ final class Analyst {
     }
 
     /** Reads every replica of every shard, and says whether all that serve reads answered. */
-    CompletableFuture<Boolean> read(Catalog.Table table, Rate rate, long at) {
+    CompletableFuture<Boolean> read(Catalog.Table table, Sample sample, long at) {
         List<CompletableFuture<Boolean>> answers = new ArrayList<>();
         for (ShardDescriptor shard : table.descriptor().getShardsList()) {
             ReadGate.Read read = new ReadGate.Read(
                     table.id(),
                     Messages.range(shard.getKeys()),
-                    rate,
+                    sample,
                     at,
                     table.schema().columns().size());
             for (NodeRef replica : shard.getReplicasList()) {
@@ -132,17 +133,18 @@ final class Analyst {
                 return false;
             }
             Map<Key, List<Version>> rows = new TreeMap<>();
+            var sampled = new BandFilter(read.sample().hashes());
             for (long bandId : pin.bandIds()) {
                 pin.store().scan(bandId, read.keys(), read.watermark(), row -> {
                     Key key = Key.from(row.getKey());
-                    if (read.rate().hashes().contains(key.hash())) {
+                    if (sampled.holds(key)) {
                         rows.computeIfAbsent(key, _ -> new ArrayList<>())
                                 .add(Workload.version(key, row.getValue(), row.getCommitTimestamp()));
                     }
                 });
             }
             history.add(new SampleRead(
-                    node, read.tableId(), read.keys(), read.rate(), read.watermark(), history.nowNanos(), rows));
+                    node, read.tableId(), read.keys(), read.sample(), read.watermark(), history.nowNanos(), rows));
             return true;
         }
     }

@@ -8,6 +8,8 @@ import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
+import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.lab.sim.history.Excuses;
@@ -19,6 +21,8 @@ import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -129,7 +133,7 @@ public final class Workload {
                     longestOutage,
                     () -> clients.stream()
                             .allMatch(client -> tables.stream()
-                                    .filter(table -> !table.sampleRates().isEmpty())
+                                    .filter(table -> !table.samples().isEmpty())
                                     .allMatch(table -> world.await(client.analyst()
                                             .readWatermark(table.id())
                                             .handle((reading, failure) -> failure == null
@@ -200,12 +204,13 @@ public final class Workload {
     }
 
     private boolean isFresh(Catalog.Table table, long timestamp) {
-        List<String> rates = table.descriptor().getSampleRatesList();
-        if (rates.isEmpty()) {
-            return true;
-        }
+        Map<Sampling, Sample> largest = new TreeMap<>();
+        table.samples().forEach(sample -> largest.put(sample.by(), sample));
+        return largest.values().stream().allMatch(sample -> isFresh(table, sample, timestamp));
+    }
+
+    private boolean isFresh(Catalog.Table table, Sample largest, long timestamp) {
         Analyst analyst = clients.getFirst().analyst();
-        Rate largest = Rate.parse(rates.getLast());
         return world.await(analyst.readWatermark(table.id())
                 .thenCompose(reading -> {
                     boolean fresh = reading.isReady(table.id(), largest) && isFresh(reading, table, timestamp, FRESH);

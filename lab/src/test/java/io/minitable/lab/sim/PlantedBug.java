@@ -14,14 +14,13 @@ enum PlantedBug {
     FORGETTING_THE_FLOOR("sample.replica.Coverage", "floor = Math.max(floor, part.value());", "floor = 0;"),
     TAKING_THE_SNAPSHOT_BEFORE_CAPTURE_STARTS(
             "tablet.state.Capture",
-            "static OptionalLong completeFrom(TabletRecord tablet, HashBand band) {",
-            "static OptionalLong completeFrom(TabletRecord tablet, HashBand band) { if (true) return OptionalLong.of(tablet.getLogFrom());"),
+            "OptionalLong completeFrom(TabletRecord tablet, HashBand band) {",
+            "OptionalLong completeFrom(TabletRecord tablet, HashBand band) { if (true) return OptionalLong.of(tablet.getLogFrom());"),
     A_SPLITS_CHILD_FORGETTING_LAST(
             "tablet.state.Tablet",
             "right, TabletProgress.newBuilder().setLast(last)",
             "right, TabletProgress.newBuilder().setLast(0)"),
-    SHIPPING_FROM_A_TRUNCATED_LOG(
-            "tablet.state.Capture", "Math.max(step.getSince(), tablet.getLogFrom())", "step.getSince()"),
+    SHIPPING_FROM_A_TRUNCATED_LOG("tablet.state.Capture", "Math.max(step.since, tablet.getLogFrom())", "step.since"),
     A_WRITE_OVERTAKING_THE_LAST_TO_ITS_KEY("tablet.state.EntryWrites", "retries.isTooEarly(write)", "false"),
     A_LEADER_IGNORING_ITS_FLOOR("tablet.replica.Proposer", ".setFloor(floor)", ""),
     CLOSING_PAST_AN_ENTRY_IN_FLIGHT(

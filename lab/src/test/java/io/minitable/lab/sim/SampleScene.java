@@ -8,6 +8,7 @@ import io.minitable.client.MinitableClient;
 import io.minitable.client.Write;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.lab.sim.history.Attempt;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.Mutation;
@@ -131,7 +132,7 @@ final class SampleScene {
 
     /** Whether every serving replica answers at the timestamp. The answers are checked at the end. */
     boolean isReadable(String rate, long at) {
-        return world.await(analyst.read(table(), Rate.parse(rate), at));
+        return world.await(analyst.read(table(), Sample.ofRows(Rate.parse(rate)), at));
     }
 
     TableSampleStatus status() {

@@ -16,6 +16,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.NodeRef;
@@ -385,7 +386,11 @@ class SweepsTest {
         forEachTablet((view, range) -> {
             List<Key> expected = keysOf(view.rows(range, RATE.hashes()));
             var read = new ReadGate.Read(
-                    table.id(), range, RATE, view.at(), SCHEMA.columns().size());
+                    table.id(),
+                    range,
+                    Sample.ofRows(RATE),
+                    view.at(),
+                    SCHEMA.columns().size());
             for (NodeRef replica : replicas) {
                 SimulatedNode node = cluster.node(replica.getName());
                 List<Key> sampled = new ArrayList<>();

@@ -53,8 +53,8 @@ final class Overview {
             long auditMismatches,
             List<SampleTrends.Point> trend) {}
 
-    /** The share is of the table's rows. */
-    record SampleRow(String rate, boolean ready, double progress, double share) {}
+    /** The share is of the table's rows. {@code by} is empty for a row sample. */
+    record SampleRow(String rate, String by, boolean ready, double progress, double share) {}
 
     record TabletRow(
             String table,
@@ -107,14 +107,15 @@ final class Overview {
 
     private TableRow row(Catalog.Table table) {
         TableSampleStatus status = trends.latest(table.id()).orElse(TableSampleStatus.getDefaultInstance());
-        List<SampleRow> samples = table.sampleRates().stream()
-                .map(rate -> {
-                    SampleProgress progress = SampleProgress.of(table, rate, status);
+        List<SampleRow> samples = table.samples().stream()
+                .map(sample -> {
+                    SampleProgress progress = SampleProgress.of(table, sample, status);
                     return new SampleRow(
-                            rate.toString(),
+                            sample.rate().toString(),
+                            sample.by().describe(table.schema()),
                             progress.ready(),
                             progress.fraction(),
-                            rate.fraction().doubleValue());
+                            sample.rate().fraction().doubleValue());
                 })
                 .toList();
         return new TableRow(

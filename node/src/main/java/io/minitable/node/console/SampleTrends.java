@@ -1,15 +1,17 @@
 package io.minitable.node.console;
 
 import com.google.common.collect.EvictingQueue;
+import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.SampleStatusReply;
 import io.minitable.protocol.TableSampleStatus;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.cluster.ReadyBands;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,7 @@ public final class SampleTrends {
     private static final int POINTS = 300;
 
     private final Cluster cluster;
-    private final Map<Long, Long> rowsByTable = new HashMap<>();
+
     private final Map<Long, EvictingQueue<Point>> pointsByTable = new HashMap<>();
     private final Map<Long, TableSampleStatus> latestByTable = new HashMap<>();
 
@@ -47,26 +49,26 @@ public final class SampleTrends {
         for (TableSampleStatus status : reply.getTablesList()) {
             long tableId = status.getWatermark().getTableId();
             latestByTable.put(tableId, status);
-            if (status.getWatermark().hasReady()) {
-                tableRows(status).ifPresent(rows -> rowsByTable.put(tableId, rows));
+            if (!new ReadyBands(status.getWatermark()).isEmpty()) {
+
                 long ageMicros = nowMicros - status.getWatermark().getWatermark();
                 pointsByTable
                         .computeIfAbsent(tableId, _ -> EvictingQueue.create(POINTS))
-                        .add(new Point(nowMicros / 1_000, rowsByTable.getOrDefault(tableId, 0L), ageMicros / 1_000));
+                        .add(new Point(nowMicros / 1_000, tableRows(status), ageMicros / 1_000));
             }
         }
         pointsByTable.keySet().retainAll(latestByTable.keySet());
-        rowsByTable.keySet().retainAll(latestByTable.keySet());
     }
 
-    /** Unknown during a backfill, when the shards hold some part of the largest sample. */
-    private Optional<Long> tableRows(TableSampleStatus status) {
-        return cluster.catalog()
-                .table(status.getWatermark().getTableId())
-                .flatMap(table -> table.sampleRates().stream().max(Comparator.naturalOrder()))
-                .filter(largest ->
-                        largest.lastHash() == status.getWatermark().getReady().getLast())
-                .map(largest -> Math.round(status.getRows() / largest.fraction().doubleValue()));
+    /** By the row samples if one is ready, since the sizes of sites vary. */
+    private long tableRows(TableSampleStatus status) {
+        var ready = new ReadyBands(status.getWatermark());
+        return cluster.catalog().table(status.getWatermark().getTableId()).stream()
+                .flatMap(table -> table.samples().stream())
+                .filter(ready::cover)
+                .mapToLong(sample -> ready.approximateRows(new Sample(sample.by(), Rate.WHOLE)))
+                .findFirst()
+                .orElse(0);
     }
 
     synchronized Optional<TableSampleStatus> latest(long tableId) {

@@ -4,15 +4,19 @@ import { compact, html, request, table, whole } from "./elements.js";
 /** The outcome of the audit that was last started from this page, for each table. */
 const audits = new Map();
 
+const sampleName = (rate, by) => (by ? `${rate} by ${by}` : rate);
+
 const state = (text, isGood) => html("span", { class: isGood ? "good" : "bad" }, text);
 
 async function audit(name) {
   audits.set(name, "Auditing…");
   try {
     const literal = `'${`"${name.replaceAll('"', '""')}"`.replaceAll("'", "''")}'`;
-    const sql = `SELECT rate, rows_checked, mismatches FROM minitable.audit(${literal})`;
+    const sql = `SELECT rate, rows_checked, mismatches, sampled_by FROM minitable.audit(${literal})`;
     const { rows } = await request("/api/query", { sql, sample: "off" });
-    const counts = rows.map(([rate, checked, wrong]) => `${rate}: ${wrong} wrong of ${whole(Number(checked))}`);
+    const counts = rows.map(
+      ([rate, checked, wrong, by]) => `${sampleName(rate, by)}: ${wrong} wrong of ${whole(Number(checked))}`,
+    );
     audits.set(name, state(counts.join("; "), rows.every(([, , wrong]) => wrong === "0")));
   } catch (error) {
     audits.set(name, state(error.message, false));
@@ -28,9 +32,10 @@ function auditControls(name) {
 function sampleCard({ name, samples, holdback, auditedRows, auditMismatches, trend }) {
   const largestFirst = samples.toReversed();
   const latest = trend.at(-1);
+  const label = ({ rate, by }) => `● ${sampleName(rate, by)}`;
   const rates = table(
     [
-      ["Sample", (sample) => html("span", { class: seriesClass(largestFirst.indexOf(sample)) }, `● ${sample.rate}`)],
+      ["Sample", (sample) => html("span", { class: seriesClass(largestFirst.indexOf(sample)) }, label(sample))],
       ["State", (sample) => (sample.ready ? state("ready", true) : `backfilling, ${whole(100 * sample.progress)}%`)],
       ["Rows, about", (sample) => (latest && sample.ready ? whole(latest.tableRows * sample.share) : ""), "number"],
     ],

@@ -6,6 +6,7 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
+import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.StoredRow;
@@ -126,7 +127,7 @@ final class LiveTable {
                         .build());
             }
         });
-        RowEncoder.encode(columns, RowEncoder.sorted(rows), written -> {
+        RowEncoder.encode(columns, Sampling.ROWS, RowEncoder.sorted(rows), written -> {
             Block block = written.toBlock(Arena.ofAuto());
             var keys = block.values(0);
             IntStream.range(0, block.rowCount())

@@ -126,8 +126,11 @@ final class MemoryShardStore implements ShardStore {
     }
 
     @Override
-    public long rowCount() {
-        return bands.values().stream().mapToLong(band -> band.base().size()).sum();
+    public long rowCount(List<Long> bandIds) {
+        return bandIds.stream()
+                .filter(bandId -> bands.containsKey(bandId))
+                .mapToLong(bandId -> base(bandId).size())
+                .sum();
     }
 
     @Override

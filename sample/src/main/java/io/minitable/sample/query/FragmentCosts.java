@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import io.minitable.engine.query.Lane;
 import io.minitable.engine.query.MeasuredCost;
 import io.minitable.protocol.SampleQueryRequest;
+import io.minitable.protocol.SamplingDescriptor;
 import io.minitable.sql.fragment.FragmentHashes;
 
 /**
@@ -19,7 +20,7 @@ final class FragmentCosts {
             CacheBuilder.newBuilder().maximumSize(MAX_ENTRIES).build(CacheLoader.from(Entry::new));
 
     /** Numbers of rows between the same powers of 4 have one magnitude. */
-    private record Key(long tableId, String rate, int family, int magnitude) {}
+    private record Key(long tableId, SamplingDescriptor by, String rate, int family, int magnitude) {}
 
     static final class Entry {
         private final MeasuredCost cost = new MeasuredCost();
@@ -47,6 +48,7 @@ final class FragmentCosts {
     Entry of(SampleQueryRequest request, long rowsToScan) {
         return entries.getUnchecked(new Key(
                 request.getTableId(),
+                request.getBy(),
                 request.getRate(),
                 FragmentHashes.family(request.getQuery()),
                 (Long.SIZE + 1 - Long.numberOfLeadingZeros(rowsToScan)) / 2));

@@ -2,6 +2,7 @@ package io.minitable.sample.query;
 
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.engine.query.PageSource;
 import io.minitable.engine.query.QueryHost;
 import io.minitable.engine.query.Requester;
@@ -105,7 +106,7 @@ public final class QueryService implements AutoCloseable {
         var read = new ReadGate.Read(
                 request.getTableId(),
                 Messages.range(request.getKeys()),
-                Rate.parse(request.getRate()),
+                new Sample(Messages.sampling(request.getBy()), Rate.parse(request.getRate())),
                 request.getWatermark(),
                 request.getColumnCount());
         return gate.pin(read, Duration.ofMillis(request.getWaitMillis()))

@@ -4,6 +4,7 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
+import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.RowBatches;
@@ -170,7 +171,7 @@ final class Rehearsal {
                             first, first + (entries.size() == BLOCKS - 1 ? LAST_BLOCK_ROWS : BLOCK_ROWS))
                     .mapToObj(id -> row(id, hasNulls, random))
                     .toList();
-            RowEncoder.encode(columns, rows, written -> {
+            RowEncoder.encode(columns, Sampling.ROWS, rows, written -> {
                 Block block = written.toBlock(arena);
                 Visibility visibility = Visibility.of(Bitmaps.all(block.rowCount()));
                 for (int row = 0; row < block.rowCount(); row += ROWS_A_DEATH * (1 + entries.size())) {

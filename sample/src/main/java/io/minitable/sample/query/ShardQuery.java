@@ -214,7 +214,7 @@ final class ShardQuery implements PageSource<ShardSession> {
     }
 
     private ShardView openView() {
-        var scope = new ShardView.Scope(read.keys(), read.rate().lastHash(), read.watermark());
+        var scope = new ShardView.Scope(read.keys(), read.sample().rate().lastHash(), read.watermark());
         ShardView opened = shard.view(scope, pin.bandIds(), stopper);
         view = opened;
         pin.verify();

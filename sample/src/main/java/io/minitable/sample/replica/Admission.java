@@ -47,7 +47,8 @@ final class Admission implements ReadGate {
             return assignment != null && assignment.table().id() == read.tableId();
         };
         return pin(
-                new Demand(ofTable, read.keys(), read.rate().hashes(), read.watermark(), read.columnCount()), patience);
+                new Demand(ofTable, read.keys(), read.sample().hashes(), read.watermark(), read.columnCount()),
+                patience);
     }
 
     CompletableFuture<PinnedRead> pin(Demand demand, Duration patience) {

@@ -1,5 +1,6 @@
 package io.minitable.sample.replica;
 
+import io.minitable.core.HashBand;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AuditReply;
@@ -7,6 +8,7 @@ import io.minitable.protocol.AuditRequest;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.Throttle;
 import io.minitable.rpc.methods.ShardMethods;
 import java.time.Duration;
@@ -107,15 +109,16 @@ final class Audits {
                 : assignment.table().descriptor().getBandsList().stream()
                         .filter(BandDescriptor::getReady)
                         .toList();
-        if (ready.isEmpty()) {
-            return Futures.done();
+        CompletableFuture<Void> done = Futures.done();
+        for (HashBand hashes : Messages.extents(ready)) {
+            AuditRequest request = AuditRequest.newBuilder()
+                    .setWatermark(Long.MAX_VALUE)
+                    .setBy(Messages.of(hashes.by()))
+                    .addLastHashes(hashes.last())
+                    .build();
+            done = done.thenCompose(_ -> new ReplicaAudit(tools, replica, request, backgroundThrottle).run())
+                    .thenRun(() -> {});
         }
-        AuditRequest request = AuditRequest.newBuilder()
-                .setWatermark(Long.MAX_VALUE)
-                .addLastHashes(ready.getLast().getHashes().getLast())
-                .build();
-        return new ReplicaAudit(tools, replica, request, backgroundThrottle)
-                .run()
-                .thenRun(() -> {});
+        return done;
     }
 }

@@ -184,15 +184,16 @@ final class FrontierReporter {
                 .setTableId(assignment.table().id())
                 .setShardId(replica.shardId())
                 .setAuditedRows(replica.auditedRows())
-                .setAuditMismatches(replica.auditMismatches())
-                .setRows(open.store().rowCount());
+                .setAuditMismatches(replica.auditMismatches());
         for (OpenReplica.Band band : open.bands()) {
             Coverage.Window window = band.coverage().window();
             BandReport.Builder bandReport = message.addBandsBuilder()
                     .setBandId(band.id())
+                    .setRows(open.store().rowCount(List.of(band.id())))
                     .setFloor(window.floor())
                     .setFrontier(window.frontier())
                     .setSlowest(Messages.of(window.slowest()));
+            message.setRows(message.getRows() + bandReport.getRows());
             band.coverage().era().ifPresent(bandReport::setEra);
             window.missing().stream()
                     .limit(MAX_MISSING_RANGES)

@@ -1,7 +1,7 @@
 package io.minitable.sample.replica;
 
 import io.minitable.core.KeyRange;
-import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,7 +13,7 @@ public interface ReadGate {
      * @param keys within one shard
      * @param columnCount how many columns the table had when the query was planned
      */
-    record Read(long tableId, KeyRange keys, Rate rate, long watermark, int columnCount) {}
+    record Read(long tableId, KeyRange keys, Sample sample, long watermark, int columnCount) {}
 
     /**
      * Admits a read as soon as every floor is at or below its watermark and every frontier at or above.

@@ -4,6 +4,7 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
+import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.AuditCount;
@@ -26,6 +27,7 @@ import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import io.minitable.rpc.methods.ShardMethods;
 import io.minitable.sample.replica.OpenReplica.Band;
+import io.minitable.sql.sampling.SamplingHash;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One audit of one replica. Band by band and chunk by chunk, it fetches the source's rows and reads its own at the same
+ * One audit of one sampling in one replica. Band by band and chunk by chunk, it fetches the source's rows and reads its own at the same
  * timestamp. A band that differs anywhere is thrown away, and the source then fills it again.
  */
 final class ReplicaAudit {
@@ -49,6 +51,7 @@ final class ReplicaAudit {
     private final long tableId;
     private final AuditRequest request;
     private final Throttle throttle;
+    private final SamplingHash samplingHash;
     private final Deque<Band> bands;
     private final long[] rowsChecked;
     private final long[] mismatches;
@@ -72,12 +75,14 @@ final class ReplicaAudit {
         this.tableId = assignment.table().id();
         this.request = request;
         this.throttle = throttle;
+        Sampling by = Messages.sampling(request.getBy());
+        this.samplingHash = SamplingHash.by(by);
         this.rowsChecked = new long[request.getLastHashesCount()];
         this.mismatches = new long[request.getLastHashesCount()];
-        this.bands = new ArrayDeque<>(
-                opened.bandsCovering(HashBand.upTo(request.getLastHashesList().getLast()))
-                        .filter(found -> found.stream().allMatch(Band::isComplete))
-                        .orElseThrow(() -> notReady(replica)));
+        this.bands = new ArrayDeque<>(opened.bandsCovering(
+                        new HashBand(by, 0, request.getLastHashesList().getLast()))
+                .filter(found -> found.stream().allMatch(Band::isComplete))
+                .orElseThrow(() -> notReady(replica)));
     }
 
     private static MinitableException notReady(ShardReplica replica) {
@@ -110,7 +115,7 @@ final class ReplicaAudit {
         fetch(band, rest).thenCompose(chunk -> compare(band, chunk)).whenComplete((compared, failure) -> {
             if (failure == null) {
                 count(compared);
-                throttle.pay(compared.chunk.getSerializedSize())
+                throttle.pay(compared.chunk.getSerializedSize() + compared.chunk.getPassedBytes())
                         .thenRun(() -> rest.after(Messages.range(compared.chunk.getKeys()))
                                 .ifPresentOrElse(
                                         next -> check(band, next),
@@ -171,7 +176,7 @@ final class ReplicaAudit {
                     return new Compared(
                             chunk,
                             rows.stream()
-                                    .map(row -> Key.from(row.getKey()).hash())
+                                    .map(row -> samplingHash.of(Key.from(row.getKey())))
                                     .toList(),
                             comparison.mismatches());
                 }
@@ -195,9 +200,9 @@ final class ReplicaAudit {
     }
 
     /** A damaged key has no hash, and counts against every sample. */
-    private static long hashOrZero(Key key) {
+    private long hashOrZero(Key key) {
         try {
-            return key.hash();
+            return samplingHash.of(key);
         } catch (RuntimeException malformed) {
             return 0;
         }

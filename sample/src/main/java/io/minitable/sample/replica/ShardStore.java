@@ -93,8 +93,8 @@ public interface ShardStore extends AutoCloseable {
      */
     void scan(long bandId, KeyRange keys, long at, Consumer<StoredRow> rows);
 
-    /** About how many rows all bands hold. It never blocks. */
-    long rowCount();
+    /** About how many rows these bands hold. It never blocks. */
+    long rowCount(List<Long> bandIds);
 
     /** Whether a read or a background task has found the store damaged. It never blocks. */
     boolean damaged();

@@ -172,7 +172,8 @@ final class ColumnBand {
 
     private List<Part> encode(List<StoredRow> rows, boolean inBase) {
         List<Part> parts = new ArrayList<>();
-        RowEncoder.encode(columns, rows, block -> parts.add(Part.whole(files.add(block, inBase))));
+        RowEncoder.encode(
+                columns, state.blocks().hashes().by(), rows, block -> parts.add(Part.whole(files.add(block, inBase))));
         return parts;
     }
 

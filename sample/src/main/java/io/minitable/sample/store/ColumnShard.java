@@ -375,12 +375,12 @@ public final class ColumnShard implements ShardStore {
         }
     }
 
-    @Override
+    /** About how many rows all bands hold. It never blocks. */
     public long rowCount() {
         return bands.values().stream().mapToLong(ColumnBand::rowCount).sum();
     }
 
-    /** About how many rows these bands hold. It never blocks. */
+    @Override
     public long rowCount(List<Long> bandIds) {
         return bandIds.stream()
                 .map(bands::get)

@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random histories of segments, snapshots, folds, checkpoints, crashes and new columns, in which each key range and band has a
@@ -54,6 +55,19 @@ class ShardHistoryTest {
     void everyServableReadEqualsTheModel(long seed, @TempDir Path folder) {
         random = new Random(seed);
         source = new SourceModel(random);
+        run(seed, folder);
+    }
+
+    /** A rate within a band filters by the site's hash, while changes and kept lists must tell a site's rows apart. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 4, 20})
+    void soDoesEveryReadOfASampleBySite(long seed, @TempDir Path folder) {
+        random = new Random(seed);
+        source = SourceModel.ofSites(random);
+        run(seed, folder);
+    }
+
+    private void run(long seed, Path folder) {
         source.write(60);
         try (var opened = new TestReplica(folder, source)) {
             replica = opened;
@@ -186,7 +200,7 @@ class ShardHistoryTest {
 
     private void rebuild(int band) {
         replica.shard.dropBand(band);
-        replica.shard.addBand(band, TestReplica.BANDS.get(band));
+        replica.addBand(band);
         Arrays.fill(floors[band], NONE);
         Arrays.fill(frontiers[band], NONE);
     }

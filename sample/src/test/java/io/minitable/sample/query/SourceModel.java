@@ -7,6 +7,7 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
+import io.minitable.core.Sampling;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.RowChange;
 import io.minitable.protocol.StoredRow;
@@ -39,10 +40,20 @@ final class SourceModel {
                     Column.of("price", ColumnType.numeric(8, 2))),
             "url");
     private long now = 10_000 * SECOND;
+    Sampling by = Sampling.ROWS;
     long longestPause = 8 * SECOND;
 
     SourceModel(Random random) {
         this.random = random;
+    }
+
+    /** A source that is sampled by a second column of its key, which each eight neighbouring rows share. */
+    static SourceModel ofSites(Random random) {
+        var source = new SourceModel(random);
+        source.schema = TableSchema.of(
+                source.schema.withColumn(Column.of("site", ColumnType.BIGINT)).columns(), "url", "site");
+        source.by = Sampling.of(source.schema, List.of("site"));
+        return source;
     }
 
     static Key key(int number) {
@@ -75,7 +86,8 @@ final class SourceModel {
     }
 
     private void writeKey(int number) {
-        var history = versions.computeIfAbsent(key(number), _ -> new TreeMap<>());
+        Key key = by.isRows() ? key(number) : Key.of(url(number), number / 8);
+        var history = versions.computeIfAbsent(key, _ -> new TreeMap<>());
         boolean exists = !history.isEmpty() && history.lastEntry().getValue().isPresent();
         history.put(now, exists && random.nextInt(4) == 0 ? Optional.empty() : Optional.of(value(number)));
     }
@@ -89,7 +101,7 @@ final class SourceModel {
                 orNull(random.nextInt(400) == 0 ? 1e300 : SCORES[random.nextInt(SCORES.length)]),
                 orNull(BigDecimal.valueOf(random.nextInt(20_000) - 10_000, 2))));
         while (row.size() < schema.columns().size()) {
-            row.add(orNull(random.nextLong(100)));
+            row.add(schema.keyColumns().contains(row.size()) ? 0L : orNull(random.nextLong(100)));
         }
         return schema.encode(row);
     }
@@ -131,7 +143,9 @@ final class SourceModel {
 
     private List<Key> keys(KeyRange keys, HashBand hashes) {
         return versions.keySet().stream()
-                .filter(key -> keys.contains(key) && hashes.contains(key.hash()))
+                .filter(key -> keys.contains(key)
+                        && hashes.contains(
+                                Key.of(key.values(schema.keyTypes()).getLast()).hash()))
                 .toList();
     }
 }

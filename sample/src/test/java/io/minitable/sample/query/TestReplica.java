@@ -8,6 +8,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.core.Settings;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.Engine;
@@ -71,7 +72,13 @@ final class TestReplica implements AutoCloseable {
                 process.settings(), process.meters(), folder.resolve("workers"), _ -> Thread::startVirtualThread);
         modelEngine = Engine.open(folder.resolve("model"), 256 << 20, 1);
         shard = storage.open(SHARD_ID, source.schema());
-        IntStream.range(0, BANDS.size()).forEach(band -> shard.addBand(band, BANDS.get(band)));
+        IntStream.range(0, BANDS.size()).forEach(this::addBand);
+    }
+
+    void addBand(int band) {
+        shard.addBand(
+                band,
+                new HashBand(source.by, BANDS.get(band).first(), BANDS.get(band).last()));
     }
 
     void snapshot(int band, KeyRange keys, long at) {
@@ -114,7 +121,7 @@ final class TestReplica implements AutoCloseable {
     void reopen() {
         shard.close();
         shard = storage.open(SHARD_ID, source.schema());
-        IntStream.range(0, BANDS.size()).forEach(band -> shard.addBand(band, BANDS.get(band)));
+        IntStream.range(0, BANDS.size()).forEach(this::addBand);
     }
 
     Pin pin(Rate rate) {
@@ -128,8 +135,12 @@ final class TestReplica implements AutoCloseable {
     }
 
     List<Object[]> answer(PartialQuery query, KeyRange keys, Rate rate, long at) {
-        var read =
-                new ReadGate.Read(1, keys, rate, at, source.schema().columns().size());
+        var read = new ReadGate.Read(
+                1,
+                keys,
+                new Sample(source.by, rate),
+                at,
+                source.schema().columns().size());
         List<Object[]> rows = new ArrayList<>();
         try (var pages = new ShardQuery(
                         engines, SampleQueryRequest.newBuilder().setQuery(query).build(), read, pin(rate), _ -> {});

@@ -12,6 +12,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
@@ -386,7 +387,8 @@ class SampleServerTest {
     }
 
     private CompletableFuture<PinnedRead> pin(long at) {
-        return server.gate().pin(new ReadGate.Read(TABLE, KeyRange.ALL, Rate.WHOLE, seconds(at), 2), SECOND);
+        return server.gate()
+                .pin(new ReadGate.Read(TABLE, KeyRange.ALL, Sample.ofRows(Rate.WHOLE), seconds(at), 2), SECOND);
     }
 
     private List<StoredRow> read(long at) {

@@ -19,8 +19,14 @@ public final class Columns {
     /** The commit timestamp of the row's version. */
     public static final Variable COMMIT_TIMESTAMP = of(FIRST_HIDDEN, SqlType.BIGINT);
 
-    /** The hash of the row's key, which only shards have. It is used only as {@code HASH & constant}. */
+    /**
+     * The hash by which the row was sampled, which only shards have: that of its site, or else of its key. It is used
+     * only as {@code HASH & constant}.
+     */
     public static final Variable HASH = of(FIRST_HIDDEN + 1, SqlType.BIGINT);
+
+    /** The hash of the row's whole key. A shard tells rows apart by it, and no fragment names it. */
+    public static final Variable KEY_HASH = of(FIRST_HIDDEN + 2, SqlType.BIGINT);
 
     private Columns() {}
 

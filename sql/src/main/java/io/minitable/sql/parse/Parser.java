@@ -90,6 +90,11 @@ public final class Parser {
         return fragment(text, parser -> Tokens.name(parser.tokens.dottedAfter(parser.tokens.label())));
     }
 
+    /** Possibly quoted names with commas between them, as in {@code tenant, "Day"}. */
+    public static List<String> parseColumnNames(String text) {
+        return fragment(text, parser -> parser.tokens.list(parser.tokens::label));
+    }
+
     public static TypeName parseType(String text) {
         return fragment(text, parser -> TypeParser.parse(parser.tokens));
     }

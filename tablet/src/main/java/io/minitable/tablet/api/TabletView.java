@@ -22,7 +22,7 @@ public interface TabletView extends AutoCloseable {
         }
     }
 
-    /** The rows of {@code keys} whose hash is in the band, in key order. Reads only the band's strata. */
+    /** The rows of {@code keys} whose {@link Key#hash} is in the band, in key order. Reads only the band's strata. */
     RowCursor rows(KeyRange keys, HashBand band);
 
     /** As {@link LocalTablet#changes}, with the bounds that held when the view was taken. */

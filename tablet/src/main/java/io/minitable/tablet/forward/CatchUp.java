@@ -9,6 +9,7 @@ import io.minitable.rpc.Loop;
 import io.minitable.rpc.Patience;
 import io.minitable.rpc.Throttle;
 import io.minitable.rpc.methods.ForwardMethods;
+import io.minitable.sql.sampling.BandFilter;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.TabletView;
 import java.time.Duration;
@@ -32,20 +33,18 @@ final class CatchUp {
     private final Patience patience;
     private boolean running;
 
-    /** The bands of one tablet and shard that are equally far behind, which share one pass over its log. */
+    /** The bands of one tablet, shard and sampling that are equally far behind, which share one pass over its log. */
     private record Step(List<Feed> feeds, Feed.Source source, long from) {
         boolean isSharedBy(Feed feed, long itsFrom) {
             Feed.Id first = feeds.getFirst().id();
             return itsFrom == from
                     && feed.id().tabletId() == first.tabletId()
-                    && feed.id().shardId() == first.shardId();
+                    && feed.id().shardId() == first.shardId()
+                    && feed.hashes().by().equals(feeds.getFirst().hashes().by());
         }
 
         HashBand hashes() {
-            return HashBand.upTo(feeds.stream()
-                    .map(feed -> feed.hashes().last())
-                    .max(Long::compareUnsigned)
-                    .orElseThrow());
+            return HashBand.extents(feeds.stream().map(Feed::hashes).toList()).getFirst();
         }
     }
 
@@ -121,11 +120,12 @@ final class CatchUp {
     }
 
     private static Changes within(Changes all, HashBand hashes) {
+        var band = new BandFilter(hashes);
         return new Changes(
                 all.from(),
                 all.to(),
                 all.changes().stream()
-                        .filter(change -> hashes.contains(change.hash()))
+                        .filter(change -> band.holds(change.key(), change.hash()))
                         .toList());
     }
 

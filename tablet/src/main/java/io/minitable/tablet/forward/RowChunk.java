@@ -15,31 +15,51 @@ import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * All the rows of some keys and one band, as of one timestamp.
  *
  * @param packed a message with nothing but the rows
  * @param rowsRead how many stored rows were read to find them
+ * @param passedBytes the size of those among them that are of other sites
  */
-record RowChunk(KeyRange keys, long at, SnapshotChunk packed, long bytes, long rowsRead) {
+record RowChunk(KeyRange keys, long at, SnapshotChunk packed, long bytes, long rowsRead, long passedBytes) {
     /** Ends a chunk of a thin band, whose rows are few but far apart. */
     private static final long MAX_ROWS_READ = 50_000;
 
+    private static final long MAX_PASSED_BYTES = 32 << 20;
+
     /** Reads from the start of the keys until the chunk is full. It blocks. */
     static RowChunk read(TabletView view, KeyRange keys, HashBand hashes, int maxBytes) {
+        if (hashes.by().isRows()) {
+            try (RowCursor cursor = view.rows(keys, hashes)) {
+                return read(cursor, () -> true, keys, view.at(), maxBytes);
+            }
+        }
+        try (var scan = new SiteScan(view, keys, hashes)) {
+            return read(scan, scan::isInBand, keys, view.at(), maxBytes);
+        }
+    }
+
+    private static RowChunk read(RowCursor cursor, BooleanSupplier isInBand, KeyRange keys, long at, int maxBytes) {
         var rows = new PackedRows.Packer();
         long bytes = 0;
-        try (RowCursor cursor = view.rows(keys, hashes)) {
-            StoredRow row = cursor.next();
-            while (row != null && (bytes == 0 || (bytes < maxBytes && cursor.rowsRead() < MAX_ROWS_READ))) {
+        long passedBytes = 0;
+        StoredRow row = cursor.next();
+        for (boolean full = false; row != null && !full; ) {
+            long size = (long) row.key().bytes().length + row.value().length + Long.BYTES;
+            if (isInBand.getAsBoolean()) {
                 rows.add(message(row));
-                bytes += row.key().bytes().length + row.value().length + Long.BYTES;
-                row = cursor.next();
+                bytes += size;
+            } else {
+                passedBytes += size;
             }
-            KeyRange reached = row == null ? keys : new KeyRange(keys.start(), row.key());
-            return new RowChunk(reached, view.at(), rows.chunk().build(), bytes, cursor.rowsRead());
+            row = cursor.next();
+            full = bytes >= maxBytes || cursor.rowsRead() >= MAX_ROWS_READ || passedBytes >= MAX_PASSED_BYTES;
         }
+        KeyRange reached = row == null ? keys : new KeyRange(keys.start(), row.key());
+        return new RowChunk(reached, at, rows.chunk().build(), bytes, cursor.rowsRead(), passedBytes);
     }
 
     private static io.minitable.protocol.StoredRow message(StoredRow row) {
@@ -61,19 +81,19 @@ record RowChunk(KeyRange keys, long at, SnapshotChunk packed, long bytes, long r
                 rows.put(change.key(), message(change.before()));
             }
         }
-        return new RowChunk(keys, since.from(), PackedRows.pack(rows.values()).build(), bytes, rowsRead);
+        return new RowChunk(keys, since.from(), PackedRows.pack(rows.values()).build(), bytes, rowsRead, passedBytes);
     }
 
-    /** About how much was read from the store, taking the rows passed over to be like those kept. */
+    /** About how much was read from the store, taking rows that were passed over unseen to be like those kept. */
     long bytesRead() {
         int rows = packed.getRowCount();
-        return rows == 0 ? 0 : bytes / rows * Math.max(rowsRead, rows);
+        return rows == 0 || passedBytes > 0 ? bytes + passedBytes : bytes / rows * Math.max(rowsRead, rows);
     }
 
     /** The message for a part of the chunk's keys. For all of them it takes no time. */
     SnapshotChunk.Builder message(KeyRange part, Lineage lineage) {
         SnapshotChunk.Builder rows =
                 part.equals(keys) ? packed.toBuilder() : PackedRows.pack(new PackedRows(packed).within(part));
-        return rows.setKeys(Messages.of(part)).setAt(at).setLineage(lineage);
+        return rows.setKeys(Messages.of(part)).setAt(at).setLineage(lineage).setPassedBytes(passedBytes);
     }
 }

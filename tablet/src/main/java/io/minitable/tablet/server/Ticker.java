@@ -1,11 +1,12 @@
 package io.minitable.tablet.server;
 
+import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
-import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.KnownColumns;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -273,14 +273,20 @@ public final class Ticker {
             return Optional.empty();
         }
         return catalog.table(tablet.tableId()).flatMap(table -> {
-            List<BandDescriptor> bands = table.descriptor().getBandsList();
-            OptionalLong wanted = bands.isEmpty()
-                    ? OptionalLong.empty()
-                    : OptionalLong.of(bands.getLast().getHashes().getLast());
+            List<HashBand> wanted = Messages.extents(table.descriptor().getBandsList());
+            if (wanted.equals(tablet.capturedBands())) {
+                return Optional.empty();
+            }
             TabletCommand.Capture.Builder change =
                     TabletCommand.Capture.newBuilder().setCatalogVersion(catalog.version());
-            wanted.ifPresent(change::setLastHash);
-            return wanted.equals(tablet.captureThreshold()) ? Optional.empty() : Optional.of(change.build());
+            for (HashBand band : wanted) {
+                if (band.by().isRows()) {
+                    change.setLastHash(band.last());
+                } else {
+                    change.addSiteHashes(Messages.of(band));
+                }
+            }
+            return Optional.of(change.build());
         });
     }
 

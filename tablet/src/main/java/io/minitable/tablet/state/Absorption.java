@@ -126,15 +126,17 @@ public final class Absorption {
                 .forEach(part -> merged.addHistories(KeysHistory.newBuilder()
                         .setKeys(Messages.of(part.range()))
                         .setHistory(part.value())));
-        Capture.threshold(left).ifPresent(last -> merged.setLogFrom(Math.max(left.getLogFrom(), completeFrom(last))));
+        for (HashBand band : new Capture(left).bands()) {
+            merged.setLogFrom(Math.max(merged.getLogFrom(), completeFrom(band)));
+        }
         return merged.build();
     }
 
     /** Even hashes that it did not capture have had no change since its last. */
-    private long completeFrom(long lastHash) {
+    private long completeFrom(HashBand band) {
         return Math.min(
                 progress.getUnchangedSince(),
-                Capture.completeFrom(right, HashBand.upTo(lastHash)).orElse(Long.MAX_VALUE));
+                new Capture(right).completeFrom(right, band).orElse(Long.MAX_VALUE));
     }
 
     /** The era in which the timestamps of both are honest. */

@@ -1,61 +1,104 @@
 package io.minitable.tablet.state;
 
 import io.minitable.core.HashBand;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletRecord.CaptureStep;
 import io.minitable.rpc.Messages;
+import io.minitable.sql.sampling.BandFilter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 
-/** Which hashes a tablet captures, and since when. Completeness starts anew for a hash whenever its capture does. */
+/**
+ * Which hashes a tablet captures, and since when. Completeness starts anew for a hash whenever its capture does. All
+ * samplings share one change log, which has a change once however many of them want it.
+ */
 final class Capture {
-    private Capture() {}
+    private final List<Step> steps;
+    private final List<HashBand> bands;
+    private final List<BandFilter> filters;
 
-    /** The highest hash that is captured, if any is. */
-    static OptionalLong threshold(TabletRecord tablet) {
-        int steps = tablet.getCaptureCount();
-        return steps == 0
-                ? OptionalLong.empty()
-                : OptionalLong.of(tablet.getCapture(steps - 1).getLastHash());
+    /** The hashes of the band that no earlier step has have been captured without a break after {@code since}. */
+    private record Step(HashBand band, long since) {
+        static Step of(CaptureStep step) {
+            return new Step(new HashBand(Messages.sampling(step.getBy()), 0, step.getLastHash()), step.getSince());
+        }
+
+        CaptureStep.Builder message() {
+            CaptureStep.Builder step =
+                    CaptureStep.newBuilder().setLastHash(band.last()).setSince(since);
+            return band.by().isRows() ? step : step.setBy(Messages.of(band.by()));
+        }
     }
 
-    /** The record with the threshold that the command asks for, which takes effect after {@code last}. */
-    static TabletRecord change(TabletRecord tablet, TabletCommand.Capture command, long last) {
+    Capture(TabletRecord tablet) {
+        this.steps = tablet.getCaptureList().stream().map(Step::of).toList();
+        this.bands = HashBand.extents(steps.stream().map(Step::band).toList());
+        this.filters = bands.stream().map(BandFilter::new).toList();
+    }
+
+    /** The captured hashes of each sampling that has any. */
+    List<HashBand> bands() {
+        return bands;
+    }
+
+    boolean includes(Key key, long keyHash) {
+        for (int i = 0; i < filters.size(); i++) {
+            if (filters.get(i).holds(key, keyHash)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The record with the thresholds that the command asks for, which take effect after {@code last}. */
+    TabletRecord change(TabletRecord tablet, TabletCommand.Capture command, long last) {
         if (command.getCatalogVersion() <= tablet.getCaptureCatalogVersion()) {
             return tablet;
         }
         TabletRecord.Builder changed = tablet.toBuilder()
                 .setCaptureCatalogVersion(command.getCatalogVersion())
                 .clearCapture();
-        if (!command.hasLastHash()) {
-            return changed.build();
+        List<Step> next = new ArrayList<>();
+        if (command.hasLastHash()) {
+            next.addAll(stepsUpTo(HashBand.upTo(command.getLastHash()), last));
         }
-        CaptureStep.Builder top =
-                CaptureStep.newBuilder().setLastHash(command.getLastHash()).setSince(last);
-        for (CaptureStep step : tablet.getCaptureList()) {
-            if (Long.compareUnsigned(step.getLastHash(), command.getLastHash()) >= 0) {
-                top.setSince(step.getSince());
-                break;
-            }
-            changed.addCapture(step);
-        }
-        return changed.addCapture(top).build();
+        command.getSiteHashesList().forEach(span -> next.addAll(stepsUpTo(Messages.band(span), last)));
+        next.forEach(step -> changed.addCapture(step.message()));
+        return changed.build();
     }
 
-    static OptionalLong completeFrom(TabletRecord tablet, HashBand band) {
-        // Steps are added on top, so the one that holds the band's last hash is its newest.
-        for (CaptureStep step : tablet.getCaptureList()) {
-            if (Long.compareUnsigned(band.last(), step.getLastHash()) <= 0) {
-                return OptionalLong.of(Math.max(step.getSince(), tablet.getLogFrom()));
+    private List<Step> stepsUpTo(HashBand wanted, long last) {
+        List<Step> kept = new ArrayList<>();
+        long since = last;
+        for (Step step : steps) {
+            if (step.band.encloses(wanted)) {
+                since = step.since;
+                break;
+            }
+            if (wanted.encloses(step.band)) {
+                kept.add(step);
+            }
+        }
+        kept.add(new Step(wanted, since));
+        return kept;
+    }
+
+    OptionalLong completeFrom(TabletRecord tablet, HashBand band) {
+        // Steps are added on top, so the first that encloses the band is its newest.
+        for (Step step : steps) {
+            if (step.band.encloses(band)) {
+                return OptionalLong.of(Math.max(step.since, tablet.getLogFrom()));
             }
         }
         return OptionalLong.empty();
     }
 
     /** A collector for changes that the tablet has in full. Asking for others is a bug that would corrupt a sample. */
-    static ChangeCollector collector(
-            TabletRecord tablet, long last, KeyRange keys, HashBand band, long from, int maxBytes) {
+    ChangeCollector collector(TabletRecord tablet, long last, KeyRange keys, HashBand band, long from, int maxBytes) {
         if (from < completeFrom(tablet, band).orElse(Long.MAX_VALUE)
                 || from > last
                 || !Messages.range(tablet.getKeys()).encloses(keys)) {

@@ -2,6 +2,7 @@ package io.minitable.tablet.state;
 
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
+import io.minitable.sql.sampling.BandFilter;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.StoredRow;
@@ -22,7 +23,7 @@ final class ChangeCollector {
     private static final int MAX_TIMESTAMP_BYTES = 16 << 20;
 
     private final KeyRange keys;
-    private final HashBand band;
+    private final BandFilter band;
     private final long from;
     private final int maxBytes;
     private final TreeMap<Long, List<Change>> byTimestamp = new TreeMap<>();
@@ -31,7 +32,7 @@ final class ChangeCollector {
 
     ChangeCollector(KeyRange keys, HashBand band, long from, long to, int maxBytes) {
         this.keys = keys;
-        this.band = band;
+        this.band = new BandFilter(band);
         this.from = from;
         this.to = to;
         this.maxBytes = maxBytes;
@@ -60,7 +61,7 @@ final class ChangeCollector {
     void offer(Change change) {
         if (change.timestamp() <= from
                 || change.timestamp() > to
-                || !band.contains(change.hash())
+                || !band.holds(change.key(), change.hash())
                 || !keys.contains(change.key())) {
             return;
         }

@@ -74,7 +74,7 @@ final class ChangeWriter {
             long hash = key.hash();
             Change earlier = latest.get(key);
             StoredRow before = null;
-            if (stored.needsValue(write.getMutation(), hash)) {
+            if (stored.needsValue(write.getMutation(), key, hash)) {
                 before = earlier == null ? Rows.get(store, tablet.getTableId(), key, hash) : earlier.after();
             }
             StoredRow after = Mutations.rowAfter(write.getMutation(), key, write.getTimestamp(), before);
@@ -90,7 +90,7 @@ final class ChangeWriter {
         for (Change change : changes) {
             Rows.write(batch, tablet.getTableId(), change);
             // Erasing a row that was not there changes no sample.
-            if (stored.isCaptured(change.hash()) && (change.before() != null || change.after() != null)) {
+            if (stored.isCaptured(change.key(), change.hash()) && (change.before() != null || change.after() != null)) {
                 ChangeLog.write(batch, tablet, change);
                 tail.add(change);
             }

@@ -166,7 +166,8 @@ final class EntryWrites {
                     if (undo != null) {
                         undo.note(change.key(), replaced);
                     }
-                    bytesAtTimestamp += stored.isCaptured(change.hash()) ? ChangeCollector.bytesOf(change) : 0;
+                    bytesAtTimestamp +=
+                            stored.isCaptured(change.key(), change.hash()) ? ChangeCollector.bytesOf(change) : 0;
                 }
                 result = change == null ? 0 : change.timestamp();
                 timestamp = Math.max(timestamp, result);
@@ -195,7 +196,9 @@ final class EntryWrites {
         Draft pending = latest.get(key);
         StoredRow before = current(mutation, key, hash);
         written |= !Mutations.restores(mutation);
-        if (Mutations.restores(mutation) ? !mayRestore(mutation, hash, requestTimestamp) : !holds(mutation, before)) {
+        if (Mutations.restores(mutation)
+                ? !mayRestore(mutation, key, hash, requestTimestamp)
+                : !holds(mutation, before)) {
             return null;
         }
         // A key has at most one change at a timestamp.
@@ -229,9 +232,9 @@ final class EntryWrites {
     }
 
     /** A server that was given up during a restore may send its rows long after the table has gone into service. */
-    private boolean mayRestore(Mutation mutation, long hash, long timestamp) {
+    private boolean mayRestore(Mutation mutation, Key key, long hash, long timestamp) {
         long committed = mutation.getIfCommitTimestamp();
-        return !written && !stored.isCaptured(hash) && 0 < committed && committed < timestamp;
+        return !written && !stored.isCaptured(key, hash) && 0 < committed && committed < timestamp;
     }
 
     private static boolean holds(Mutation mutation, @Nullable StoredRow before) {

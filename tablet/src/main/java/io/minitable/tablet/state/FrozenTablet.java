@@ -28,13 +28,15 @@ import org.jspecify.annotations.Nullable;
 public final class FrozenTablet implements TabletView {
     private final StoreSnapshot snapshot;
     private final TabletRecord record;
+    private final Capture capture;
     private final TabletProgress progress;
     private final long at;
 
-    FrozenTablet(StoreSnapshot snapshot, TabletRecord record, TabletProgress progress, long at) {
+    FrozenTablet(StoreSnapshot snapshot, TabletRecord record, Capture capture, TabletProgress progress, long at) {
         this.at = at;
         this.snapshot = snapshot;
         this.record = record;
+        this.capture = capture;
         this.progress = progress;
     }
 
@@ -68,7 +70,7 @@ public final class FrozenTablet implements TabletView {
 
     @Override
     public Changes changes(KeyRange keys, HashBand band, long from, int maxBytes) {
-        return ChangeLog.read(snapshot, record, Capture.collector(record, at(), keys, band, from, maxBytes));
+        return ChangeLog.read(snapshot, record, capture.collector(record, at(), keys, band, from, maxBytes));
     }
 
     /** With the {@link #parts}, all that another node needs to hold the same tablet. */

@@ -36,6 +36,9 @@ public final class Rows {
 
     /** The spans that hold the band's rows of these keys, and others of the same strata. */
     public static List<Span> spans(long tableId, KeyRange keys, HashBand band) {
+        if (!band.by().isRows()) {
+            throw new IllegalArgumentException("no stratum holds the band " + band);
+        }
         List<Span> spans = new ArrayList<>();
         for (int stratum = 0; stratum < STRATA.size(); stratum++) {
             if (STRATA.get(stratum).overlaps(band)) {

@@ -6,7 +6,6 @@ import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.TabletCommand.KnownRow;
-import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.storage.StoreReader;
@@ -15,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,30 +27,30 @@ public final class RowsBefore {
 
     private final StoreReader store;
     private final long tableId;
-    private final OptionalLong captureThreshold;
+    private final Capture capture;
     private final int mostCells;
     private final Map<ByteString, KnownRow> known;
 
     /** {@code mostCells} is as {@link RowWidth} gives it. */
-    RowsBefore(StoreReader store, TabletRecord tablet, List<KnownRow> knownRows, int mostCells) {
+    RowsBefore(StoreReader store, long tableId, Capture capture, List<KnownRow> knownRows, int mostCells) {
         this.mostCells = mostCells;
         this.known = knownRows.isEmpty() ? Map.of() : HashMap.newHashMap(knownRows.size());
         this.store = store;
-        this.tableId = tablet.getTableId();
-        this.captureThreshold = Capture.threshold(tablet);
+        this.tableId = tableId;
+        this.capture = capture;
         knownRows.forEach(row -> known.put(row.getKey(), row));
     }
 
-    boolean isCaptured(long hash) {
-        return captureThreshold.isPresent() && Long.compareUnsigned(hash, captureThreshold.getAsLong()) <= 0;
+    boolean isCaptured(Key key, long hash) {
+        return capture.includes(key, hash);
     }
 
-    boolean needsValue(Mutation mutation, long hash) {
-        return need(mutation, hash) == Need.VALUE;
+    boolean needsValue(Mutation mutation, Key key, long hash) {
+        return need(mutation, key, hash) == Need.VALUE;
     }
 
-    private Need need(Mutation mutation, long hash) {
-        if (isCaptured(hash)) {
+    private Need need(Mutation mutation, Key key, long hash) {
+        if (isCaptured(key, hash)) {
             return Need.VALUE;
         }
         if (Mutations.isPatch(mutation)) {
@@ -70,7 +68,7 @@ public final class RowsBefore {
     /** Null if there is no row or the mutation does not care. The value may be empty unless the mutation needs it. */
     @Nullable
     StoredRow find(Mutation mutation, Key key, long hash) {
-        Need need = need(mutation, hash);
+        Need need = need(mutation, key, hash);
         if (need == Need.NOTHING) {
             return null;
         }
@@ -95,7 +93,7 @@ public final class RowsBefore {
             for (Mutation mutation : write.getMutationsList()) {
                 Key key = Key.from(mutation.getKey());
                 long hash = key.hash();
-                Need need = need(mutation, hash);
+                Need need = need(mutation, key, hash);
                 KnownRow row = need == Need.NOTHING ? null : known.get(mutation.getKey());
                 if (need != Need.NOTHING && (row == null || !suffices(row, need))) {
                     keys.add(Rows.locate(tableId, key, hash));
@@ -112,7 +110,7 @@ public final class RowsBefore {
 
     /** What a leader should put in the entry for this mutation, if anything. */
     public @Nullable KnownRow read(Mutation mutation, Key key, long hash, Predicate<byte[]> inMemory) {
-        Need need = need(mutation, hash);
+        Need need = need(mutation, key, hash);
         if (need == Need.NOTHING || !inMemory.test(Rows.locate(tableId, key, hash))) {
             return null;
         }

@@ -42,6 +42,10 @@ public final class Tablet {
     private final ChangeTail tail;
     private TabletRecord record;
     private KeyRange range;
+
+    /** The record's, decoded. */
+    private Capture capture;
+
     private long appliedIndex;
     private long appliedTerm;
 
@@ -77,6 +81,7 @@ public final class Tablet {
         this.store = store;
         this.record = record;
         this.range = Messages.range(record.getKeys());
+        this.capture = new Capture(record);
         this.appliedIndex = progress.getAppliedIndex();
         this.appliedTerm = progress.getAppliedTerm();
         this.last = progress.getLast();
@@ -90,8 +95,8 @@ public final class Tablet {
     static Tablet open(Store store, TabletRecord record, TabletProgress progress) {
         RetryRecords retries = RetryRecords.load(store, record.getTabletId(), progress.getRetryHorizon());
         var tail = new ChangeTail(progress.getLast());
-        new ChangeWriter(store, record, new RowsBefore(store, record, List.of(), RowWidth.UNKNOWN), tail, _ -> {})
-                .recover();
+        var stored = new RowsBefore(store, record.getTableId(), new Capture(record), List.of(), RowWidth.UNKNOWN);
+        new ChangeWriter(store, record, stored, tail, _ -> {}).recover();
         return new Tablet(store, record, progress, retries, tail);
     }
 
@@ -166,7 +171,7 @@ public final class Tablet {
         if (widened) {
             record = record.toBuilder().setMostCells(mostCells).build();
         }
-        RowsBefore stored = new RowsBefore(store, record, command.getKnownRowsList(), mostCells);
+        RowsBefore stored = new RowsBefore(store, tableId(), capture, command.getKnownRowsList(), mostCells);
         EntryWrites writes = new EntryWrites(stored, range, retries, last, record.getWritten(), command);
         List<WriteResult> results = new ArrayList<>(command.getWritesCount());
         MinitableException refusal = command.getWritesCount() == 0 ? null : refusalOfWrites();
@@ -312,7 +317,10 @@ public final class Tablet {
             case SPLIT -> {
                 return split(index, command.getSplit(), members.get());
             }
-            case CAPTURE -> record = Capture.change(record, command.getCapture(), last);
+            case CAPTURE -> {
+                record = capture.change(record, command.getCapture(), last);
+                capture = new Capture(record);
+            }
             case SEAL -> seal(index);
             case FREEZE ->
                 record = record.toBuilder().setFrozen(true).setShapeIndex(index).build();
@@ -511,12 +519,13 @@ public final class Tablet {
         return record.getEpochBase() + Math.max(record.getShapeIndex(), membersIndex);
     }
 
-    public OptionalLong captureThreshold() {
-        return Capture.threshold(record);
+    /** The captured hashes of each sampling that has any, in their order. */
+    public List<HashBand> capturedBands() {
+        return capture.bands();
     }
 
     public OptionalLong completeFrom(HashBand band) {
-        return Capture.completeFrom(record, band);
+        return capture.completeFrom(record, band);
     }
 
     public long tailFrom() {
@@ -524,7 +533,7 @@ public final class Tablet {
     }
 
     public Changes changes(KeyRange keys, HashBand band, long from, int maxBytes) {
-        ChangeCollector collector = Capture.collector(record, last(), keys, band, from, maxBytes);
+        ChangeCollector collector = capture.collector(record, last(), keys, band, from, maxBytes);
         return from >= tail.from() ? tail.read(collector) : ChangeLog.read(store, record, collector);
     }
 
@@ -536,17 +545,18 @@ public final class Tablet {
     public RowsBefore rowsBefore(TabletCommandOrBuilder entry) {
         return new RowsBefore(
                 store,
-                record,
+                tableId(),
+                capture,
                 entry.getKnownRowsList(),
                 entry.getCountsCells() ? RowWidth.of(record) : RowWidth.UNKNOWN);
     }
 
     /** The store's keys of the rows that a new request would read if it were applied next. */
     public List<byte[]> rowsToRead(WriteRequest write) {
-        return new RowsBefore(store, record, List.of(), RowWidth.of(record)).toRead(List.of(write));
+        return new RowsBefore(store, tableId(), capture, List.of(), RowWidth.of(record)).toRead(List.of(write));
     }
 
     public FrozenTablet freeze() {
-        return new FrozenTablet(store.snapshot(), record, progress(appliedIndex), last());
+        return new FrozenTablet(store.snapshot(), record, capture, progress(appliedIndex), last());
     }
 }

@@ -450,7 +450,7 @@ class TabletTest {
     void aLeaderWithAnOlderCatalogCannotLowerCapture() {
         driver.capture(5, -1L);
         driver.capture(4, HALF);
-        assertThat(tablet.captureThreshold()).hasValue(-1L);
+        assertThat(tablet.capturedBands()).containsExactly(HashBand.ALL);
     }
 
     @Test

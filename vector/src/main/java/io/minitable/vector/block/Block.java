@@ -34,8 +34,14 @@ public final class Block {
     /** The id of {@code _commit_ts}. */
     public static final int COMMIT_TIMESTAMP = -1;
 
-    /** The id of the sampling hash of the row's key. Its numbers, and their bounds, are the hash's bits as signed. */
-    public static final int HASH = -2;
+    /**
+     * The id of the hash by which the row was sampled: that of its site, or else of its key. Its numbers, and their
+     * bounds, are the hash's bits as signed.
+     */
+    public static final int HASH = -5;
+
+    /** The id of the hash of the row's whole key, which tells the rows of a site apart. */
+    public static final int KEY_HASH = -2;
 
     /** The rows from one {@link #fences fence} to the next. */
     public static final int FENCE_ROWS = 1024;
@@ -71,7 +77,7 @@ public final class Block {
                 .map(BlockSection::getDictionary)
                 .filter(number -> number != 0)
                 .toList();
-        this.columns = new AtomicReferenceArray<>(footer.getSectionsCount());
+        this.columns = new AtomicReferenceArray<>(storedColumns() - HASH);
     }
 
     private static BlockFooter readFooter(MemorySegment bytes, ShardColumns shard) {
@@ -113,15 +119,18 @@ public final class Block {
         if (columnId >= storedColumns()) {
             return defaultColumn(columnId);
         }
-        BlockColumn known = columns.get(columnId + OWN_COLUMNS);
+        if (columnId == HASH && !footer.hasSiteHashes()) {
+            return column(KEY_HASH);
+        }
+        BlockColumn known = columns.get(columnId - HASH);
         if (known == null) {
             known = load(columnId);
-            columns.set(columnId + OWN_COLUMNS, known);
+            columns.set(columnId - HASH, known);
         }
         return known;
     }
 
-    /** The type of a column, which is {@code bigint} for the two that every block has. */
+    /** The type of a column, which is {@code bigint} for those that every block has. */
     public ColumnType type(int columnId) {
         return columnId < 0
                 ? ColumnType.BIGINT
@@ -129,7 +138,7 @@ public final class Block {
     }
 
     private BlockColumn load(int columnId) {
-        BlockSection section = footer.getSections(columnId + OWN_COLUMNS);
+        BlockSection section = columnId == HASH ? footer.getSiteHashes() : footer.getSections(columnId + OWN_COLUMNS);
         Bytes stored = Bytes.of(new CheckedSection(
                 bytes.asSlice(section.getOffset(), section.getLength()),
                 section.getChecksum(),
@@ -179,6 +188,14 @@ public final class Block {
 
     public IntegerColumn hashes() {
         return (IntegerColumn) column(HASH);
+    }
+
+    public IntegerColumn keyHashes() {
+        return (IntegerColumn) column(KEY_HASH);
+    }
+
+    boolean hasSiteHashes() {
+        return footer.hasSiteHashes();
     }
 
     /** The lowest commit timestamp. */
@@ -272,7 +289,7 @@ public final class Block {
 
     /** Checks every column. */
     public void verify() {
-        for (int columnId = -OWN_COLUMNS; columnId < storedColumns(); columnId++) {
+        for (int columnId = hasSiteHashes() ? HASH : -OWN_COLUMNS; columnId < storedColumns(); columnId++) {
             load(columnId);
         }
     }

@@ -102,9 +102,12 @@ public final class BlockMerger {
                 shard,
                 schema,
                 row -> keyOf(rows.get(row)),
-                integers(Block.HASH, moves, rowCount).numbers,
+                integers(Block.KEY_HASH, moves, rowCount).numbers,
                 integers(Block.COMMIT_TIMESTAMP, moves, rowCount).numbers,
                 rows.stream().mapToLong(Row::weight).toArray());
+        if (moves.getFirst().source.hasSiteHashes()) {
+            block.setSiteHashes(integers(Block.HASH, moves, rowCount).numbers);
+        }
         for (int columnId = 0; columnId < schema.columns().size(); columnId++) {
             Form form = Form.of(schema.columns().get(columnId).type());
             if (form == Form.BYTES) {

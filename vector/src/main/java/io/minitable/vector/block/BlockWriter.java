@@ -136,14 +136,22 @@ public final class BlockWriter {
         addSection(codes.encode(), coding.number());
     }
 
+    void setSiteHashes(long[] hashes) {
+        footer.setSiteHashes(section(IntegerColumn.encode(hashes, null, hashes.length)));
+    }
+
     private void addSection(byte[] column, int dictionary) {
-        footer.addSections(BlockSection.newBuilder()
+        footer.addSections(section(column).setDictionary(dictionary));
+    }
+
+    private BlockSection.Builder section(byte[] column) {
+        BlockSection.Builder section = BlockSection.newBuilder()
                 .setOffset(sizeBytes)
                 .setLength(column.length)
-                .setChecksum(Block.checksum(ByteBuffer.wrap(column)))
-                .setDictionary(dictionary));
+                .setChecksum(Block.checksum(ByteBuffer.wrap(column)));
         addPiece(column);
         addPiece(new byte[Math.floorMod(-sizeBytes, Long.BYTES)]);
+        return section;
     }
 
     private void addPiece(byte[] piece) {

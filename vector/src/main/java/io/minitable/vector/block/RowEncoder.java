@@ -2,9 +2,11 @@ package io.minitable.vector.block;
 
 import io.minitable.core.Key;
 import io.minitable.core.RowValue;
+import io.minitable.core.Sampling;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.StoredRow;
 import io.minitable.sql.generated.GeneratedColumns;
+import io.minitable.sql.sampling.SamplingHash;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +32,7 @@ public final class RowEncoder {
      * Gives blocks that together hold the rows, which are in order of key. It keeps no row while it reads the next, so a
      * list that parses them on demand leaves the collector nothing to copy.
      */
-    public static void encode(ShardColumns shard, List<StoredRow> rows, Consumer<BlockWriter> blocks) {
+    public static void encode(ShardColumns shard, Sampling by, List<StoredRow> rows, Consumer<BlockWriter> blocks) {
         TableSchema schema = shard.schema();
         int overheadBytes = BlockWriter.overheadBytes(schema.columns());
         long[] weights = rows.stream()
@@ -39,12 +41,13 @@ public final class RowEncoder {
                 .toArray();
         int from = 0;
         for (int to : BlockWriter.ends(weights)) {
-            blocks.accept(block(shard, schema, rows.subList(from, to), Arrays.copyOfRange(weights, from, to)));
+            blocks.accept(block(shard, schema, by, rows.subList(from, to), Arrays.copyOfRange(weights, from, to)));
             from = to;
         }
     }
 
-    private static BlockWriter block(ShardColumns shard, TableSchema schema, List<StoredRow> rows, long[] weights) {
+    private static BlockWriter block(
+            ShardColumns shard, TableSchema schema, Sampling by, List<StoredRow> rows, long[] weights) {
         List<ColumnBuilder> columns = schema.columns().stream()
                 .map(column -> ColumnBuilder.of(Form.of(column.type()), rows.size()))
                 .toList();
@@ -62,6 +65,8 @@ public final class RowEncoder {
                 .toArray(byte[][]::new);
         long[] hashes = new long[rows.size()];
         long[] commits = new long[rows.size()];
+        SamplingHash siteHash = SamplingHash.by(by);
+        long[] siteHashes = by.isRows() ? null : new long[rows.size()];
         Key previous = Key.EMPTY;
         for (int row = 0; row < rows.size(); row++) {
             StoredRow stored = rows.get(row);
@@ -71,6 +76,9 @@ public final class RowEncoder {
             }
             previous = key;
             hashes[row] = key.hash();
+            if (siteHashes != null) {
+                siteHashes[row] = siteHash.of(key);
+            }
             commits[row] = stored.getCommitTimestamp();
             setKey(keyColumns, row, key.values(schema.keyTypes()));
             setValue(valueColumns, defaults, row, stored.getValue().toByteArray());
@@ -79,6 +87,9 @@ public final class RowEncoder {
             }
         }
         var block = new BlockWriter(shard, schema, row -> Key.from(rows.get(row).getKey()), hashes, commits, weights);
+        if (siteHashes != null) {
+            block.setSiteHashes(siteHashes);
+        }
         columns.forEach(block::add);
         return block.finish();
     }

@@ -18,7 +18,7 @@ public final class ShardView implements AutoCloseable {
     private final List<BandBlocks> bands;
     private final Runnable release;
 
-    /** The rows of {@code keys} with an unsigned hash up to {@code lastHash}, as of {@code at}. */
+    /** The rows of {@code keys} with an unsigned {@link Block#HASH} up to {@code lastHash}, as of {@code at}. */
     public record Scope(KeyRange keys, long lastHash, long at) {}
 
     /** Names the rows of a view without holding any, so it may be kept beside what was computed from them. */

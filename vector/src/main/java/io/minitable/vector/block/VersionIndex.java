@@ -24,7 +24,7 @@ final class VersionIndex {
     }
 
     static void find(Block block, IntegerColumn slots, long hash, long commit, IntConsumer rows) {
-        IntegerColumn hashes = block.hashes();
+        IntegerColumn hashes = block.keyHashes();
         int slot = firstSlot(hash, commit, slots.rowCount());
         for (int row = (int) slots.get(slot) - 1; row >= 0; row = (int) slots.get(slot) - 1) {
             if (hashes.get(row) == hash && block.commits().get(row) == commit) {

@@ -84,12 +84,16 @@ final class Frame {
         return scalar instanceof Variable variable
                 && (Columns.isStored(variable)
                         || variable.equals(Columns.HASH)
+                        || variable.equals(Columns.KEY_HASH)
                         || variable.equals(Columns.COMMIT_TIMESTAMP));
     }
 
     static BlockColumn stored(Block block, Variable variable) {
         if (Columns.isStored(variable)) {
             return block.column(variable.id());
+        }
+        if (variable.equals(Columns.KEY_HASH)) {
+            return block.keyHashes();
         }
         return variable.equals(Columns.HASH) ? block.hashes() : block.commits();
     }

@@ -131,7 +131,7 @@ final class KeptRows extends Kept<Optional<Shortlist>> {
         ValueSet hashes = ValueSet.of(
                 list.rows().mapToLong(row -> (Long) requireNonNull(row.cells().getLast())));
         var copies = new Copies(scan, query);
-        query.listed(scan, slices, new Membership(new ColumnValues(Columns.HASH), false, hashes), Long.MAX_VALUE)
+        query.listed(scan, slices, new Membership(new ColumnValues(Columns.KEY_HASH), false, hashes), Long.MAX_VALUE)
                 .forEachRemaining(copies);
         return copies.rows;
     }
@@ -157,7 +157,7 @@ final class KeptRows extends Kept<Optional<Shortlist>> {
 
         Copies(Scan scan, RowQuery query) {
             this.scan = scan;
-            this.cells = Stream.of(query.whole().outputs(), query.orderKeys(), List.<Scalar>of(Columns.HASH))
+            this.cells = Stream.of(query.whole().outputs(), query.orderKeys(), List.<Scalar>of(Columns.KEY_HASH))
                     .flatMap(List::stream)
                     .toList();
         }

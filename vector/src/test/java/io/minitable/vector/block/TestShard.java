@@ -3,6 +3,7 @@ package io.minitable.vector.block;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.Sampling;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.StoredRow;
@@ -42,7 +43,7 @@ public final class TestShard {
                         .setCommitTimestamp(now)
                         .build())
                 .toList();
-        RowEncoder.encode(columns, RowEncoder.sorted(stored), written -> {
+        RowEncoder.encode(columns, Sampling.ROWS, RowEncoder.sorted(stored), written -> {
             Block block = written.toBlock(Arena.ofAuto());
             entries.add(new BandBlocks.Entry(block, Visibility.of(Bitmaps.all(block.rowCount()))));
         });

@@ -1,7 +1,7 @@
 package io.minitable.lab.sim.history;
 
 import io.minitable.core.Key;
-import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +23,11 @@ final class ExactSamples {
             for (int place = 0; place < applied.size(); place++) {
                 writesUntil.put(applied.get(place).timestamp, applied.subList(0, place + 1));
             }
-            long hash = key.hash();
-            Map<Rate, Boolean> sampled = new HashMap<>();
+            Map<Sample, Boolean> sampled = new HashMap<>();
             for (SampleRead read : reads) {
                 boolean belongs = read.keys().contains(key)
                         && sampled.computeIfAbsent(
-                                read.rate(), rate -> rate.hashes().contains(hash));
+                                read.sample(), sample -> sample.hashes().contains(key.hash()));
                 check(
                         history,
                         read,
@@ -49,7 +48,7 @@ final class ExactSamples {
                                 && key.unknownWriteExplains(read.answeredNanos(), row -> !row.exists())));
         if (!explained) {
             throw key.violation("at %d the %s sample on %s had %s instead of %s (read at %d)"
-                    .formatted(read.at(), read.rate(), read.node(), found, expected, read.answeredNanos()));
+                    .formatted(read.at(), read.sample(), read.node(), found, expected, read.answeredNanos()));
         }
     }
 }

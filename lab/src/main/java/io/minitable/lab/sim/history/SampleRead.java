@@ -2,16 +2,16 @@ package io.minitable.lab.sim.history;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.core.Rate;
+import io.minitable.core.Sample;
 import java.util.List;
 import java.util.Map;
 
-/** A replica's rows for some keys and a rate, at a timestamp. A key has several versions only by a fault. */
+/** A replica's rows for some keys and a sample, at a timestamp. A key has several versions only by a fault. */
 public record SampleRead(
         String node,
         long tableId,
         KeyRange keys,
-        Rate rate,
+        Sample sample,
         long at,
         long answeredNanos,
         Map<Key, List<Version>> rows) {}
