@@ -13,6 +13,7 @@ import io.minitable.query.fetch.ScanTooLarge;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.estimate.Unsettled;
+import io.minitable.sql.tree.Table;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -94,12 +95,18 @@ final class AutomaticRate {
     }
 
     /** The rates that were declared for these tables and that all of them have, smallest first. A ceiling stands in for those above it. */
-    static List<Rate> ratesOf(List<Catalog.Table> sampled, @Nullable Rate ceiling) {
-        Rate most = sampled.stream()
-                .map(table -> Collections.max(table.sampleRates()))
+    static List<Rate> ratesOf(List<Table.Stored> sampled, Catalog catalog, @Nullable Rate ceiling) {
+        List<List<Rate>> declared = sampled.stream()
+                .map(table -> catalog.table(table.id()).orElseThrow().sampleRates(table.by()))
+                .toList();
+        if (declared.contains(List.of())) {
+            return List.of();
+        }
+        Rate most = declared.stream()
+                .map(Collections::max)
                 .reduce(requireNonNullElse(ceiling, Rate.WHOLE), Comparators::min);
-        return sampled.stream()
-                .flatMap(table -> table.sampleRates().stream())
+        return declared.stream()
+                .flatMap(List::stream)
                 .map(rate -> Comparators.min(rate, most))
                 .distinct()
                 .sorted()

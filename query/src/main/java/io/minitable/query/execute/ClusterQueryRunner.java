@@ -68,6 +68,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final Set<Surveyor.ValueRead> surveyed = Surveyor.newMemory();
     private final Map<Surveyor.ValueRead, LoneGroups> surveyedKeys = Surveyor.newKeyMemory();
     private final Cache<AutomaticRate.Key, AutomaticRate.Choice> choices = AutomaticRate.newChoices();
+    private final SampleChoice sampleChoice = new SampleChoice();
     private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
     private final QueryRun.Meters runMeters;
@@ -104,7 +105,31 @@ public final class ClusterQueryRunner implements QueryRunner {
     @Override
     public QueryResult open(BoundQuery bound, QueryContext context) {
         Supplier<QueryShape.Instance> shape = shapeOf(bound);
-        return automatic(bound, shape, context)
+        return offerFor(shape, context)
+                .map(offer -> sampleChoice.answer(
+                        bound,
+                        shape.get().shape().hashCode(),
+                        offer,
+                        form -> open(bound, form, form.equals(bound) ? shape : shapeOf(form), context)))
+                .orElseGet(() -> open(bound, bound, shape, context));
+    }
+
+    /** Empty unless the query may read a sample by site. */
+    private Optional<SampleChoice.Offer> offerFor(Supplier<QueryShape.Instance> shape, QueryContext context) {
+        return Optional.ofNullable(context.settings().sample())
+                .map(_ -> new SampleChoice.Offer(
+                        Origins.storedTables(shape.get().shape().scans()),
+                        context.settings(),
+                        cluster.catalog(),
+                        dimensions(context)))
+                .filter(offer -> offer.hasSites()
+                        && shape.get().shape().scans().stream().allMatch(scan -> scan.samplePercent() == null));
+    }
+
+    /** {@code bound} is the form of the {@code written} query that samples are asked. */
+    private Answer open(
+            BoundQuery written, BoundQuery bound, Supplier<QueryShape.Instance> shape, QueryContext context) {
+        return automatic(written, bound, shape, context)
                 .map(AutomaticRate::answer)
                 .orElseGet(() -> new Steps(bound, shape, withoutAuto(context), false).run());
     }
@@ -121,7 +146,7 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     /** Empty unless the rate is automatic, and there is something to choose. */
     private Optional<AutomaticRate> automatic(
-            BoundQuery bound, Supplier<QueryShape.Instance> shape, QueryContext context) {
+            BoundQuery written, BoundQuery bound, Supplier<QueryShape.Instance> shape, QueryContext context) {
         ReadSettings.Auto auto = context.settings().auto();
         if (auto == null) {
             return Optional.empty();
@@ -132,38 +157,43 @@ public final class ClusterQueryRunner implements QueryRunner {
         Catalog catalog = tables.stream().allMatch(table -> Origins.hasSample(table, known))
                 ? known
                 : context.cancellation().await(cluster.refreshCatalog());
-        List<Catalog.Table> sampled = tables.stream()
+        List<Table.Stored> sampled = tables.stream()
                 .filter(table -> Origins.hasSample(table, catalog))
-                .map(table -> catalog.table(table.id()).orElseThrow())
                 .toList();
+        List<Rate> rates = AutomaticRate.ratesOf(sampled, catalog, auto.ceiling());
         if (tables.isEmpty()
-                || (sampled.isEmpty() && auto.ceiling() != null)
+                || (rates.isEmpty() && auto.ceiling() != null)
                 || scans.stream().anyMatch(scan -> scan.samplePercent() != null)) {
             return Optional.empty();
         }
         return Optional.of(new AutomaticRate(
-                new AutoReads(bound, shape, sampled, context),
+                new AutoReads(written, bound, shape, sampled, context),
                 choices,
                 bound,
                 shape.get().shape(),
-                AutomaticRate.ratesOf(sampled, auto.ceiling()),
+                rates,
                 context));
     }
 
     private final class AutoReads implements AutomaticRate.Reads {
+        private final BoundQuery written;
         private final BoundQuery bound;
         private final Supplier<QueryShape.Instance> shape;
+        private final List<Table.Stored> sampled;
         private final List<Long> sampledIds;
         private final QueryContext context;
 
         AutoReads(
+                BoundQuery written,
                 BoundQuery bound,
                 Supplier<QueryShape.Instance> shape,
-                List<Catalog.Table> sampled,
+                List<Table.Stored> sampled,
                 QueryContext context) {
+            this.written = written;
             this.bound = bound;
             this.shape = shape;
-            this.sampledIds = sampled.stream().map(Catalog.Table::id).toList();
+            this.sampled = sampled;
+            this.sampledIds = sampled.stream().map(Table.Stored::id).distinct().toList();
             this.context = context;
         }
 
@@ -172,7 +202,8 @@ public final class ClusterQueryRunner implements QueryRunner {
             WatermarkReading reading = context.cancellation()
                     .await(watermarks.read(sampledIds, WatermarkChoice.patienceOf(context.settings())));
             return rates.stream()
-                    .filter(rate -> sampledIds.stream().allMatch(id -> reading.isReady(id, rate)))
+                    .filter(rate -> sampled.stream()
+                            .allMatch(table -> reading.isReady(table.id(), new Sample(table.by(), rate))))
                     .toList();
         }
 
@@ -184,7 +215,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         /** A table without a sample is read at the source in any case. */
         @Override
         public boolean isNarrow() {
-            return new Steps(bound, shape, context.at(null), true)
+            return new Steps(written, shapeOf(written), context.at(null), true)
                     .prepare(false).plan(0L).reads().stream()
                             .filter(read -> switch (read) {
                                 case Read.Rows rows ->
@@ -198,7 +229,7 @@ public final class ClusterQueryRunner implements QueryRunner {
 
         @Override
         public Answer source() {
-            return new Steps(bound, shape, context.at(null), true).run();
+            return new Steps(written, shapeOf(written), context.at(null), true).run();
         }
     }
 
@@ -295,8 +326,9 @@ public final class ClusterQueryRunner implements QueryRunner {
     private Dimensions dimensions(QueryContext context) {
         Map<Table.Stored, OptionalLong> sizes = new HashMap<>();
         return table -> sizes.computeIfAbsent(table, _ -> {
-            if (cluster.catalog().table(table.id()).stream()
-                    .noneMatch(known -> known.sampleRates().contains(Rate.WHOLE))) {
+            if (!table.by().isRows()
+                    || cluster.catalog().table(table.id()).stream()
+                            .noneMatch(known -> known.sampleRates().contains(Rate.WHOLE))) {
                 return OptionalLong.empty();
             }
             WatermarkReading reading = new WatermarkChoice(
@@ -408,7 +440,16 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     @Override
     public List<String> explain(BoundQuery bound, QueryContext context) {
-        AutomaticRate automatic = automatic(bound, shapeOf(bound), context).orElse(null);
+        Supplier<QueryShape.Instance> shape = shapeOf(bound);
+        return offerFor(shape, context)
+                .map(offer -> sampleChoice.first(
+                        bound, shape.get().shape().hashCode(), offer, form -> explainForm(form, context)))
+                .orElseGet(() -> explainForm(bound, context));
+    }
+
+    private List<String> explainForm(BoundQuery bound, QueryContext context) {
+        AutomaticRate automatic =
+                automatic(bound, bound, shapeOf(bound), context).orElse(null);
         if (automatic == null) {
             return explainFixed(bound, withoutAuto(context));
         }

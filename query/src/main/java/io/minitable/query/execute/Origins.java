@@ -85,8 +85,15 @@ record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
         return scan.samplePercent() == null && byScan.get(scan) instanceof Origin.Sample && !dimensions.contains(scan);
     }
 
+    /** Whether a bound has added the scan to the query. It then names its own sample. */
+    boolean isAdded(Scan scan) {
+        return scan.samplePercent() != null && !byScan.containsKey(scan);
+    }
+
     Origin of(Scan scan) {
-        return requireNonNull(byScan.get(scan));
+        return isAdded(scan)
+                ? new Origin.Sample(new Rate(requireNonNull(scan.samplePercent())))
+                : requireNonNull(byScan.get(scan));
     }
 
     /** The largest rate at which each sampled table is read. */

@@ -129,6 +129,7 @@ final class PlanCache {
         Function<Findings, PreparedQuery> informer = found -> found.tails().isEmpty()
                         && found.limits().isEmpty()
                         && found.histograms().isEmpty()
+                        && found.rowSamples().isEmpty()
                 ? prepare(
                         new Key(
                                 key.shape,

@@ -94,7 +94,7 @@ record PreparedQuery(
                 ExactDigits.of(
                         new CheckFloatSums(query.variables(), testsAddends).apply(estimates.relation()),
                         query.variables(),
-                        rate.isWhole() ? Set.of() : estimatedScans(relation, choice.origins())),
+                        rate.isWhole() ? Set.of() : estimatedScans(relation, estimates, choice.origins())),
                 query.variables(),
                 choice.origins(),
                 query.relation().columns(),
@@ -111,11 +111,11 @@ record PreparedQuery(
     }
 
     /** The scans of samples, unless the query only lists their rows. */
-    private static Set<Scan> estimatedScans(Relation query, Origins origins) {
+    private static Set<Scan> estimatedScans(Relation query, Estimates estimates, Origins origins) {
         boolean folds = Trees.contains(
                 query, operator -> operator instanceof Relation.Aggregation || operator instanceof Relation.Windowing);
-        return origins.byScan().keySet().stream()
-                .filter(scan -> folds && origins.isScaled(scan))
+        return Trees.scans(estimates.relation()).stream()
+                .filter(scan -> folds && (origins.isScaled(scan) || origins.isAdded(scan)))
                 .collect(toSet());
     }
 

@@ -40,6 +40,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -52,10 +53,10 @@ import org.jspecify.annotations.Nullable;
  * Runs the surveys that a query's bounds ask for, at the query's own watermark, and adds to each what the source's tails
  * have beyond its ends. It also finds out whether the argument of a distinct count has few values, and whether the key of a group is unique.
  *
- * @param rates the sample of each table that is surveyed, given the most rows that it may have
+ * @param rates the sample of each table that is surveyed, given the most rows that it may have; null if it has no sample of rows
  * @param withManyValues the reads that have lately found too many values to limit a count, and so are not made again
  */
-record Surveyor(BiFunction<Table.Stored, Long, Rate> rates, Set<ValueRead> withManyValues) {
+record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, Set<ValueRead> withManyValues) {
     /** More rows would find only outliers that hardly any interval must reach, and make the first survey slow. */
     private static final long MOST_ROWS = 2_000_000;
 
@@ -82,7 +83,7 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates, Set<ValueRead> withM
         }
     }
 
-    Surveyor(BiFunction<Table.Stored, Long, Rate> rates) {
+    Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates) {
         this(rates, new HashSet<>());
     }
 
@@ -104,12 +105,12 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates, Set<ValueRead> withM
     }
 
     /** The largest ready sample, or a tenth, a hundredth or less of it if it is too large. */
-    private static Rate rateIn(WatermarkReading reading, Table.Stored table, long mostRows) {
+    private static @Nullable Rate rateIn(WatermarkReading reading, Table.Stored table, long mostRows) {
         Rate rate = reading.catalog().table(table.id()).orElseThrow().sampleRates().stream()
                 .filter(declared -> reading.isReady(table.id(), declared))
                 .max(Comparator.naturalOrder())
-                .orElseThrow();
-        while (reading.approximateRows(table.id(), rate) > mostRows) {
+                .orElse(null);
+        while (rate != null && reading.approximateRows(table.id(), rate) > mostRows) {
             rate = new Rate(rate.percent().movePointLeft(1));
         }
         return rate;
@@ -120,7 +121,8 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates, Set<ValueRead> withM
         for (Survey survey : query.estimates().inquiry().surveys()) {
             if (survey.scan().table() instanceof Table.Stored table
                     && query.origins().of(survey.scan()) instanceof Origin.Sample) {
-                reads.put(survey, SurveyRead.of(survey, rates.apply(table, MOST_ROWS), query.variables()));
+                Optional.ofNullable(rates.apply(table, MOST_ROWS))
+                        .ifPresent(rate -> reads.put(survey, SurveyRead.of(survey, rate, query.variables())));
             }
         }
         return reads;
@@ -162,7 +164,11 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates, Set<ValueRead> withM
                 throwUnlessOfSurvey(failure);
             }
         });
+        for (Table.Stored table : query.estimates().inquiry().siteTables()) {
+            findings.rowSamples().computeIfAbsent(table, _ -> rates.apply(table, MOST_ROWS));
+        }
         return findings.tails().isEmpty()
+                        && findings.rowSamples().isEmpty()
                         && findings.fewValues().isEmpty()
                         && query.estimates().inquiry().limitedColumns().isEmpty()
                 ? query
@@ -188,8 +194,8 @@ record Surveyor(BiFunction<Table.Stored, Long, Rate> rates, Set<ValueRead> withM
 
     /** A larger sample than the query's own may be out of reach. */
     private Rate rateForValues(PreparedQuery query, Scan scan) {
-        return Collections.min(
-                List.of(rates.apply((Table.Stored) scan.table(), ROWS_FOR_VALUES), ownRate(query, scan)));
+        return Collections.min(List.of(
+                requireNonNull(rates.apply((Table.Stored) scan.table(), ROWS_FOR_VALUES)), ownRate(query, scan)));
     }
 
     private static Rate ownRate(PreparedQuery query, Scan scan) {

@@ -9,7 +9,10 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
+import io.minitable.core.Sample;
+import io.minitable.core.Sampling;
 import io.minitable.core.Settings;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.core.ValueRange;
 import io.minitable.engine.Engine;
@@ -45,6 +48,7 @@ import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.sampling.SamplingHash;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Relation.Values;
@@ -89,6 +93,7 @@ final class LocalTables implements AutoCloseable {
     private @Nullable Function<Read.Partial, Feed> samples;
     private int maxRows = Integer.MAX_VALUE;
     private long rowsShipped;
+    private String samplesRead = "";
 
     private List<Notice> notices = List.of();
     private boolean isEngineOnly;
@@ -117,6 +122,50 @@ final class LocalTables implements AutoCloseable {
                 .setName(name)
                 .setSchema(Messages.of(schema))
                 .addAllSampleRates(hasSample ? List.of("100%") : List.of());
+    }
+
+    /** Replaces a table's samples by one for each of these lists of columns. An empty text stands for rows. */
+    void sampleBy(String name, String... samplings) {
+        Table.Stored table = requireNonNull(tables.get(name)).table;
+        int index = (int) table.id() - 1;
+        catalog.setTables(
+                index,
+                Messages.withSamples(
+                        catalog.getTables(index),
+                        Stream.of(samplings)
+                                .map(by -> new Sample(
+                                        Sampling.of(
+                                                table.schema(), by.isEmpty() ? List.of() : List.of(by.split(",", -1))),
+                                        Rate.WHOLE))
+                                .toList()));
+    }
+
+    /** As {@link #run}, on the samples that a gateway would choose. */
+    List<List<@Nullable Object>> choosing(String sql, String rate) {
+        BoundQuery bound = bind(sql);
+        var offer = new SampleChoice.Offer(
+                Origins.storedTables(Trees.scans(bound.relation())),
+                ReadSettings.DEFAULTS.withSample(Rate.parse(rate)),
+                new Catalog(catalog.build()),
+                dimensions);
+        return new SampleChoice().first(bound, 0, offer, form -> {
+            PreparedQuery query = PreparedQuery.of(form, offer.settings(), offer.catalog(), dimensions, false);
+            if (query.origins().rates().keySet().stream()
+                    .anyMatch(table -> !offer.samplingsOf(table).contains(table.by()))) {
+                throw SqlState.NOT_IN_PREREQUISITE_STATE.error("there is no such sample");
+            }
+            samplesRead = query.origins().rates().keySet().stream()
+                    .map(table -> table.by().isRows() ? "rows" : table.by().describe(table.schema()))
+                    .distinct()
+                    .sorted()
+                    .collect(joining(" "));
+            return run(surveyed(query, 2), 2);
+        });
+    }
+
+    /** The kinds of samples that were chosen last, such as {@code host rows}. */
+    String samplesRead() {
+        return samplesRead;
     }
 
     /** How many rows the reads of the last query brought to the gateway, without those of its surveys. */
@@ -157,13 +206,15 @@ final class LocalTables implements AutoCloseable {
     }
 
     private PreparedQuery surveyed(PreparedQuery query, int parts) {
-        return new Surveyor((_, _) -> surveyRate)
+        return new Surveyor((table, _) ->
+                        catalog.getTables((int) table.id() - 1).getSampleRatesCount() == 0 ? null : surveyRate)
                 .inform(query, tails(query), read -> partial(read, parts), this::runLocally);
     }
 
     /** Lets these tables be read whole when they are joined to others. */
     void allowDimensions(String... names) {
         dimensions = table -> List.of(names).contains(table.name())
+                        && table.by().isRows()
                 ? OptionalLong.of(requireNonNull(tables.get(table.name())).rows.size())
                 : OptionalLong.empty();
     }
@@ -434,8 +485,10 @@ final class LocalTables implements AutoCloseable {
 
     private List<Feed> answers(Read.Partial read, int parts) {
         List<@Nullable Object[]> rows = entries(read.table(), read.ranges(), read.rate())
-                .<@Nullable Object[]>map(
-                        row -> Trees.append(row.getValue(), row.getKey().hash()).toArray())
+                .<@Nullable Object[]>map(row -> Trees.append(
+                                row.getValue(),
+                                SamplingHash.by(read.table().by()).of(row.getKey()))
+                        .toArray())
                 .toList();
         String columns = IntStream.range(0, read.table().schema().columns().size())
                 .mapToObj(i -> "c" + i + ", ")
@@ -470,10 +523,11 @@ final class LocalTables implements AutoCloseable {
 
     private Stream<Map.Entry<Key, List<@Nullable Object>>> entries(
             Table.Stored table, List<KeyRange> ranges, @Nullable Rate rate) {
+        SamplingHash hash = SamplingHash.by(table.by());
         HashBand hashes = rate == null ? HashBand.ALL : rate.hashes();
         return requireNonNull(tables.get(table.name())).rows.entrySet().stream()
                 .filter(row -> ranges.stream().anyMatch(range -> range.contains(row.getKey()))
-                        && hashes.contains(row.getKey().hash()));
+                        && hashes.contains(hash.of(row.getKey())));
     }
 
     private static List<SqlType> types(Table table) {

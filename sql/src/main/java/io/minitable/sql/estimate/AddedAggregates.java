@@ -5,16 +5,19 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +80,21 @@ final class AddedAggregates {
                 && !aggregate.distinct()
                 && Numbers.isNumber(aggregate.type())
                 && aggregate.children().stream().noneMatch(Scalars::isVolatile)
-                && isPlainRows(aggregation.input());
+                && (isPlainRows(aggregation.input()) || isSites(aggregation.input()));
+    }
+
+    /** Whether the rows are sampled by site, and each grouping of them is by something made of a sampled key. */
+    private static boolean isSites(Relation rows) {
+        List<Scan> scans = Trees.scans(rows);
+        Predicate<Scalar> isKey = value -> scans.stream()
+                .anyMatch(scan -> scan.table() instanceof Table.Stored table
+                        && RowKey.ofSample(scan, table).parts().getFirst().isHeldBy(value));
+        return scans.stream().anyMatch(Scan::isBySite)
+                && !Trees.contains(
+                        rows,
+                        operator -> operator instanceof Aggregation groups
+                                && groups.keys().stream()
+                                        .noneMatch(key -> Definitions.in(groups).reaches(key.value(), isKey)));
     }
 
     private static boolean isPlainRows(Relation rows) {

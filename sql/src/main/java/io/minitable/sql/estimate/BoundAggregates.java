@@ -4,6 +4,7 @@ import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.statistics.GroupTail;
 import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.statistics.Moments;
@@ -69,7 +70,19 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
                 ? Optional.of(Histogram.EMPTY)
                 : Survey.of(rows, aggregate, growth.columns()).flatMap(scaling.inquiry()::histogram);
         Growth.Reach reach = isLow ? growth.below() : growth.above();
-        if (reach == Growth.Reach.UNKNOWN || (table.isEmpty() && reach != Growth.Reach.NONE)) {
+        boolean isOfWholeSites = reach == Growth.Reach.UNKNOWN
+                && scaling.isBySite(rows)
+                && Trees.contains(rows, Relation.Aggregation.class::isInstance);
+        boolean lacksRows = isOfWholeSites
+                && !scaling.inquiry()
+                        .haveRowSamples(scaling.rowScans(rows)
+                                .filter(Relation.Scan::isBySite)
+                                .toList());
+        if (lacksRows && !isLow) {
+            scaling.note(Caveat.NO_ROW_SAMPLE);
+            return new Constant(null, aggregate.type());
+        } else if (!isOfWholeSites
+                && (reach == Growth.Reach.UNKNOWN || (table.isEmpty() && reach != Growth.Reach.NONE))) {
             scaling.note(scaling.inquiry().lacksTails() ? Caveat.NO_TAIL : Caveat.UNKNOWN_TAIL);
             return new Constant(null, aggregate.type());
         }
@@ -89,23 +102,25 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
         }
         Scalar extreme = moments.get(moments.size() - (isLow ? 2 : 1));
         moments.addAll(
-                growth.columns().isEmpty() || reach == Growth.Reach.NONE
+                (isOfWholeSites ? lacksRows : growth.columns().isEmpty() || reach == Growth.Reach.NONE)
                         ? GroupTail.NONE.numbers().mapToObj(Numbers::real).toList()
-                        : groupTail(aggregate, extreme, formula == Formula.SUM));
+                        : groupTail(aggregate, extreme, formula == Formula.SUM, isOfWholeSites));
         Histogram histogram = table.orElse(Histogram.EMPTY);
         TableTail tail = isLow ? histogram.lowerTail() : histogram.upperTail();
         tail.numbers().mapToObj(Numbers::real).forEach(moments::add);
-        return apply(formula, aggregate, moments);
+        Scalar bound = apply(formula, aggregate, moments);
+        // Whatever the unseen sites hold only adds to amounts that are never negative.
+        return lacksRows ? Numbers.onlyIf(Reals.compare(extreme, ">=", 0), bound) : bound;
     }
 
     /** The components of a {@link GroupTail}. On the low side they are those of the negated values. */
-    private List<Scalar> groupTail(Aggregate aggregate, Scalar extreme, boolean reachesZero) {
-        scaling.note(Caveat.OUTLIERS);
+    private List<Scalar> groupTail(Aggregate aggregate, Scalar extreme, boolean reachesZero, boolean isOfWholeSites) {
+        scaling.note(isOfWholeSites ? Caveat.SITE_TOTALS : Caveat.OUTLIERS);
         Scalar value = aggregate.arguments().getFirst();
         Scalar sign = Numbers.real(aggregate.side() == Side.LOW ? -1 : 1);
         return TailSums.of(
-                aggregates.add(FollowTails.values(value, aggregate.filter())),
-                aggregates.add(FollowTails.weights(value, aggregate.filter())),
+                aggregates.add(FollowTails.values(value, aggregate.filter(), isOfWholeSites)),
+                aggregates.add(FollowTails.weights(value, aggregate.filter(), isOfWholeSites)),
                 sign,
                 Reals.times(sign, extreme),
                 reachesZero);

@@ -9,6 +9,11 @@ public enum Caveat {
     RARE_GROUPS(
             "groups and values that are too rare to be sampled are missing, from listings and from aggregates of groups"),
     TOP_ROWS("these are the sample's first rows in this order: most of the table's true first rows are not sampled"),
+    SITES("these are the rows of the sampled sites: each of those is whole, and all other sites are missing"),
+    SITE_TOTALS(
+            "a total or an average over sampled sites lacks most of the largest sites, and can be far off; see minitable_low() and minitable_high()"),
+    NO_ROW_SAMPLE(
+            "a bound over sampled sites is NULL: only a sample of the table's rows can show how large its other sites are, and it has none"),
     POSITIONS("row numbers, ranks and window frames count only the sampled rows"),
     NEIGHBOURS("lag and lead see only the groups that have sampled rows: rare groups may be missing"),
     DISTINCT(

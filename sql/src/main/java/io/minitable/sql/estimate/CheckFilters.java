@@ -107,7 +107,7 @@ record CheckFilters(Scaling scaling, ScalarReader reader) {
 
         Optional<Probe.Test> lookup = Lookups.testOf(rows, conditions, reader, List.of());
         if (lookup.isPresent()) {
-            passed = Lookups.tested(passed, lookup.get());
+            passed = Lookups.tested(passed, lookup.get(), reader.nested());
         } else {
             passed = Lookups.withMatchesTested(passed, rows, conditions, reader, List.of());
         }

@@ -89,7 +89,7 @@ record CheckJoins(Estimator estimator) {
             estimator.scaling().noteTogether(left, right);
         }
         Shape shape = isOnKey ? shapeOnKey(join.kind(), left, right) : shape(join.kind(), left, right);
-        RowKey key = isOnKey ? commonKey(join.kind(), left, right) : key(join, conditions, left, right);
+        RowKey key = isOnKey ? commonKey(join.kind(), left.key(), right.key()) : key(join, conditions, left, right);
         Lineage joined = new Lineage(
                         new Join(join.kind(), left.relation(), right.relation(), join.condition()),
                         shape,
@@ -115,7 +115,7 @@ record CheckJoins(Estimator estimator) {
             if (shape == Shape.PADDED_ROWS) {
                 throw Refusal.KEY_OUTSIDE_SAMPLE.error();
             }
-            rows = Lookups.tested(rows, lookup.get());
+            rows = Lookups.tested(rows, lookup.get(), estimator);
         } else if (!isOnKey && join.kind() == JoinKind.INNER) {
             rows = left.shape().isRows()
                     ? Lookups.withMatchesTested(rows, left, conditions, reader, List.of(right))
@@ -221,15 +221,14 @@ record CheckJoins(Estimator estimator) {
                 || (side.shape() == Shape.LEADING_GROUPS && other.shape() != Shape.COMPLETE);
     }
 
-    private static RowKey commonKey(JoinKind kind, Lineage left, Lineage right) {
-        RowKey merged = left.key().merged(right.key());
-        RowKey columns = switch (kind) {
-            case LEFT -> left.key().beside(right.key());
-            case RIGHT -> right.key().beside(left.key());
-            case FULL -> left.key().coalesced(right.key());
-            default -> merged;
+    /** The key after a join of two samples on their keys. */
+    static RowKey commonKey(JoinKind kind, RowKey left, RowKey right) {
+        return switch (kind) {
+            case LEFT -> left.beside(right);
+            case RIGHT -> right.beside(left);
+            case FULL -> left.coalesced(right);
+            default -> left.merged(right);
         };
-        return new RowKey(columns.parts(), merged.isUnique(), true);
     }
 
     private static RowKey key(Join join, List<Scalar> conditions, Lineage left, Lineage right) {
@@ -279,7 +278,7 @@ record CheckJoins(Estimator estimator) {
         boolean isOnKey = left.shape() == Shape.ROWS
                 && right.shape() == Shape.ROWS
                 && left.key().isEquatedWith(right.key(), RowKey.equalities(leftColumns, rightColumns));
-        RowKey key = isOnKey ? left.key().projected(renaming).unlabelled() : RowKey.UNKNOWN;
+        RowKey key = isOnKey ? combinedKey(operation, left.key(), renaming) : RowKey.UNKNOWN;
         Shape shape = isOnKey ? Shape.ROWS : shape(operation, left.shape(), right.shape());
         if (left.shape() == Shape.ROWS && right.shape() == Shape.ROWS) {
             estimator.scaling().noteTogether(left, right);
@@ -297,10 +296,16 @@ record CheckJoins(Estimator estimator) {
                         operand(right, keepsSupport),
                         support == null ? operation.columns() : Trees.append(operation.columns(), support)),
                 shape,
-                operation.operator() == SetOperator.UNION ? key.repeated() : key,
+                key,
                 meanings,
                 left.readsSample() || right.readsSample(),
                 support);
+    }
+
+    /** The key after a set operation that compares the keys of two samples. */
+    static RowKey combinedKey(SetOperation operation, RowKey left, List<Binding> renaming) {
+        RowKey key = left.projected(renaming).unlabelled();
+        return operation.operator() == SetOperator.UNION ? key.repeated() : key;
     }
 
     private Relation operand(Lineage side, boolean withSupport) {

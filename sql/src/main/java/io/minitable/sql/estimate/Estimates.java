@@ -133,6 +133,9 @@ public record Estimates(
         Relation rows = result.relation();
         if (result.shape() == Shape.ROWS || result.shape() == Shape.SELECTION) {
             Lookups.refuseListing(rows);
+            if (scaling.isBySite(rows)) {
+                scaling.note(Caveat.SITES);
+            }
         } else {
             rows = Lookups.withoutTestsOfListing(rows);
         }

@@ -132,8 +132,13 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
             return Lineage.complete(scan, RowKey.UNKNOWN);
         }
         boolean sampled = isSampled.test(scan);
-        RowKey key = RowKey.of(
-                stored.schema().keyColumns().stream().map(scan.columns()::get).toList(), sampled);
+        RowKey key = sampled
+                ? RowKey.ofSample(scan, stored)
+                : RowKey.of(
+                        stored.schema().keyColumns().stream()
+                                .map(scan.columns()::get)
+                                .toList(),
+                        false);
         return new Lineage(scan, sampled ? Shape.ROWS : Shape.COMPLETE, key, Map.of(), sampled, null);
     }
 

@@ -1,5 +1,7 @@
 package io.minitable.sql.estimate;
 
+import com.google.common.collect.Sets;
+import io.minitable.core.Sampling;
 import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * Runs the rows of a column's tail through a query's own filters, joins and groups, so that each group learns which of
  * the source's outliers are its own. A condition or a key that those rows cannot evaluate, such as one on another sample,
  * is left out: the group then gets more of them, never fewer.
+ *
+ * <p>The outliers among sites are the largest ones, which a sample by site mostly lacks. Their tail is the table's sample of rows: it has a
+ * share of each, from which that site's totals are estimated.
  *
  * <pre>
  * Aggregation[k; n, tail values(x)](rows)  →  Join[k = k'](Aggregation[k; n](rows), Aggregation[k'; list(x)](rows of the tail))
@@ -54,24 +60,40 @@ record FollowTails(Inquiry inquiry, Variables variables) {
     private static final Scalar ANYTHING =
             new Constant(List.of(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY), LIST);
 
-    /** Rows of a tail, and the variables that may be used over them. */
-    private record Followed(Relation relation, Set<Variable> usable) {}
+    /** Most sites with fewer rows in a sample of rows are far smaller than those rows stand for. */
+    private static final int ROWS_OF_LARGE_SITE = 3;
+
+    /**
+     * Rows of a tail, and the variables that may be used over them.
+     *
+     * @param rough those of the variables that may be wrong enough to fail a condition, as a site's count of rare errors is
+     * @param weight how many rows of the source each stands for
+     */
+    private record Followed(Relation relation, Set<Variable> usable, Set<Variable> rough, Scalar weight) {
+        Followed with(Relation rows, Set<Variable> columns) {
+            return new Followed(rows, columns, rough, weight);
+        }
+
+        Set<Variable> decisive() {
+            return Sets.difference(usable, rough);
+        }
+    }
 
     /** Their groups, which join the sample's on the condition once those have the wanted aggregates too. */
     private record TailGroups(Relation relation, Scalar condition, List<Binding> wanted) {}
 
     /** Stands for the list of an expression's values in the group's rows of the tail. It is NULL if there are none. */
-    static Aggregate values(Scalar value, @Nullable Scalar filter) {
-        return Aggregates.call(VALUES, filter, LIST, value);
+    static Aggregate values(Scalar value, @Nullable Scalar filter, boolean isOfSites) {
+        return Aggregates.call(VALUES, filter, LIST, value, Logic.truth(isOfSites));
     }
 
     /** Stands for the weights of those rows, in the same order. */
-    static Aggregate weights(Scalar value, @Nullable Scalar filter) {
-        return Aggregates.call(WEIGHTS, filter, LIST, value);
+    static Aggregate weights(Scalar value, @Nullable Scalar filter, boolean isOfSites) {
+        return Aggregates.call(WEIGHTS, filter, LIST, value, Logic.truth(isOfSites));
     }
 
     Relation apply(Relation query) {
-        return inquiry.columns().isEmpty()
+        return inquiry.columns().isEmpty() && inquiry.siteTables().isEmpty()
                 ? query
                 : Trees.rewrite(query, operator -> operator instanceof Aggregation groups ? joined(groups) : operator);
     }
@@ -109,27 +131,65 @@ record FollowTails(Inquiry inquiry, Variables variables) {
     }
 
     private Optional<TailGroups> groupsOfTail(Aggregation groups, Scalar value, List<Binding> lists) {
+        boolean isOfSites =
+                ((Aggregate) lists.getFirst().value()).arguments().getLast().equals(Constant.TRUE);
+        return (isOfSites ? largeSites(groups) : largeValues(groups, value).stream())
+                .flatMap(rows -> usableForm(value, rows.usable).stream()
+                        .map(number -> grouped(
+                                groups,
+                                rows,
+                                lists.stream()
+                                        .map(list -> list(list, number, rows.weight, rows.decisive()))
+                                        .toList())))
+                .findFirst();
+    }
+
+    /** The value, or else one that has all its outliers. */
+    private Optional<Scalar> usableForm(Scalar value, Set<Variable> usable) {
+        return Stream.concat(Stream.of(value), Survey.picked(value).stream())
+                .filter(candidate -> canUse(candidate, usable))
+                .findFirst();
+    }
+
+    private Optional<Followed> largeValues(Aggregation groups, Scalar value) {
         var reader = new GrowthReader(groups.input(), inquiry);
         List<ColumnTail> tails = inquiry.findings().tailsOf(reader.read(value).columns());
         Scan sample = reader.followed().orElseThrow();
         TailScan tail = TailScan.of(sample, tails, variables);
-        Followed rows = follow(groups.input(), sample, tail, Trees.outerVariables(groups));
-        return Stream.concat(Stream.of(value), Survey.picked(value).stream())
-                .filter(candidate -> canUse(candidate, rows.usable))
-                .findFirst()
-                .map(number -> grouped(
-                        groups,
-                        rows,
-                        lists.stream()
-                                .map(list -> list(list, number, tail.weight(), rows.usable))
-                                .toList()));
+        return follow(
+                groups.input(),
+                sample,
+                new Followed(tail.scan(), tail.columns(), Set.of(), tail.weight()),
+                Trees.outerVariables(groups));
+    }
+
+    /** The sites as each of the tables shows them. */
+    private Stream<Followed> largeSites(Aggregation groups) {
+        return Trees.scans(groups.input()).stream()
+                .flatMap(sample -> Optional.ofNullable(
+                                inquiry.findings().rowSamples().get(sample.table()))
+                        .stream()
+                        .map(rate -> new Followed(
+                                new Scan(sample.sampledBy(Sampling.ROWS).table(), sample.columns(), rate.percent()),
+                                Set.copyOf(sample.columns()),
+                                Set.of(),
+                                Numbers.real(1 / rate.fraction().doubleValue())))
+                        .flatMap(tail -> follow(groups.input(), sample, tail, Trees.outerVariables(groups)).stream()))
+                .filter(FollowTails::isOfSites);
+    }
+
+    private static boolean isOfSites(Followed rows) {
+        return Trees.contains(
+                rows.relation,
+                operator -> operator instanceof Aggregation
+                        && Trees.scans(operator).stream().anyMatch(scan -> scan.samplePercent() != null));
     }
 
     private TailGroups grouped(Aggregation groups, Followed rows, List<Binding> lists) {
         List<Binding> keys = new ArrayList<>();
         Map<Variable, Variable> twins = new LinkedHashMap<>();
         for (Binding key : groups.keys()) {
-            if (canUse(key.value(), rows.usable)) {
+            if (canUse(key.value(), rows.decisive())) {
                 keys.add(variables.bind(key.variable().name(), key.value()));
                 twins.put(key.variable(), keys.getLast().variable());
             }
@@ -156,7 +216,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         return FinalFunction.SAME.call(SqlType.BOOLEAN, one, other);
     }
 
-    private Binding list(Binding wanted, Scalar value, Variable weight, Set<Variable> usable) {
+    private Binding list(Binding wanted, Scalar value, Scalar weight, Set<Variable> usable) {
         Aggregate marker = (Aggregate) wanted.value();
         Scalar number = Numbers.stored(value, SqlType.DOUBLE);
         List<Scalar> filter = new ArrayList<>(usableParts(marker.filter(), usable));
@@ -181,46 +241,128 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         return variables.bind("set", Aggregates.call("grouping", null, SqlType.INTEGER, keys.toArray(Scalar[]::new)));
     }
 
-    /** The operators are those that a {@link GrowthReader} passes on its way to the scan. */
-    private Followed follow(Relation rows, Scan sample, TailScan tail, Set<Variable> outer) {
+    /** Empty if an operator on the way from the scan makes rows that the tail cannot tell. */
+    private Optional<Followed> follow(Relation rows, Scan sample, Followed tail, Set<Variable> outer) {
+        Supplier<Optional<Followed>> below = () -> follow(rows.inputs().getFirst(), sample, tail, outer);
         return switch (rows) {
-            case Scan _ -> new Followed(tail.scan(), union(outer, tail.columns()));
-            case Filter filter -> {
-                Followed input = follow(filter.input(), sample, tail, outer);
-                yield new Followed(
-                        Conditions.filter(input.relation, usableParts(filter.condition(), input.usable)), input.usable);
-            }
-            case Project project -> {
-                Followed input = follow(project.input(), sample, tail, outer);
-                List<Binding> kept = project.bindings().stream()
-                        .filter(binding -> canUse(binding.value(), input.usable))
-                        .toList();
-                yield new Followed(
-                        new Project(input.relation, Trees.append(kept, new Binding(tail.weight(), tail.weight()))),
-                        union(outer, Binding.variables(kept)));
-            }
+            case Scan scan when scan.equals(sample) -> Optional.of(tail.with(tail.relation, union(outer, tail.usable)));
+            case Filter filter ->
+                below.get()
+                        .map(input -> input.with(
+                                Conditions.filter(input.relation, usableParts(filter.condition(), input.decisive())),
+                                input.usable));
+            case Project project -> below.get().map(input -> projected(project, input, outer));
+            case Aggregation bySite ->
+                below.get().filter(input -> !isOfSites(input)).map(input -> sites(bySite, input, outer));
             case Join join -> follow(join, sample, tail, outer);
-            default -> follow(rows.inputs().getFirst(), sample, tail, outer);
+            case Relation.Sort _, Relation.Windowing _ -> below.get();
+            default -> Optional.empty();
         };
     }
 
-    private Followed follow(Join join, Scan sample, TailScan tail, Set<Variable> outer) {
+    private Followed projected(Project project, Followed input, Set<Variable> outer) {
+        List<Binding> kept = project.bindings().stream()
+                .filter(binding -> canUse(binding.value(), input.usable))
+                .toList();
+        List<Binding> rough = kept.stream()
+                .filter(binding -> !canUse(binding.value(), input.decisive()))
+                .toList();
+        return new Followed(
+                new Project(
+                        input.relation,
+                        input.weight instanceof Variable weight
+                                ? Trees.append(kept, new Binding(weight, weight))
+                                : kept),
+                union(outer, Binding.variables(kept)),
+                Set.copyOf(Binding.variables(rough)),
+                input.weight);
+    }
+
+    /** The large sites, with estimates for their aggregates. Each stands for itself alone. */
+    private Followed sites(Aggregation bySite, Followed input, Set<Variable> outer) {
+        var aggregates = new Aggregates(variables);
+        Variable size = aggregates.add(Aggregates.countRows(null));
+        List<Binding> keys = bySite.keys().stream()
+                .filter(key -> canUse(key.value(), input.usable))
+                .toList();
+        List<Binding> columns = new ArrayList<>(Binding.passThrough(Binding.variables(keys)));
+        Set<Variable> rough = new HashSet<>();
+        for (Binding column : bySite.aggregates()) {
+            widened((Aggregate) column.value(), input).ifPresent(figure -> {
+                Variable seen = aggregates.add(figure);
+                Scalar scaled = Numbers.stored(
+                        Reals.times(seen, input.weight), column.variable().type());
+                // Values that hardly repeat grow with the rows, and others have mostly been seen.
+                Scalar total = figure.distinct()
+                        ? Numbers.choice(
+                                Reals.compare(Reals.plus(seen, seen), ">", Reals.plus(size, Numbers.real((double)
+                                        ThinGroups.ROWS))),
+                                scaled,
+                                seen)
+                        : scaled;
+                columns.add(
+                        new Binding(column.variable(), ScaleAggregates.TOTALS.contains(figure.name()) ? total : seen));
+                if (!column.value().equals(Aggregates.countRows(null))) {
+                    rough.add(column.variable());
+                }
+            });
+        }
+        Relation large = new Filter(
+                new Aggregation(input.relation, keys, List.of(), aggregates.bindings()),
+                Scalars.call(">=", size, Numbers.whole(ROWS_OF_LARGE_SITE)));
+        return new Followed(new Project(large, columns), union(outer, Binding.variables(columns)), rough, Reals.ONE);
+    }
+
+    /** The aggregate over all the rows that may count for it. */
+    private Optional<Aggregate> widened(Aggregate figure, Followed rows) {
+        List<Scalar> conditions = usableParts(figure.filter(), rows.usable);
+        Scalar filter = conditions.isEmpty() ? null : Scalars.and(conditions);
+        var wider = new Aggregate(
+                figure.name(),
+                figure.arguments(),
+                figure.distinct(),
+                filter,
+                figure.order(),
+                figure.side(),
+                figure.type());
+        boolean isCount =
+                Set.of("count", "sum").contains(figure.name()) && RowAggregates.isCount(figure) && !figure.distinct();
+        return canUse(wider, rows.usable)
+                ? Optional.of(wider)
+                : Optional.of(Aggregates.countRows(filter)).filter(_ -> isCount);
+    }
+
+    private Optional<Followed> follow(Join join, Scan sample, Followed tail, Set<Variable> outer) {
         boolean isLeft = Trees.scans(join.left()).contains(sample);
         Relation other = isLeft ? join.right() : join.left();
-        Followed own = follow(isLeft ? join.left() : join.right(), sample, tail, outer);
-        Set<Variable> both = union(own.usable, other.columns());
-        if (!hasSampledRows(other)
-                && own.usable.containsAll(Trees.outerVariables(other))
-                && canUse(join.condition(), both)) {
-            return new Followed(
-                    new Join(
-                            join.kind(),
-                            isLeft ? own.relation : other,
-                            isLeft ? other : own.relation,
-                            join.condition()),
-                    both);
+        boolean isOfSites = tail.weight instanceof Constant;
+        if (isOfSites && hasRowsOfSites(other)) {
+            return Optional.empty();
         }
-        return join.kind() == JoinKind.INNER ? withEquated(own, other.columns(), join.condition()) : own;
+        return follow(isLeft ? join.left() : join.right(), sample, tail, outer).map(own -> {
+            if (!hasSampledRows(other)
+                    && own.usable.containsAll(Trees.outerVariables(other))
+                    && canUse(join.condition(), union(own.decisive(), other.columns()))) {
+                return own.with(
+                        new Join(
+                                join.kind(),
+                                isLeft ? own.relation : other,
+                                isLeft ? other : own.relation,
+                                join.condition()),
+                        union(own.usable, other.columns()));
+            }
+            boolean isMatched = join.kind() == JoinKind.INNER
+                    || (isOfSites
+                            && !(isLeft ? join.kind().keepsLeft() : join.kind().keepsRight()));
+            return isMatched ? withEquated(own, other.columns(), join.condition()) : own;
+        });
+    }
+
+    /** Whether it may have any number of rows for one site, and so multiplies those that it is joined to. */
+    private static boolean hasRowsOfSites(Relation side) {
+        return side instanceof Scan scan
+                ? scan.isBySite()
+                : !(side instanceof Aggregation) && side.inputs().stream().anyMatch(FollowTails::hasRowsOfSites);
     }
 
     /** Adds those columns of a side that is left out which the join's condition equates with this side's. */
@@ -240,7 +382,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         }
         List<Binding> columns = new ArrayList<>(Binding.passThrough(rows.relation.columns()));
         columns.addAll(equated.values());
-        return new Followed(new Project(rows.relation, columns), union(rows.usable, equated.keySet()));
+        return rows.with(new Project(rows.relation, columns), union(rows.usable, equated.keySet()));
     }
 
     private List<Scalar> usableParts(@Nullable Scalar condition, Set<Variable> usable) {

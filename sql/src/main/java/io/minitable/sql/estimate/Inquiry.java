@@ -2,6 +2,7 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Table;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,8 @@ public final class Inquiry {
     private final Set<Survey> surveys = new LinkedHashSet<>();
 
     private final Set<Survey> valueSurveys = new LinkedHashSet<>();
+
+    private final Set<Table.Stored> siteTables = new LinkedHashSet<>();
 
     Inquiry(Findings findings, Predicate<Scan> isSampled) {
         this.findings = findings;
@@ -45,8 +48,18 @@ public final class Inquiry {
         return List.copyOf(valueSurveys);
     }
 
+    /** The tables that are read by site, and whose samples of rows should show the largest sites. */
+    public List<Table.Stored> siteTables() {
+        return List.copyOf(siteTables);
+    }
+
     List<Object> questions() {
-        return List.of(columns, limitedColumns, surveys, valueSurveys);
+        return List.of(columns, limitedColumns, surveys, valueSurveys, siteTables);
+    }
+
+    boolean haveRowSamples(List<Scan> bySite) {
+        bySite.forEach(scan -> siteTables.add((Table.Stored) scan.table()));
+        return bySite.stream().allMatch(scan -> findings.rowSamples().containsKey(scan.table()));
     }
 
     Optional<Long> fewValues(Survey survey) {

@@ -16,6 +16,8 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -33,6 +35,11 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels, Set<Scalar> traces) {
 
     static KeyPart of(Variable column) {
         return new KeyPart(Set.of(column), Set.of(), Set.of());
+    }
+
+    /** One of its copies, and always the same, so that a repeated query gets the same plan. */
+    Scalar value() {
+        return Collections.min(copies, Comparator.comparing(Scalar::toString));
     }
 
     boolean isHeldBy(Scalar scalar) {

@@ -27,7 +27,7 @@ final class Lookups {
 
     /** Whether the conditions name keys that are all sampled. A few keys of which some are not are refused. */
     static boolean areAllSampled(Relation input, List<Scalar> conditions, Rate rate) {
-        if (!(input instanceof Scan scan && scan.table() instanceof Table.Stored stored)) {
+        if (!(input instanceof Scan scan && scan.table() instanceof Table.Stored stored) || scan.isBySite()) {
             return false;
         }
         KeySelection selection = KeySelection.of(stored.schema(), scan.columns(), conditions);
@@ -180,11 +180,15 @@ final class Lookups {
     }
 
     /** Many keys may be counted like any other rows, if enough of them are sampled. */
-    static Relation tested(Relation found, Test test) {
+    static Relation tested(Relation found, Test test, Estimator estimator) {
         if (test != Test.NOT_EMPTY && !Trees.outerVariables(found).isEmpty()) {
             throw Refusal.KEY_OUTSIDE_SAMPLE.error();
         }
-        return Probe.counting(test, found);
+        // An aggregate of sites counts them anyway, and leaves their rows on the shards.
+        boolean isAskedAbove = test == Test.ENOUGH_KEYS
+                && estimator.isAggregated()
+                && estimator.scaling().isBySite(found);
+        return isAskedAbove ? found : Probe.counting(test, found);
     }
 
     /** A list of groups would lose those whose keys the other table's sample lacks, however many are left. */

@@ -81,6 +81,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         NOT_EMPTY,
         /** The same, under a test of stability. */
         NOT_EMPTY_IF_TESTED,
+        /** The estimates rest on enough sampled sites to be scaled. */
+        ENOUGH_SITES,
         /** A lookup of many keys found enough of them to be scaled. */
         ENOUGH_KEYS,
         /** The same, where the keys are those of groups. The rows that it found may be aggregated, but not listed. */
@@ -231,6 +233,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                     PASSERS_STAND_OUT_IN_HALVES,
                     EARNED_PLACES,
                     EARNED_PLACES_IN_HALVES -> "the groups that are picked stand out by more than noise";
+            case ENOUGH_SITES -> "enough sites are sampled";
             case SEVERAL_KEYS -> "the groups hold several keys";
             case PLACES_FILLED -> "well-filled groups take all the top places";
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> "some group is sampled";
@@ -272,6 +275,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                         .filter(_ -> Rivals.areClose(whole, allHalves.get(), !isConditional()));
             case EARNED_PLACES -> TopLists.judge(whole, List.of());
             case EARNED_PLACES_IN_HALVES -> TopLists.judge(whole, allHalves.get());
+            case ENOUGH_SITES -> Optional.of(Refusal.FEW_SITES).filter(_ -> whole.total(0) + 1 < ThinGroups.ROWS);
             case SEVERAL_KEYS -> Optional.of(Refusal.LONE_ROWS).filter(_ -> LoneGroups.mislead(whole));
             case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->

@@ -32,6 +32,9 @@ public enum Refusal {
     TOO_FEW_REPEATS(
             "too few sampled values repeat to tell how many distinct ones the table has",
             "Select minitable_low() and minitable_high() beside the count, use a larger sample"),
+    FEW_SITES(
+            "too few of the sampled sites match to stand for the others",
+            "Select minitable_low() and minitable_high() beside the estimate, use a larger sample"),
     CLOSE_RIVALS(
             "the groups are so nearly equal that sampling noise decides which are the largest, the smallest or over a threshold",
             "List the groups with their bounds, use a larger sample or coarser groups"),
@@ -67,7 +70,7 @@ public enum Refusal {
             "a sample cannot apply a threshold on a count that falls between one source row and one sampled row",
             "Each sampled row counts as many. Use a threshold above that"),
     JOIN(
-            "two samples can be joined only on their whole primary keys",
+            "two samples can be joined only on their whole primary keys, or on the columns that they are sampled by",
             "Other pairs of rows are rarely both sampled. Join on the key or with a small table that has no sample"),
     ANTI_JOIN(
             "a sample cannot tell that a row has no match in a sampled table",

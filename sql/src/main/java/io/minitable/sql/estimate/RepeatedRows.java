@@ -62,9 +62,10 @@ record RepeatedRows(Scaling scaling) {
             when scan.table() instanceof Table.Stored stored ->
                 Optional.of(marked(
                         scan,
-                        stored.schema().keyColumns().stream()
-                                .<Scalar>map(scan.columns()::get)
-                                .toList()));
+                        (scan.isBySite()
+                                        ? stored.by().columns()
+                                        : stored.schema().keyColumns())
+                                .stream().<Scalar>map(scan.columns()::get).toList()));
             case Project project ->
                 identified(project.input())
                         .map(input -> new Marked(

@@ -19,6 +19,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.Coercions;
+import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the aggregates of one aggregation over sampled rows. */
 final class RowAggregates {
@@ -39,6 +41,7 @@ final class RowAggregates {
     private final RowPath path;
     private final Map<List<Scalar>, Scalar> firstCopies = new HashMap<>();
     private Relation rows;
+    private @Nullable Variable site;
 
     RowAggregates(Scaling scaling, Lineage input, Aggregation aggregation, List<Binding> keys, Aggregates aggregates) {
         this.scaling = scaling;
@@ -60,6 +63,9 @@ final class RowAggregates {
      * each key may well have its own group: where the groups are made of the key, or of nothing but the copied row.
      */
     Scalar sampledKeys(Scalar count) {
+        if (repeatSites()) {
+            return sites(null);
+        }
         List<Scalar> values = keys.stream().map(Binding::value).toList();
         Set<Variable> grouped =
                 Trees.variables(values.stream().map(path::inline).toList());
@@ -79,6 +85,31 @@ final class RowAggregates {
                 count,
                 aggregates.add(Scalars.aggregate("min", marked.get().column())),
                 aggregates.add(Scalars.aggregate("max", marked.get().column())));
+    }
+
+    /** Whether each of a group's rows was drawn by itself. */
+    private boolean areIndependent() {
+        return input.key()
+                .isUniqueWithin(
+                        aggregation.groupingSets().isEmpty()
+                                ? keys.stream().map(Binding::value).toList()
+                                : List.of());
+    }
+
+    /** Whether a group may have several rows of one site, which are one draw. */
+    boolean repeatSites() {
+        return !areIndependent() && scaling.isBySite(input.relation());
+    }
+
+    /** The number of sites that have a row which passes the filter. */
+    private Scalar sites(@Nullable Scalar filter) {
+        if (site == null) {
+            RepeatedRows.Marked marked = new RepeatedRows(scaling).withKey(rows);
+            rows = marked.rows();
+            site = marked.column();
+        }
+        return aggregates.add(
+                new Aggregate("count", List.of(site), true, filter, List.of(), Side.ESTIMATE, SqlType.BIGINT));
     }
 
     /** Refuses an aggregate, as it was written, that these rows cannot be scaled for. */
@@ -108,7 +139,7 @@ final class RowAggregates {
         String name = written.name();
         if (name.equals(ScaleAggregates.SAMPLE_ROWS)) {
             return new Read(
-                    aggregates.add(Aggregates.countRows(written.filter())),
+                    repeatSites() ? sites(written.filter()) : aggregates.add(Aggregates.countRows(written.filter())),
                     Meaning.STATISTIC.with(Monotonicity.INCREASING));
         }
         // All of a table is its own bound.
@@ -120,9 +151,12 @@ final class RowAggregates {
             throw Refusal.AGGREGATE_OF_DISTINCT.error();
         }
         if (aggregate.side() != Side.ESTIMATE) {
-            return new Read(bounds().of(aggregate, input.key().isUnique()), Meaning.STATISTIC);
+            return new Read(bounds().of(aggregate, areIndependent()), Meaning.STATISTIC);
         }
         Variable value = aggregates.add(aggregate);
+        if (scaling.isBySite(input.relation()) && (addsUpAmounts(aggregate) || !areIndependent())) {
+            scaling.note(Caveat.SITE_TOTALS);
+        }
         if (ScaleAggregates.TOTALS.contains(name)) {
             return new Read(
                     scaling.scale(name, value), new Meaning(Kind.TOTAL, isCount(aggregate) ? scaling.oneRow() : null));
@@ -198,7 +232,9 @@ final class RowAggregates {
         var cap = new DistinctCap(path, keys, scaling.variables());
         Scalar counted = count.arguments().getFirst();
         // Distinct keys are sampled like rows, however often a join repeats them.
-        boolean neverRepeats = input.shape() == Shape.ROWS && input.key().neverRepeats(counted);
+        boolean neverRepeats = input.shape() == Shape.ROWS
+                && input.key().isUnique()
+                && input.key().isNamedBy(counted);
         if (neverRepeats || input.key().followsFrom(count.arguments())) {
             var ofKeys = new Aggregate(
                     count.name(),
@@ -210,7 +246,11 @@ final class RowAggregates {
                     count.type());
             return new Read(
                     cap.apply(
-                            isEstimate ? scaling.scale("count", aggregates.add(ofKeys)) : bounds().count(ofKeys),
+                            isEstimate
+                                    ? scaling.scale("count", aggregates.add(ofKeys))
+                                    : repeatSites() && !input.key().isNamedBy(counted)
+                                            ? new Constant(null, count.type())
+                                            : bounds().count(ofKeys),
                             counted),
                     isEstimate ? new Meaning(Kind.TOTAL, scaling.oneRow()) : Meaning.STATISTIC);
         }
@@ -268,6 +308,11 @@ final class RowAggregates {
         });
         Scalar filter = count.filter() == null ? isFirst : Scalars.and(List.of(count.filter(), isFirst));
         return new Aggregate(count.name(), count.arguments(), true, filter, count.order(), count.side(), count.type());
+    }
+
+    /** Whether it is a sum or an average in which one row may count for far more than another. */
+    static boolean addsUpAmounts(Aggregate aggregate) {
+        return Set.of("sum", "avg").contains(aggregate.name()) && !isCount(aggregate);
     }
 
     static boolean isCount(Aggregate total) {

@@ -3,32 +3,71 @@ package io.minitable.sql.estimate;
 import io.minitable.sql.function.Builtin;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The columns that hold a relation's key.
+ * The columns that hold a relation's key. That of sampled rows is what the sample was drawn by: the primary key, or the site.
  *
- * @param isUnique whether no two rows have the same key
- * @param isSampled whether it is a primary key that the sample is known to hold
+ * @param rest what tells apart the rows that have the same key, as the day does in groups by host and day; nothing if no two have
+ * @param isSampled whether it is a primary key or a site that the sample is known to hold
  */
-record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
-    static final RowKey UNKNOWN = new RowKey(List.of(KeyPart.UNKNOWN), false, false);
+record RowKey(List<KeyPart> parts, List<KeyPart> rest, boolean isSampled) {
+    static final RowKey UNKNOWN = new RowKey(List.of(KeyPart.UNKNOWN), List.of(KeyPart.UNKNOWN), false);
 
     static RowKey of(List<Variable> columns, boolean isSampled) {
-        return new RowKey(columns.stream().map(KeyPart::of).toList(), true, isSampled);
+        return new RowKey(columns.stream().map(KeyPart::of).toList(), List.of(), isSampled);
+    }
+
+    /** The key of a table's sampled rows. */
+    static RowKey ofSample(Scan scan, Table.Stored table) {
+        RowKey primary =
+                of(table.schema().keyColumns().stream().map(scan.columns()::get).toList(), true);
+        return table.by().isRows()
+                ? primary
+                : new RowKey(
+                        table.by().columns().stream()
+                                .map(position -> KeyPart.of(scan.columns().get(position)))
+                                .toList(),
+                        primary.parts,
+                        true);
+    }
+
+    /** The key of groups that each have one key. */
+    RowKey grouped(List<Binding> keys) {
+        return new RowKey(
+                projected(keys).parts,
+                Binding.variables(keys).stream().map(KeyPart::of).toList(),
+                true);
+    }
+
+    /** Whether no two rows have the same key. */
+    boolean isUnique() {
+        return isUniqueWithin(List.of());
+    }
+
+    /** The same, among the rows that agree on all of these. */
+    boolean isUniqueWithin(List<? extends Scalar> scalars) {
+        return rest.stream().allMatch(other -> isOfKey(other) || other.followsFrom(scalars));
+    }
+
+    private boolean isOfKey(KeyPart other) {
+        return parts.stream().anyMatch(part -> other.followsFrom(List.copyOf(part.copies())));
     }
 
     RowKey repeated() {
-        return new RowKey(parts, false, isSampled);
+        return new RowKey(parts, UNKNOWN.rest, isSampled);
     }
 
     RowKey projected(List<Binding> bindings) {
@@ -61,7 +100,8 @@ record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
     }
 
     private RowKey map(UnaryOperator<KeyPart> change) {
-        return new RowKey(parts.stream().map(change).toList(), isUnique, isSampled);
+        return new RowKey(
+                parts.stream().map(change).toList(), rest.stream().map(change).toList(), isSampled);
     }
 
     private RowKey joined(RowKey other, BinaryOperator<KeyPart> join) {
@@ -69,7 +109,9 @@ record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
                 IntStream.range(0, parts.size())
                         .mapToObj(i -> join.apply(parts.get(i), other.parts.get(i)))
                         .toList(),
-                isUnique && other.isUnique,
+                Stream.concat(rest.stream(), other.rest.stream())
+                        .filter(part -> !isOfKey(part) && !other.isOfKey(part))
+                        .toList(),
                 isSampled);
     }
 
@@ -85,19 +127,19 @@ record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
 
     /** Whether no two rows agree on all of these. With none, whether there is at most one row. */
     boolean isUniqueOn(List<? extends Scalar> scalars) {
-        return isUnique && followsFrom(scalars);
+        return isUniqueWithin(scalars) && followsFrom(scalars);
     }
 
-    /** Whether no two rows share a value of it, NULL aside: it is the key, or a {@code CASE} of the key and NULL. */
-    boolean neverRepeats(Scalar value) {
+    /** Whether each key has at most one value of it, which is its own: it is the key, or a {@code CASE} of the key and NULL. */
+    boolean isNamedBy(Scalar value) {
         if (value instanceof Call(Builtin function, List<Scalar> operands, var _) && function.isNamed("case")) {
             return IntStream.range(0, operands.size())
                     .filter(i -> i % 2 == 1 || i == operands.size() - 1)
                     .mapToObj(operands::get)
                     .allMatch(result ->
-                            (result instanceof Constant constant && constant.value() == null) || neverRepeats(result));
+                            (result instanceof Constant constant && constant.value() == null) || isNamedBy(result));
         }
-        return isUnique && parts.size() == 1 && parts.getFirst().isHeldBy(value);
+        return parts.size() == 1 && parts.getFirst().isHeldBy(value);
     }
 
     /** Whether the conditions make two sampled keys equal, column for column, so that they hash alike. */
@@ -112,10 +154,9 @@ record RowKey(List<KeyPart> parts, boolean isUnique, boolean isSampled) {
 
     /** Whether the conditions leave at most one row for each row of the other side of a join. */
     boolean isFixedBy(List<Scalar> conditions, List<Variable> ownColumns) {
-        return isUnique
-                && parts.stream()
-                        .allMatch(part -> part.partners(conditions).stream()
-                                .anyMatch(partner -> Collections.disjoint(Trees.variables(partner), ownColumns)));
+        return Stream.concat(parts.stream(), rest.stream().filter(other -> !isOfKey(other)))
+                .allMatch(part -> part.partners(conditions).stream()
+                        .anyMatch(partner -> Collections.disjoint(Trees.variables(partner), ownColumns)));
     }
 
     /** Whether the conditions set every column to something from outside the rows, and not all to constants. */

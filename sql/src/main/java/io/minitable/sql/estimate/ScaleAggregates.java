@@ -99,7 +99,8 @@ final class ScaleAggregates {
         boolean isCountable = !isExact && input.shape() != Shape.SELECTION;
         boolean hasBareTotals = !scaling.rate().isWhole() && !keys.isEmpty() && hasBareTotals(aggregation);
         Variable support = isCountable
-                ? addSupport(results, hasBareTotals ? ofRows::sampledKeys : UnaryOperator.identity())
+                ? addSupport(
+                        results, hasBareTotals || ofRows.repeatSites() ? ofRows::sampledKeys : UnaryOperator.identity())
                 : null;
         if (support != null) {
             scaling.noteGrouping(support, groupingBy(keys, hasBareTotals));
@@ -121,13 +122,26 @@ final class ScaleAggregates {
         }
 
         if (isExact) {
-            RowKey key = isByKey ? new RowKey(input.key().projected(keys).parts(), true, true) : keyOf(aggregation);
+            RowKey key = isByKey ? keyOfSampled(keys) : keyOf(aggregation);
             return new Lineage(relation, input.shape(), key, meanings, input.readsSample(), null);
         }
         if (isDistinct && !keys.isEmpty()) {
             scaling.note(Caveat.RARE_GROUPS);
         }
+        if (support != null && needsEnoughSites(aggregation)) {
+            relation = ThinGroups.withEnoughSites(relation, support);
+        }
         return new Lineage(relation, shapeOf(keys), keyOf(aggregation), meanings, true, support);
+    }
+
+    /** A site may have several groups, as by host and day. */
+    private RowKey keyOfSampled(List<Binding> keys) {
+        RowKey grouped = input.key().grouped(keys);
+        return scaling.isBySite(input.relation()) ? grouped : new RowKey(grouped.parts(), List.of(), true);
+    }
+
+    private boolean needsEnoughSites(Aggregation aggregation) {
+        return !scaling.rate().isWhole() && scaling.isBySite(input.relation()) && hasNoBounds(aggregation);
     }
 
     private Relation withLevelsTested(
@@ -166,9 +180,12 @@ final class ScaleAggregates {
     }
 
     private boolean hasBareTotals(Aggregation aggregation) {
-        return meanings.values().stream().anyMatch(meaning -> meaning.kind() == Kind.TOTAL)
-                && aggregation.aggregates().stream()
-                        .allMatch(column -> ((Aggregate) column.value()).side() == Side.ESTIMATE);
+        return meanings.values().stream().anyMatch(meaning -> meaning.kind() == Kind.TOTAL) && hasNoBounds(aggregation);
+    }
+
+    private static boolean hasNoBounds(Aggregation aggregation) {
+        return aggregation.aggregates().stream()
+                .allMatch(column -> ((Aggregate) column.value()).side() == Side.ESTIMATE);
     }
 
     private Shape shapeOf(List<Binding> keys) {

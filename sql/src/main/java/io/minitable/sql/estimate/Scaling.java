@@ -148,8 +148,13 @@ final class Scaling {
                 Stream.of(one, other).flatMap(side -> rowScans(side.relation())).collect(Collectors.toSet()));
     }
 
+    /** Whether the rows were sampled site by site. */
+    boolean isBySite(Relation rows) {
+        return rowScans(rows).anyMatch(scan -> scan.isBySite() && inquiry.isSampled(scan));
+    }
+
     /** The sampled scans whose rows reach the relation without being aggregated. */
-    private Stream<Scan> rowScans(Relation relation) {
+    Stream<Scan> rowScans(Relation relation) {
         if (lineageOf(relation)
                 .filter(known ->
                         known.shape() == Shape.COMPLETE || known.shape().isGroups())

@@ -55,7 +55,7 @@ public record Survey(Scan scan, Scalar value, Set<StoredColumn> tails) {
             return picked(value).flatMap(picked -> trace(rows, picked, tails));
         }
         return switch (rows) {
-            case Scan scan -> Optional.of(new Survey(scan, value, tails));
+            case Scan scan when !scan.isBySite() || !tails.isEmpty() -> Optional.of(new Survey(scan, value, tails));
             case Filter filter -> trace(filter.input(), restricted(value, filter.condition()), tails);
             case Project project ->
                 trace(project.input(), Trees.substitute(value, Trees.definitions(project.bindings())), tails);

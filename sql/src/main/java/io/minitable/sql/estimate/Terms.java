@@ -107,7 +107,7 @@ final class Terms {
         return makers.get(scalar) instanceof Project ? Optional.ofNullable(values.get(scalar)) : Optional.empty();
     }
 
-    private static boolean isSingleRow(Relation relation) {
+    static boolean isSingleRow(Relation relation) {
         return relation instanceof Project project
                 ? isSingleRow(project.input())
                 : relation instanceof Aggregation all

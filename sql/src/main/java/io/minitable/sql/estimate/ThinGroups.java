@@ -90,6 +90,12 @@ final class ThinGroups {
                 .attached();
     }
 
+    /** Asks that the groups have more than a few sites between them. Each one's first does not count, since one site may be in them all. */
+    static Relation withEnoughSites(Relation groups, Scalar support) {
+        return Probe.of(Probe.Test.ENOUGH_SITES, groups, List.of(), List.of(Reals.minus(support, Reals.ONE)), List.of())
+                .attached();
+    }
+
     /** Asks that so many of the groups are not thin. */
     static Relation fillingPlaces(Relation groups, Scalar support, long places) {
         return inPlaces(Probe.Test.PLACES_FILLED, groups, support, places, List.of());

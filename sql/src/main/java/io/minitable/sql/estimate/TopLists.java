@@ -71,7 +71,12 @@ record TopLists(Lineage groups, Scaling scaling) {
                         rows.inputs().getFirst(),
                         all -> new Limit(new Sort(all, order), leadersFor(places), 0),
                         ranking));
-        if (tested.isEmpty() && places < MOST_RUNNERS_UP && scaling.hasBareTotals(groups)) {
+        // A histogram of sites ends in lone groups however well filled its first are, so it is judged by those that it
+        // shows.
+        if (tested.isEmpty()
+                && places < MOST_RUNNERS_UP
+                && scaling.hasBareTotals(groups)
+                && Trees.scans(rows).stream().noneMatch(Relation.Scan::isBySite)) {
             tested = Optional.of(
                     LoneGroups.tested(new Limit(rows, leadersFor(places), 0), requireNonNull(groups.support())));
         }

@@ -3,6 +3,7 @@ package io.minitable.sql.plan;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Rate;
+import io.minitable.core.Sampling;
 import io.minitable.sql.estimate.Survey;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
@@ -33,7 +34,8 @@ public final class SurveyRead {
         Scalar edge = PlanFunction.OUTER_EDGE.call(SqlType.DOUBLE, value, Scalars.integer(Histogram.BINS_PER_OCTAVE));
         var reads = new Reads(variables, _ -> new Origin.Sample(rate));
         return reads.partialOf(reads.aggregation(
-                        Pipeline.of(new Filter(survey.scan(), isOrdinary)).orElseThrow(),
+                        Pipeline.of(new Filter(survey.scan().sampledBy(Sampling.ROWS), isOrdinary))
+                                .orElseThrow(),
                         List.of(variables.bind("edge", edge)),
                         List.of(
                                 variables.bind("count", Aggregates.countRows(null)),

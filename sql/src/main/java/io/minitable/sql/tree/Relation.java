@@ -1,5 +1,6 @@
 package io.minitable.sql.tree;
 
+import io.minitable.core.Sampling;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -50,6 +51,11 @@ public sealed interface Relation {
     /** All of a table: one variable for each of {@link Table#columns()}. The planner replaces it before emission. */
     record Scan(
             Table table, List<Variable> columns, @Nullable BigDecimal samplePercent) implements Relation {
+        /** The same scan of a stored table, for another kind of its samples. */
+        public Scan sampledBy(Sampling by) {
+            return new Scan(((Table.Stored) table).sampledBy(by), columns, samplePercent);
+        }
+
         /** Whether a sample of it has whole sites, instead of rows that were drawn one by one. */
         public boolean isBySite() {
             return table instanceof Table.Stored stored && !stored.by().isRows();

@@ -1,0 +1,195 @@
+package io.minitable.query.execute;
+
+import com.google.common.cache.CacheBuilder;
+import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.core.Sample;
+import io.minitable.core.Sampling;
+import io.minitable.core.SqlState;
+import io.minitable.query.fetch.ScanTooLarge;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.estimate.SitePlanner;
+import io.minitable.sql.estimate.SitePlanner.Extent;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Table;
+import io.minitable.sql.tree.Variables;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/**
+ * Chooses between samples of rows and samples by site. The {@link SitePlanner} proposes forms of a query, and the first that is not refused
+ * answers it. So a table of twelve hosts, of which none is sampled, still has them counted in its rows. Any thread may call.
+ */
+final class SampleChoice {
+    /** A refusal can cost as much as an answer, so a panel does not ask for it again at once. */
+    private static final Duration REFUSALS_LAST = Duration.ofMinutes(1);
+
+    private static final int MAX_REFUSALS = 50_000;
+    private static final int FIRST_ROWS = 20;
+
+    private final Set<Attempt> refused = Collections.newSetFromMap(CacheBuilder.newBuilder()
+            .maximumSize(MAX_REFUSALS)
+            .expireAfterWrite(REFUSALS_LAST)
+            .<Attempt, Boolean>build()
+            .asMap());
+
+    /** It only changes the order in which forms are tried, so shapes may share a hash. */
+    private record Attempt(int shapeHash, ReadSettings settings, long catalogVersion, int form) {}
+
+    /** The samples of a query's tables that its settings allow. */
+    record Offer(List<Table.Stored> tables, ReadSettings settings, Catalog catalog, Dimensions dimensions)
+            implements SitePlanner.Tables {
+        @Override
+        public List<Sampling> samplingsOf(Table.Stored table) {
+            Rate rate = settings.sample();
+            List<Sample> samples =
+                    catalog.table(table.id()).map(Catalog.Table::samples).orElse(List.of());
+            // All of a table's rows leave nothing to choose.
+            boolean isExact = rate == null || (rate.isWhole() && samples.contains(Sample.ofRows(rate)));
+            return samples.stream()
+                    .filter(sample -> sample.by().isRows()
+                            || settings.auto() != null
+                            || (!isExact && sample.rate().compareTo(Objects.requireNonNull(rate)) >= 0))
+                    .map(Sample::by)
+                    .distinct()
+                    .toList();
+        }
+
+        @Override
+        public boolean isWhole(Table.Stored table) {
+            return !Origins.hasSample(table, catalog)
+                    || tables.stream()
+                            .anyMatch(other -> !other.equals(table)
+                                    && Origins.hasSample(other, catalog)
+                                    && dimensions.rowsOf(table).orElse(Long.MAX_VALUE)
+                                            < dimensions.rowsOf(other).orElse(Long.MAX_VALUE));
+        }
+
+        boolean hasSites() {
+            return tables.stream()
+                    .filter(table -> catalog.table(table.id())
+                            .filter(known -> known.descriptor().getSiteSamplesCount() > 0)
+                            .isPresent())
+                    .anyMatch(table -> !samplingsOf(table).stream().allMatch(Sampling::isRows));
+        }
+
+        private boolean lacksRows() {
+            return tables.stream()
+                    .map(this::samplingsOf)
+                    .anyMatch(kinds -> !kinds.isEmpty() && !kinds.contains(Sampling.ROWS));
+        }
+    }
+
+    /** The forms of a query in the order of their promise. Each is planned when it is asked for, and several may come out the same. */
+    static List<Supplier<BoundQuery>> formsOf(BoundQuery query, Offer offer) {
+        Function<Extent, BoundQuery> planned = extent -> {
+            Variables variables = query.variables().copy();
+            return SitePlanner.plan(query.relation(), variables, offer, extent)
+                    .map(relation -> new BoundQuery(relation, query.parameterTypes(), variables))
+                    .orElse(query);
+        };
+        BoundQuery mixed = planned.apply(Extent.WHERE_BETTER);
+        if (offer.settings.auto() != null) {
+            // Its trials measure each form's error. None would measure that of a list which lacks most sites.
+            return List.of(
+                    () -> mixed,
+                    () -> planned.apply(Extent.WHOLE_AGGREGATIONS),
+                    () -> query,
+                    () -> offer.lacksRows() ? planned.apply(Extent.LISTINGS_TOO) : query);
+        }
+        // Rows add up amounts better, where they are not refused. But they would extrapolate a distinct count instead.
+        boolean triesRowsFirst = SitePlanner.weighsSites(mixed.relation())
+                && !offer.lacksRows()
+                && !Trees.containsScalar(
+                        query.relation(), part -> part instanceof Aggregate figure && figure.distinct());
+        return List.of(
+                () -> triesRowsFirst ? query : mixed,
+                () -> mixed,
+                () -> query,
+                () -> planned.apply(Extent.LISTINGS_TOO));
+    }
+
+    /** The answer to the first form that has one. If none has, it fails as the first did that was refused. */
+    Answer answer(BoundQuery query, int shapeHash, Offer offer, Function<BoundQuery, Answer> runner) {
+        return first(query, shapeHash, offer, form -> {
+            Answer answer = runner.apply(form);
+            if (form.equals(query) || !isMostlyUnsampled(answer)) {
+                return answer;
+            }
+            answer.close();
+            return inTurn(List.of(() -> query, () -> form), runner, _ -> {});
+        });
+    }
+
+    /** The result for the first form that has one. */
+    <T> T first(BoundQuery query, int shapeHash, Offer offer, Function<BoundQuery, T> runner) {
+        List<Supplier<BoundQuery>> forms = formsOf(query, offer);
+        Function<Supplier<BoundQuery>, Attempt> attempt =
+                form -> new Attempt(shapeHash, offer.settings, offer.catalog.version(), forms.indexOf(form));
+        return inTurn(
+                forms.stream()
+                        .sorted(Comparator.comparing(form -> refused.contains(attempt.apply(form))))
+                        .toList(),
+                runner,
+                form -> {
+                    // At a fixed rate, sites are always asked again: they may have become enough.
+                    if (offer.settings.auto() != null || form.get().equals(query)) {
+                        refused.add(attempt.apply(form));
+                    }
+                });
+    }
+
+    private static <T> T inTurn(
+            List<Supplier<BoundQuery>> forms,
+            Function<BoundQuery, T> runner,
+            Consumer<Supplier<BoundQuery>> onRefusal) {
+        Map<Relation, MinitableException> failures = new LinkedHashMap<>();
+        for (Supplier<BoundQuery> form : forms) {
+            BoundQuery query = form.get();
+            MinitableException failure = failures.get(query.relation());
+            if (failure == null) {
+                try {
+                    return runner.apply(query);
+                } catch (MinitableException own) {
+                    boolean lacksSample = own.is(SqlState.NOT_IN_PREREQUISITE_STATE) || own instanceof ScanTooLarge;
+                    if (!lacksSample && !isRefusal(own)) {
+                        throw own;
+                    }
+                    failure = own;
+                    failures.put(query.relation(), own);
+                }
+            }
+            if (isRefusal(failure)) {
+                onRefusal.accept(form);
+            }
+        }
+        throw failures.values().stream()
+                .filter(SampleChoice::isRefusal)
+                .findFirst()
+                .orElse(failures.values().iterator().next());
+    }
+
+    private static boolean isRefusal(MinitableException failure) {
+        return failure.is(SqlState.FEATURE_NOT_SUPPORTED);
+    }
+
+    /** Whether most of the first groups have hardly a sampled site, as each domain has with its few hosts. Rows count those better. */
+    private static boolean isMostlyUnsampled(Answer answer) {
+        long[] supports =
+                LongStream.of(answer.supports()).limit(FIRST_ROWS).sorted().toArray();
+        return supports.length > 1 && supports[supports.length * 3 / 4] <= 1;
+    }
+}
