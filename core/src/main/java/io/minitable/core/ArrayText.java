@@ -1,9 +1,11 @@
 package io.minitable.core;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,7 @@ public final class ArrayText {
     private static final Pattern NEEDS_QUOTES = Pattern.compile("(?i)^$|^null$|[{},\"\\\\\\s]");
 
     private final String text;
-    private int position = 1;
+    private int position;
 
     private ArrayText(String text) {
         this.text = text;
@@ -34,21 +36,45 @@ public final class ArrayText {
 
     public static List<@Nullable Object> parse(String text, Function<String, Object> parseElement) {
         ArrayText reader = new ArrayText(text.trim());
-        if (reader.text.matches("(?s)\\[[-+:\\d]+\\].*=.*")) {
-            throw explicitBounds();
-        } else if (!reader.text.startsWith("{")) {
-            throw reader.malformed();
-        }
-        List<@Nullable Object> elements = new ArrayList<>();
-        char separator = reader.peekPastSpace() == '}' ? reader.take() : ',';
-        while (separator == ',') {
+        return reader.<@Nullable Object>whole(() -> {
             String element = reader.element();
-            elements.add(element == null ? null : parseElement.apply(element));
-            reader.peekPastSpace();
-            separator = reader.take();
+            return element == null ? null : parseElement.apply(element);
+        });
+    }
+
+    /** Reads a list of lists, which may differ in length. A lone element is a list of one: <code>{1,{2,a}}</code> has two. */
+    public static List<List<@Nullable String>> parseLists(String text) {
+        ArrayText reader = new ArrayText(text.trim());
+        return reader.whole(() -> reader.peekPastSpace() == '{'
+                ? reader.<@Nullable String>list(reader::element)
+                : Collections.<@Nullable String>singletonList(reader.element()));
+    }
+
+    private <T extends @Nullable Object> List<T> whole(Supplier<T> element) {
+        if (text.matches("(?s)\\[[-+:\\d]+\\].*=.*")) {
+            throw explicitBounds();
+        } else if (!text.startsWith("{")) {
+            throw malformed();
         }
-        if (separator != '}' || reader.position < reader.text.length()) {
-            throw reader.malformed();
+        List<T> elements = list(element);
+        if (position < text.length()) {
+            throw malformed();
+        }
+        return elements;
+    }
+
+    /** Reads from an opening brace to its closing one. */
+    private <T extends @Nullable Object> List<T> list(Supplier<T> element) {
+        take();
+        List<T> elements = new ArrayList<>();
+        char separator = peekPastSpace() == '}' ? take() : ',';
+        while (separator == ',') {
+            elements.add(element.get());
+            peekPastSpace();
+            separator = take();
+        }
+        if (separator != '}') {
+            throw malformed();
         }
         return elements;
     }

@@ -80,7 +80,8 @@ final class Node {
                 : Optional.of(checkCopies(environment, agent, folder));
         SequencedMap<String, Role> roles = new LinkedHashMap<>(Map.of("link to the controllers", agent));
         for (RoleName role : options.roles()) {
-            Environment own = role == busiest ? environment : environment.withNewLoop(role.toString());
+            ProcessEnvironment own = role == busiest ? environment : environment.withNewLoop(role.toString());
+            own.reportLoopDelays(role.toString());
             roles.put(role + " role", startRole(role, own, agent, folder.of(role)));
         }
         options.refuseUnknownSettings();

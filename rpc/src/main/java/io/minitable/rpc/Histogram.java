@@ -21,14 +21,18 @@ public enum Histogram {
     private final String description;
 
     Histogram(String meter, String description) {
-        this.meter = "minitable." + meter;
+        this.meter = meter;
         this.description = description;
     }
 
     public Timer in(MeterRegistry meters) {
-        return Timer.builder(meter)
+        return timer(meter, description).register(meters);
+    }
+
+    /** Any other time that is to have the same buckets. */
+    public static Timer.Builder timer(String meter, String description) {
+        return Timer.builder("minitable." + meter)
                 .description(description)
-                .serviceLevelObjectives(BOUNDS.toArray(Duration[]::new))
-                .register(meters);
+                .serviceLevelObjectives(BOUNDS.toArray(Duration[]::new));
     }
 }

@@ -44,6 +44,13 @@ class MetricsTest {
     }
 
     @Test
+    void everyNodeCountsTheDelaysOfItsLoop() {
+        assertThat(CLUSTER.local().nodes())
+                .allSatisfy(node -> assertThat(metricsOf(node))
+                        .containsPattern("minitable_loop_delay_seconds_count\\{role=\"\\w+\"} [1-9]"));
+    }
+
+    @Test
     void theAlertRulesUseMetricsThatExist() throws Exception {
         String served =
                 CLUSTER.local().nodes().stream().map(MetricsTest::metricsOf).collect(Collectors.joining());

@@ -313,6 +313,21 @@ class WritesTest {
         sql.refuses("42P01", "SELECT * FROM w_defined");
     }
 
+    @Test
+    void aNewTableSplitsWithinOneValueOfItsFirstKeyColumn() throws SQLException {
+        String create =
+                "CREATE TABLE w_tenants (tenant integer, name text, PRIMARY KEY (tenant, name)) WITH (tablet_splits = '%s')";
+        sql.refuses("22P02", create.formatted("{{1,m}"));
+        sql.refuses("22P02", create.formatted("{{m,1}}"));
+        sql.refuses("23502", create.formatted("{{1,NULL}}"));
+        sql.refuses("22023", create.formatted("{{1,m,3}}"));
+        sql.run(create.formatted("{{1,m}, 2, {2,\"}\"}}"));
+
+        assertThat(sql.rows("SELECT start_key FROM minitable.tablets WHERE table_name = 'w_tenants'"))
+                .isEqualTo("null 1, m 2 2, }");
+        sql.run("DROP TABLE w_tenants");
+    }
+
     private CopyManager copier() throws SQLException {
         return sql.connection().unwrap(PGConnection.class).getCopyAPI();
     }

@@ -1,6 +1,7 @@
 package io.minitable.gateway.admin;
 
 import io.minitable.control.ControlClient;
+import io.minitable.core.ArrayText;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
@@ -17,14 +18,15 @@ import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
+import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** CREATE, ALTER, DROP and TRUNCATE. */
 public final class Definitions {
@@ -113,13 +115,18 @@ public final class Definitions {
 
     /** The option's value is an array of values of the key's first column. */
     private List<Key> splitKeys(Statement.TableOption option, TableSchema schema) {
-
-        PgType type = PgType.of(schema.keyTypes().getFirst()).array();
-        List<?> values = (List<?>) TextValues.parse(
-                type, option.value(), context.session().settings().zone());
-        return values.stream()
-                .map(value -> schema.keyPrefix(Collections.singletonList(value)))
-                .toList();
+        List<PgType> types = schema.keyTypes().stream().map(PgType::of).toList();
+        ZoneId zone = context.session().settings().zone();
+        List<Key> keys = new ArrayList<>();
+        for (List<@Nullable String> texts : ArrayText.parseLists(option.value())) {
+            List<@Nullable Object> values = new ArrayList<>(texts);
+            for (int column = 0; column < Math.min(texts.size(), types.size()); column++) {
+                String text = texts.get(column);
+                values.set(column, text == null ? null : TextValues.parse(types.get(column), text, zone));
+            }
+            keys.add(schema.keyPrefix(values));
+        }
+        return keys;
     }
 
     private void drop(Statement.DropTable drop) {

@@ -6,7 +6,6 @@ import io.minitable.core.Micros;
 import io.minitable.core.Settings;
 import io.minitable.protocol.NodeRef;
 import io.minitable.rpc.AbstractEnvironment;
-import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.Worker;
@@ -138,8 +137,13 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
         shared.switchboard.listen(address, shared.memory);
     }
 
+    /** Has the node's metrics show the stalls of this environment's loop. */
+    public void reportLoopDelays(String name) {
+        loop.reportDelays(shared.meters, name);
+    }
+
     @Override
-    public Environment withNewLoop(String name) {
+    public ProcessEnvironment withNewLoop(String name) {
         EventLoop thread = new DefaultEventLoop(threads(name));
         shared.threads.add(thread);
         return new ProcessEnvironment(shared, loopOn(thread, shared.onHalt));

@@ -1,5 +1,7 @@
 package io.minitable.rpc.net;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.rpc.Histogram;
 import io.minitable.rpc.Loop;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
@@ -7,9 +9,12 @@ import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** A loop on one of Netty's threads. Once that has been shut down, tasks are dropped. */
 final class ThreadLoop implements Loop {
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(25);
+
     private final EventExecutor executor;
     private final Consumer<Throwable> onFailure;
 
@@ -44,6 +49,25 @@ final class ThreadLoop implements Loop {
         } catch (RejectedExecutionException shutDown) {
             return () -> {};
         }
+    }
+
+    /**
+     * Counts how late a frequent timer fires. A stall shows once, whether a long task, the collector or the machine caused
+     * it, and as up to {@link #PROBE_INTERVAL} shorter than it was.
+     */
+    void reportDelays(MeterRegistry meters, String name) {
+        var delays = Histogram.timer("loop.delay", "How late a role's loop runs a timer")
+                .tag("role", name)
+                .register(meters);
+        probe(nanos -> delays.record(nanos, TimeUnit.NANOSECONDS));
+    }
+
+    private void probe(LongConsumer delays) {
+        long dueNanos = nanoTime() + PROBE_INTERVAL.toNanos();
+        var _ = schedule(PROBE_INTERVAL, () -> {
+            delays.accept(nanoTime() - dueNanos);
+            probe(delays);
+        });
     }
 
     @Override

@@ -36,11 +36,13 @@ public final class Changes {
     private final Optional<Integer> timeColumn;
     private final List<Change> all = new ArrayList<>();
 
-    /** Has at least one of the two. */
-    public record Change(@Nullable Row before, @Nullable List<@Nullable Object> after) {}
+    /** An insert has only the generated row, a delete only the one before, and an update mixes the two. */
+    public record Change(@Nullable Row before, @Nullable Row generated) {}
 
-    /** New rows are numbered from {@code firstNew}. */
-    public Changes(Corpus corpus, GeneratedRows generated, int count, long firstNew, RandomGenerator random)
+    /** The numbers of the rows that one part of a workload may change, and that of the first row which it adds. */
+    public record Share(int part, long firstLoaded, long lastLoaded, long firstNew) {}
+
+    public Changes(Corpus corpus, GeneratedRows generated, int count, Share share, RandomGenerator random)
             throws SQLException {
         table = generated.client().table(generated.table().name());
         schema = table.schema();
@@ -52,12 +54,13 @@ public final class Changes {
                         .sum()));
         if (schema.keyColumns().size() == 1
                 && is(schema.keyColumns().getFirst(), ColumnType.BIGINT, ColumnType.INTEGER)) {
-            appendAndExpire(generated.numbered(List.of(firstNew), count / 2 + 1));
+            appendAndExpire(generated.numbered(List.of(share.firstNew), count / 2 + 1), share.part);
         } else {
-            int existing = (int) Math.min(generated.largeRows(), count * 7L / 10 + 1);
+            int existing = (int) Math.min(share.lastLoaded - share.firstLoaded + 1, count * 7L / 10 + 1);
             mix(
-                    generated.numbered(List.of(firstNew), count * 3L / 10 + 1),
-                    generated.numbered(List.of(random.nextLong(1, generated.largeRows() - existing + 2)), existing),
+                    generated.numbered(List.of(share.firstNew), count * 3L / 10 + 1),
+                    generated.numbered(
+                            List.of(random.nextLong(share.firstLoaded, share.lastLoaded - existing + 2)), existing),
                     random);
         }
     }
@@ -66,27 +69,30 @@ public final class Changes {
         return List.of(types).contains(schema.columns().get(column).type());
     }
 
-    private void appendAndExpire(List<Row> fresh) {
-        List<Row> oldest = table.scan(KeyRange.ALL).limit(fresh.size()).toList();
+    private void appendAndExpire(List<Row> fresh, long part) {
+        List<Row> oldest = table.scan(KeyRange.ALL)
+                .skip(part * fresh.size())
+                .limit(fresh.size())
+                .toList();
         for (int i = 0; i < oldest.size(); i++) {
-            all.add(new Change(null, fresh.get(i).values()));
+            all.add(new Change(null, fresh.get(i)));
             all.add(new Change(oldest.get(i), null));
         }
     }
 
     private void mix(List<Row> fresh, List<Row> loaded, RandomGenerator random) {
-        fresh.forEach(row -> all.add(new Change(null, row.values())));
+        fresh.forEach(row -> all.add(new Change(null, row)));
         for (List<Row> some : Lists.partition(loaded, READS_AT_ONCE)) {
             List<CompletableFuture<Optional<Row>>> reads =
                     some.stream().map(row -> table.get(row.key())).toList();
             for (int i = 0; i < some.size(); i++) {
                 Row before = reads.get(i).join().orElse(null);
                 if (before == null) {
-                    all.add(new Change(null, some.get(i).values()));
+                    all.add(new Change(null, some.get(i)));
                 } else if (random.nextInt(70) < 15) {
                     all.add(new Change(before, null));
                 } else {
-                    all.add(new Change(before, updated(before, fresh.get(random.nextInt(fresh.size())))));
+                    all.add(new Change(before, fresh.get(random.nextInt(fresh.size()))));
                 }
             }
         }
@@ -116,11 +122,12 @@ public final class Changes {
     /** The write applies only to the row that the change was made for, so that row is the one that it replaced. */
     public Write write(Change change, Instant now) {
         Row before = change.before;
-        if (change.after == null) {
+        if (change.generated == null) {
             Row deleted = Objects.requireNonNull(before);
             return Write.delete(deleted.key()).ifUnchangedSince(deleted.commitTimestamp());
         }
-        List<@Nullable Object> row = new ArrayList<>(change.after);
+        List<@Nullable Object> row =
+                before == null ? new ArrayList<>(change.generated.values()) : updated(before, change.generated);
         timeColumn.ifPresent(column ->
                 row.set(column, is(column, ColumnType.TIMESTAMP) ? LocalDateTime.ofInstant(now, ZoneOffset.UTC) : now));
         return before == null

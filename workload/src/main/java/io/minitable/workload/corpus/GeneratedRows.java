@@ -31,6 +31,7 @@ import org.postgresql.copy.CopyIn;
  */
 public record GeneratedRows(
         Connection connection, MinitableClient client, Corpus.Table table, long largeRows, Rate keysWithin) {
+    public static final long ROWS_A_STATEMENT = 100_000;
 
     /** The rows of these many numbers from each of the first ones, in order of key. A scratch table gives them their types. */
     public List<Row> numbered(List<Long> firstNumbers, long count) throws SQLException {
@@ -38,7 +39,9 @@ public record GeneratedRows(
         Sql.execute(connection, table.create(scratch));
         try {
             for (long first : firstNumbers) {
-                insert(scratch, first, first + count - 1);
+                for (long done = 0; done < count; done += ROWS_A_STATEMENT) {
+                    insert(scratch, first + done, first + Math.min(count, done + ROWS_A_STATEMENT) - 1);
+                }
             }
             return client.table(scratch).scan(KeyRange.ALL).toList();
         } finally {

@@ -1,6 +1,5 @@
 package io.minitable.workload.corpus;
 
-import com.google.common.primitives.Doubles;
 import io.minitable.core.Column;
 import io.minitable.core.Rate;
 import io.minitable.core.TableSchema;
@@ -8,48 +7,31 @@ import io.minitable.workload.corpus.Evidence.Answer;
 import io.minitable.workload.corpus.Evidence.Replaced;
 import io.minitable.workload.servers.PostgresServer;
 import io.minitable.workload.servers.Sql;
-import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
 
 /** A PostgreSQL that holds every version of every row, and so can give any answer again at its watermark. */
-public final class Oracle {
-    /** Sums of floating-point numbers depend on their order, and PostgreSQL adds those of type real in that type. */
-    private static final double TOLERANCE = 1e-6;
-
+public final class Oracle implements Judge {
     private final PostgresServer server;
-    private final Set<String> aggregates = new HashSet<>();
     private final Map<String, List<String>> keyOfSampled = new HashMap<>();
 
     /** The server must be running, and empty. */
     public Oracle(PostgresServer server) throws SQLException {
         this.server = server;
-        try (Connection connection = server.connect();
-                Statement statement = connection.createStatement()) {
-            statement.execute(ScaledQuery.DEFINITIONS);
-            ResultSet names = statement.executeQuery("SELECT proname FROM pg_proc WHERE prokind = 'a'");
-            while (names.next()) {
-                aggregates.add(names.getString(1));
-            }
+        try (Connection connection = server.connect()) {
+            Sql.execute(connection, ScaledQuery.DEFINITIONS);
         }
     }
 
@@ -57,11 +39,7 @@ public final class Oracle {
     public void create(Corpus.Table definition, TableSchema schema, List<Replaced> replaced) throws SQLException {
         String table = definition.name();
         if (!definition.dimension()) {
-            keyOfSampled.put(
-                    table,
-                    schema.keyColumns().stream()
-                            .map(column -> schema.columns().get(column).name())
-                            .toList());
+            keyOfSampled.put(table, ScaledQuery.keyOf(schema));
         }
         String names = schema.columns().stream().map(Column::name).collect(Collectors.joining("\", \"", "\"", "\""));
         String definitions = schema.columns().stream()
@@ -137,54 +115,18 @@ public final class Oracle {
         return parts;
     }
 
-    /** Empty if PostgreSQL has no way to give this answer. */
+    @Override
     public Optional<String> queryFor(Answer answer) {
-        return answer.scale() == 1 ? Optional.of(answer.sql()) : ScaledQuery.of(answer.sql(), keyOfSampled, aggregates);
+        return answer.scale() == 1 ? Optional.of(answer.sql()) : ScaledQuery.of(answer.sql(), keyOfSampled);
     }
 
-    /** How the answer differs from what PostgreSQL gives for {@link #queryFor its query}, if it does. */
-    public Optional<String> fault(Answer answer, String query) throws SQLException {
-        List<List<@Nullable String>> expected = new ArrayList<>();
-        try (Connection connection = server.connect();
-                Statement statement = connection.createStatement()) {
-            statement.execute("SET TIME ZONE 'UTC'; SET oracle.at = %d; SET oracle.scale = '%s'"
-                    .formatted(
-                            answer.watermark(),
-                            BigDecimal.valueOf(answer.scale())
-                                    .stripTrailingZeros()
-                                    .toPlainString()));
-            // A prepared statement would take the JSON operator ? for a parameter.
-            ResultSet rows = statement.executeQuery(query);
-            while (rows.next()) {
-                expected.add(Evidence.cells(rows));
-            }
-        }
-        List<List<@Nullable String>> actual = new ArrayList<>(answer.rows());
-        if (!answer.sql().toLowerCase(Locale.ROOT).contains("order by")) {
-            expected.sort(Comparator.comparing(List::toString));
-            actual.sort(Comparator.comparing(List::toString));
-        }
-        if (expected.size() != actual.size()) {
-            return Optional.of(actual.size() + " rows, where PostgreSQL has " + expected.size());
-        }
-        return IntStream.range(0, actual.size())
-                .filter(row -> IntStream.range(0, actual.get(row).size())
-                        .anyMatch(column -> !same(
-                                actual.get(row).get(column), expected.get(row).get(column))))
-                .mapToObj(row -> actual.get(row) + ", where PostgreSQL has " + expected.get(row))
-                .findFirst();
+    @Override
+    public Connection connect() throws SQLException {
+        return server.connect();
     }
 
-    /** Whole numbers must be equal to the last digit. */
-    private static boolean same(@Nullable String actual, @Nullable String expected) {
-        if (actual == null || expected == null || actual.equals(expected)) {
-            return Objects.equals(actual, expected);
-        }
-        Double ours = Doubles.tryParse(actual);
-        Double theirs = Doubles.tryParse(expected);
-        return ours != null
-                && theirs != null
-                && (actual + expected).contains(".")
-                && Math.abs(ours - theirs) <= TOLERANCE * Math.abs(theirs);
+    @Override
+    public String settingsFor(Answer answer) {
+        return "SET oracle.at = %d; SET oracle.scale = '%s'".formatted(answer.watermark(), ScaledQuery.factor(answer));
     }
 }

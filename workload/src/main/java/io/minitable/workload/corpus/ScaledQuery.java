@@ -1,11 +1,15 @@
 package io.minitable.workload.corpus;
 
+import io.minitable.core.TableSchema;
+import io.minitable.sql.function.Builtins;
+import io.minitable.sql.function.FunctionKind;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Expression.Call;
 import io.minitable.sql.syntax.Expression.ColumnName;
 import io.minitable.sql.syntax.FromItem;
 import io.minitable.sql.syntax.Query;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -14,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -39,15 +44,17 @@ final class ScaledQuery {
             CREATE AGGREGATE scaled.sum(interval) (sfunc = interval_pl, stype = interval, combinefunc = interval_pl, %1$s)
             """.formatted("finalfunc = scaled.up, parallel = safe");
 
+    private static final Set<FunctionKind> AGGREGATES = Set.of(FunctionKind.AGGREGATE, FunctionKind.ORDERED_SET);
     private static final Pattern TOTAL = Pattern.compile("(?i)\\b(count|sum)(?=\\s*\\()");
+    private static final Pattern SCALED_CALL = Pattern.compile("(?i)\\bscaled\\.(?=(count|sum)\\s*\\()");
+    private static final Pattern CLAUSE_OF_CALL = Pattern.compile("(?i)\\s*(filter|over)\\s*\\(");
+    private static final Pattern PARENTHESIS_OR_QUOTED = Pattern.compile("[()]|'[^']*'|\"[^\"]*\"");
 
-    private final Set<String> aggregates;
     private final Set<String> keyColumns;
     private final Set<String> scaled = new HashSet<>();
     private boolean extrapolates;
 
-    private ScaledQuery(Set<String> aggregates, Set<String> keyColumns) {
-        this.aggregates = aggregates;
+    private ScaledQuery(Set<String> keyColumns) {
         this.keyColumns = keyColumns;
     }
 
@@ -55,12 +62,11 @@ final class ScaledQuery {
      * Empty if the panel counts the distinct values of sampled rows, for which no factor is right.
      *
      * @param keyOfSampled for each sampled table, the names of its key's columns
-     * @param aggregates the names of all aggregate functions
      */
-    static Optional<String> of(String sql, Map<String, List<String>> keyOfSampled, Set<String> aggregates) {
+    static Optional<String> of(String sql, Map<String, List<String>> keyOfSampled) {
         Set<String> wholeKeys = new HashSet<>();
         keyOfSampled.values().stream().filter(key -> key.size() == 1).forEach(wholeKeys::addAll);
-        ScaledQuery query = new ScaledQuery(aggregates, wholeKeys);
+        ScaledQuery query = new ScaledQuery(wholeKeys);
         // The tree has no positions, so each total takes its own into its name.
         query.visit(
                 Parser.parseQuery(TOTAL.matcher(sql).replaceAll(total -> markedName(total.group(), total.start()))),
@@ -72,6 +78,42 @@ final class ScaledQuery {
                                 query.scaled.contains(markedName(total.group(), total.start()))
                                         ? "scaled." + total.group()
                                         : total.group())));
+    }
+
+    static List<String> keyOf(TableSchema schema) {
+        return schema.keyColumns().stream()
+                .map(column -> schema.columns().get(column).name())
+                .toList();
+    }
+
+    static String factor(Evidence.Answer answer) {
+        return BigDecimal.valueOf(answer.scale()).stripTrailingZeros().toPlainString();
+    }
+
+    /** For a database without the {@link #DEFINITIONS}: {@code scaled.sum(x) OVER ()} becomes {@code (100 * sum(x) OVER ())}. */
+    static String multipliedInPlace(String query, String factor) {
+        StringBuilder text = new StringBuilder(query);
+        for (MatchResult call : SCALED_CALL.matcher(query).results().toList().reversed()) {
+            int end = afterParentheses(text, call.end());
+            while (CLAUSE_OF_CALL.matcher(text).region(end, text.length()).lookingAt()) {
+                end = afterParentheses(text, end);
+            }
+            text.insert(end, ')').replace(call.start(), call.end(), "(" + factor + " * ");
+        }
+        return text.toString();
+    }
+
+    private static int afterParentheses(CharSequence text, int from) {
+        Matcher token = PARENTHESIS_OR_QUOTED.matcher(text).region(from, text.length());
+        int depth = 0;
+        while (token.find()) {
+            if (token.group().equals("(")) {
+                depth++;
+            } else if (token.group().equals(")") && --depth == 0) {
+                return token.end();
+            }
+        }
+        throw new IllegalArgumentException("unbalanced parentheses in " + text);
     }
 
     private static String markedName(String name, int position) {
@@ -118,7 +160,9 @@ final class ScaledQuery {
                 || calls.stream()
                         .anyMatch(call -> call.over() == null
                                 && (isTotal(call)
-                                        || aggregates.contains(call.name().name())));
+                                        || Builtins.kindOf(call.name().name())
+                                                .filter(AGGREGATES::contains)
+                                                .isPresent()));
         for (Call call : calls) {
             if (readsSampled && isTotal(call) && (call.over() == null || !aggregated)) {
                 scaled.add(call.name().name());

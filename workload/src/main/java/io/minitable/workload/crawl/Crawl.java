@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * sizes. Any process with the same seed and size sees the same web.
  *
  * <p>Like a real crawl it can be shared out by host: the keys are cut into parts with equally many pages, and page n
- * lies in part n modulo the parts.
+ * lies in part n modulo the parts. In a scattered crawl it lies anywhere.
  */
 public final class Crawl {
     public static final String COLUMNS = """
@@ -38,16 +38,18 @@ public final class Crawl {
 
     private final long seed;
     private final int parts;
+    private final boolean scattered;
     private final SiteMap map;
 
     /** What never changes about a page. */
     public record Site(String url, String host, String lang, String mime) {}
 
     public Crawl(long seed, long rows) {
-        this(seed, rows, 1);
+        this(seed, rows, 1, false);
     }
 
-    public Crawl(long seed, long rows, int parts) {
+    public Crawl(long seed, long rows, int parts, boolean scattered) {
+        this.scattered = scattered;
         this.seed = new SplittableRandom(seed).nextLong();
         this.parts = parts;
         this.map = new SiteMap(this.seed, Math.clamp(rows / PAGES_A_HOST, 10, MAX_HOSTS));
@@ -64,7 +66,10 @@ public final class Crawl {
     public Site site(long number) {
         RandomGenerator random = new SplittableRandom(seed + number);
         long part = number % parts;
-        SiteMap.Place place = map.at(random.nextLong(position(part, parts), position(part + 1, parts)));
+        SiteMap.Place place = map.at(
+                scattered
+                        ? random.nextLong(SiteMap.POSITIONS)
+                        : random.nextLong(position(part, parts), position(part + 1, parts)));
         String url = place.keyPrefix() + Long.toString(number, Character.MAX_RADIX) + ".html";
         // Most of a host's pages are in its own language.
         String lang = random.nextInt(5) == 0 ? Proportions.LANGUAGE.draw(random) : place.lang();

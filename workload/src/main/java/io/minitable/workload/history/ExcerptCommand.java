@@ -34,6 +34,12 @@ public final class ExcerptCommand implements Callable<Integer> {
         return 0;
     }
 
+    private static boolean isPointRead(Event event, Predicate<String> covered) {
+        return event instanceof Event.SourceRead read
+                && read.keys().equals(Event.Keys.only(read.keys().from()))
+                && covered.test(read.keys().from());
+    }
+
     private void copy(Path file) throws IOException {
         Event.Header header = History.header(file);
         BigDecimal percent =
@@ -42,7 +48,7 @@ public final class ExcerptCommand implements Callable<Integer> {
         Predicate<String> covered = coverage.keys();
         try (Recorder recorder = new Recorder(into, new Event.Header(header.format(), header.clock(), coverage))) {
             History.read(file, (_, event) -> {
-                if (isNeeded(event, covered)) {
+                if (isNeeded(event, covered) || isPointRead(event, covered)) {
                     recorder.record(event);
                 }
             });

@@ -7,7 +7,9 @@ import io.minitable.core.TableSchema;
 import io.minitable.engine.Folders;
 import io.minitable.workload.corpus.Corpus;
 import io.minitable.workload.corpus.Evidence;
+import io.minitable.workload.corpus.Judge;
 import io.minitable.workload.corpus.Oracle;
+import io.minitable.workload.corpus.SourceJudge;
 import io.minitable.workload.servers.PostgresServer;
 import io.minitable.workload.servers.Sql;
 import java.io.IOException;
@@ -21,7 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Has PostgreSQL give the answers that runs of a folder of dashboards have recorded. */
+/** Has a {@link Judge} give the answers that runs of a folder of dashboards have recorded. */
 final class CorpusCheck {
     private static final Duration COPY_TIMEOUT = Duration.ofHours(2);
     private static final int COPIES_AT_ONCE = 6;
@@ -31,6 +33,7 @@ final class CorpusCheck {
     private final Corpus corpus;
     private final Rate keysWithin;
     private final AtomicInteger checked = new AtomicInteger();
+    private final AtomicInteger failed = new AtomicInteger();
     private final AtomicInteger wrong = new AtomicInteger();
 
     /** @param keysWithin the sample that holds every key of the large tables */
@@ -41,7 +44,7 @@ final class CorpusCheck {
     }
 
     /** Fails if any answer differs. */
-    void run(Evidence evidence, Path postgresBin, int port) throws IOException, SQLException {
+    void askPostgres(Evidence evidence, Path postgresBin, int port) throws IOException, SQLException {
         Path folder = Files.createTempDirectory("minitable-oracle-");
         PostgresServer.prepare(folder);
         PostgresServer server = new PostgresServer(postgresBin, folder.resolve("data"), port);
@@ -59,24 +62,37 @@ final class CorpusCheck {
             try (Connection connection = server.connect()) {
                 Sql.execute(connection, "ANALYZE");
             }
-            Queue<Evidence.Answer> unchecked = new ConcurrentLinkedQueue<>(evidence.answers());
-            Crew checkers = new Crew();
-            for (int i = 0; i < CHECKS_AT_ONCE; i++) {
-                checkers.start(Crew.PLATFORM_THREAD, () -> check(oracle, unchecked));
-            }
-            checkers.await();
+            checkAll(oracle, evidence);
         } finally {
             server.stop();
             Folders.delete(folder);
         }
+    }
+
+    /** Fails if any answer differs, or the source cannot give it. */
+    void askSource(Evidence evidence) {
+        try (MinitableClient client = target.newClient()) {
+            checkAll(new SourceJudge(corpus, client, () -> target.connect(COPY_TIMEOUT)), evidence);
+        }
+    }
+
+    private void checkAll(Judge judge, Evidence evidence) {
+        Queue<Evidence.Answer> unchecked = new ConcurrentLinkedQueue<>(evidence.answers());
+        Crew checkers = new Crew();
+        for (int i = 0; i < CHECKS_AT_ONCE; i++) {
+            checkers.start(Crew.PLATFORM_THREAD, () -> check(judge, unchecked));
+        }
+        checkers.await();
         System.out.println(checked + " answers were checked, and " + wrong + " were wrong");
-        int extrapolated = evidence.answers().size() - checked.get();
+        int extrapolated = evidence.answers().size() - checked.get() - failed.get();
         if (extrapolated > 0) {
-            System.out.println(
-                    extrapolated + " more have an estimate of distinct values, which PostgreSQL cannot give");
+            System.out.println(extrapolated + " more have an estimate of distinct values, which no exact query gives");
         }
         if (wrong.get() > 0) {
-            throw SqlState.DATA_CORRUPTED.error("some answers differ from PostgreSQL's");
+            throw SqlState.DATA_CORRUPTED.error("some answers differ from the exact ones");
+        }
+        if (failed.get() > 0) {
+            throw SqlState.UNAVAILABLE.error(failed + " exact queries failed");
         }
     }
 
@@ -100,17 +116,22 @@ final class CorpusCheck {
         loaders.await();
     }
 
-    private void check(Oracle oracle, Queue<Evidence.Answer> unchecked) throws SQLException {
+    private void check(Judge judge, Queue<Evidence.Answer> unchecked) {
         for (Evidence.Answer answer = unchecked.poll(); answer != null; answer = unchecked.poll()) {
-            String query = oracle.queryFor(answer).orElse(null);
+            String query = judge.queryFor(answer).orElse(null);
             if (query == null) {
                 continue;
             }
-            checked.incrementAndGet();
-            String fault = oracle.fault(answer, query).orElse(null);
-            if (fault != null) {
-                wrong.incrementAndGet();
-                System.out.println(answer.panel() + " at " + answer.watermark() + " had " + fault + "\n" + query);
+            try {
+                String fault = judge.fault(answer, query).orElse(null);
+                checked.incrementAndGet();
+                if (fault != null) {
+                    wrong.incrementAndGet();
+                    System.out.println(answer.panel() + " at " + answer.watermark() + " had " + fault + "\n" + query);
+                }
+            } catch (SQLException failure) {
+                failed.incrementAndGet();
+                System.out.println(answer.panel() + " could not be checked: " + failure.getMessage());
             }
         }
     }

@@ -41,6 +41,11 @@ final class CorpusOptions {
     @Nullable
     Path postgres;
 
-    @Option(names = "--postgres-port", description = "The port for it.")
+    @Option(
+            names = "--ask-source",
+            description = "Or exact queries check them. No row may have changed since they were given.")
+    boolean askSource;
+
+    @Option(names = "--postgres-port", description = "PostgreSQL's port.")
     int postgresPort = 7399;
 }

@@ -1,10 +1,13 @@
 package io.minitable.workload.run;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.primitives.Longs;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Row;
+import io.minitable.core.ArrayText;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
 import io.minitable.workload.corpus.Analyst;
 import io.minitable.workload.corpus.Changes;
 import io.minitable.workload.corpus.Corpus;
@@ -26,7 +29,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -45,7 +47,6 @@ import org.slf4j.LoggerFactory;
 final class CorpusWorkload implements Phases {
     private static final Logger LOG = LoggerFactory.getLogger(CorpusWorkload.class);
     private static final Duration SETUP_TIMEOUT = Duration.ofHours(2);
-    private static final long ROWS_A_STATEMENT = 100_000;
     private static final int PLACES_FOR_SPLITS = 20;
 
     private final Target target;
@@ -63,6 +64,10 @@ final class CorpusWorkload implements Phases {
     CorpusWorkload(Target target, Plan plan, CorpusOptions options, Path historyDir, Duration length)
             throws IOException {
         plan.validate();
+        if (plan.parts > 1 && options.postgres != null) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(
+                    "several parts do not keep the replaced rows that --postgres needs", "Use --ask-source.");
+        }
         this.target = target;
         this.plan = plan;
         this.options = options;
@@ -83,7 +88,7 @@ final class CorpusWorkload implements Phases {
             for (Corpus.Table table : corpus.tables()) {
                 String create = table.create(table.name());
                 if (!table.dimension()) {
-                    long apart = Math.max(1, plan.rows / PLACES_FOR_SPLITS);
+                    long apart = Math.max(1, plan.rows / Math.max(PLACES_FOR_SPLITS, 3L * plan.shards));
                     List<Row> rows = generated(connection, client, table)
                             .numbered(
                                     LongStream.iterate(1, first -> first <= plan.rows, first -> first + apart)
@@ -101,11 +106,8 @@ final class CorpusWorkload implements Phases {
     private static String splits(List<Row> inKeyOrder, int parts) {
         return IntStream.range(1, parts)
                 .mapToObj(part -> inKeyOrder.get(inKeyOrder.size() * part / parts))
-                .map(row -> Objects.requireNonNull(
-                        row.values().get(row.schema().keyColumns().getFirst())))
-                .map(value -> '"'
-                        + Evidence.text(value).replaceAll("[\"\\\\]", "\\\\$0").replace("'", "''")
-                        + '"')
+                .map(row -> ArrayText.format(row.key().values(row.schema().keyTypes()), Evidence::text)
+                        .replace("'", "''"))
                 .distinct()
                 .collect(Collectors.joining(","));
     }
@@ -113,13 +115,14 @@ final class CorpusWorkload implements Phases {
     /** The rows of a table that one statement loads. */
     private record Part(Corpus.Table table, long first, long last) {}
 
-    /** Fills the tables, and then makes their samples. */
+    /** Adds this part's rows. A lone part then makes the samples; one of several cannot tell when the others are done. */
     @Override
     public void load() throws SQLException {
         Queue<Part> parts = new ConcurrentLinkedQueue<>();
-        for (long first = 1; first <= plan.rows; first += ROWS_A_STATEMENT) {
+        long end = plan.rowsBefore(plan.part + 1);
+        for (long first = plan.rowsBefore(plan.part) + 1; first <= end; first += GeneratedRows.ROWS_A_STATEMENT) {
             for (Corpus.Table table : corpus.tables()) {
-                long last = Math.min(table.rows(plan.rows), first + ROWS_A_STATEMENT - 1);
+                long last = Longs.min(table.rows(plan.rows), end, first + GeneratedRows.ROWS_A_STATEMENT - 1);
                 if (first <= last) {
                     parts.add(new Part(table, first, last));
                 }
@@ -138,7 +141,9 @@ final class CorpusWorkload implements Phases {
             }
             crew.await();
         }
-        createSamples();
+        if (plan.parts == 1) {
+            createSamples();
+        }
     }
 
     private void createSamples() throws SQLException {
@@ -161,7 +166,8 @@ final class CorpusWorkload implements Phases {
 
     @Override
     public Run startAt(Instant date) throws SQLException {
-        double changesPerSecond = plan.rows * options.churnPercent / 100 / 60;
+        double changesPerSecond = plan.rows * options.churnPercent / 100 / 60 / plan.parts;
+        int count = (int) (changesPerSecond * length.toSeconds());
         MinitableClient client = target.newClient();
         List<Changes> churn = new ArrayList<>();
         try (Connection connection = target.connect(SETUP_TIMEOUT)) {
@@ -169,8 +175,12 @@ final class CorpusWorkload implements Phases {
                 churn.add(new Changes(
                         corpus,
                         generated(connection, client, table),
-                        (int) (changesPerSecond * length.toSeconds()),
-                        plan.rows + plan.inserted + 1,
+                        count,
+                        new Changes.Share(
+                                plan.part,
+                                plan.rowsBefore(plan.part) + 1,
+                                plan.rowsBefore(plan.part + 1),
+                                plan.rows + plan.inserted + plan.part * (count / 2L + 1) + 1),
                         new SplittableRandom()));
             }
         }
@@ -243,7 +253,7 @@ final class CorpusWorkload implements Phases {
         return stamp;
     }
 
-    private static void write(
+    private void write(
             Changes changes,
             double perSecond,
             LongFunction<Instant> clock,
@@ -267,7 +277,7 @@ final class CorpusWorkload implements Phases {
                     return;
                 }
                 measurements.record(Measurements.WRITE, end, end - due);
-                if (result.applied() && change.before() != null) {
+                if (plan.parts == 1 && result.applied() && change.before() != null) {
                     replaced.add(
                             Evidence.Replaced.of(changes.table().name(), change.before(), result.commitTimestamp()));
                 }
@@ -277,11 +287,13 @@ final class CorpusWorkload implements Phases {
 
     @Override
     public void verify() throws IOException, SQLException {
-        if (options.postgres == null) {
-            System.out.println("No value was checked. Give --postgres for that.");
-            return;
+        CorpusCheck check = new CorpusCheck(target, corpus, keysWithin);
+        if (options.postgres != null) {
+            check.askPostgres(Evidence.gather(historyDir), options.postgres, options.postgresPort);
+        } else if (options.askSource) {
+            check.askSource(Evidence.gather(historyDir));
+        } else {
+            System.out.println("No value was checked. Give --postgres or --ask-source for that.");
         }
-        new CorpusCheck(target, corpus, keysWithin)
-                .run(Evidence.gather(historyDir), options.postgres, options.postgresPort);
     }
 }

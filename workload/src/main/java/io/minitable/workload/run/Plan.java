@@ -85,6 +85,9 @@ public final class Plan {
     @Option(names = "--part", description = "Which of them this is, from 0.")
     int part;
 
+    @Option(names = "--scattered", description = "Each part writes all over the table, instead of in its range.")
+    boolean scattered;
+
     /** The plan that these command-line options describe. */
     public static Plan of(String... options) {
         Plan plan = new Plan();
@@ -121,6 +124,11 @@ public final class Plan {
     /** How many of the first rows are this part's. */
     long ownRows() {
         return (rows - part + parts - 1) / parts;
+    }
+
+    /** Of the rows of a folder's table, which count from 1, a part has those after this many and up to the next part's. */
+    long rowsBefore(int somePart) {
+        return rows * somePart / parts;
     }
 
     long pageNumber(long ownIndex) {

@@ -36,7 +36,7 @@ public final class Workload implements Phases {
         this.target = target;
         this.plan = plan;
         this.historyDir = historyDir;
-        this.crawl = new Crawl(plan.seed, plan.rows, plan.parts);
+        this.crawl = new Crawl(plan.seed, plan.rows, plan.parts, plan.scattered);
         this.churn = new Churn(plan, crawl);
     }
 

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ScaledQueryTest {
     private static Optional<String> scaled(String sql) {
-        return ScaledQuery.of(sql, Map.of("docs", List.of("url")), Set.of("avg", "max"));
+        return ScaledQuery.of(sql, Map.of("docs", List.of("url")));
     }
 
     @ParameterizedTest
@@ -33,5 +32,14 @@ class ScaledQueryTest {
     @Test
     void anExtrapolatedCountHasNoSuchQuery() {
         assertThat(scaled("SELECT count(DISTINCT host) FROM docs")).isEmpty();
+    }
+
+    @Test
+    void aFactorInPlaceTakesInTheWholeCall() {
+        assertThat(ScaledQuery.multipliedInPlace(
+                        "SELECT 1 / scaled.count(*) FILTER (WHERE a = ')'), sum(scaled.sum(abs(b))) OVER () FROM t",
+                        "100"))
+                .isEqualTo(
+                        "SELECT 1 / (100 * count(*) FILTER (WHERE a = ')')), sum((100 * sum(abs(b)))) OVER () FROM t");
     }
 }

@@ -19,7 +19,7 @@ class CrawlTest {
             @ForAll long seed,
             @ForAll @IntRange(min = 1, max = 100_000) int rows,
             @ForAll @IntRange(min = 1, max = 100) int parts) {
-        Crawl crawl = new Crawl(seed, rows, parts);
+        Crawl crawl = new Crawl(seed, rows, parts, false);
 
         for (int number = 0; number < 1_000; number++) {
             Keys own = crawl.ranges(number % parts, 1).getFirst();
@@ -27,6 +27,18 @@ class CrawlTest {
                     .isGreaterThanOrEqualTo(own.from())
                     .isLessThan(own.to().isEmpty() ? "~" : own.to());
         }
+    }
+
+    @Test
+    void onePartOfAScatteredCrawlHasPagesInEveryRange() {
+        Crawl crawl = new Crawl(1, 100_000, 10, true);
+        List<String> cuts = crawl.splitKeys(50);
+
+        assertThat(LongStream.range(0, 1_000)
+                        .map(index -> Collections.binarySearch(
+                                cuts, crawl.site(10 * index + 3).url()))
+                        .distinct())
+                .hasSize(50);
     }
 
     @Test

@@ -1,0 +1,71 @@
+package io.minitable.workload.corpus;
+
+import com.google.common.primitives.Doubles;
+import io.minitable.workload.corpus.Evidence.Answer;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A database that can give a sample's answer again, at its watermark, without reading a sample. */
+public interface Judge {
+    /** Sums of floating-point numbers depend on their order, and PostgreSQL adds those of type real in that type. */
+    double TOLERANCE = 1e-6;
+
+    /** Empty if no exact query gives this answer. */
+    Optional<String> queryFor(Answer answer);
+
+    Connection connect() throws SQLException;
+
+    /** The statements that take a session to the answer's watermark. */
+    String settingsFor(Answer answer);
+
+    /** How the answer differs from the rows of {@link #queryFor its query}, if it does. */
+    default Optional<String> fault(Answer answer, String query) throws SQLException {
+        List<List<@Nullable String>> expected = new ArrayList<>();
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET TIME ZONE 'UTC'; " + settingsFor(answer));
+            // A prepared statement would take the JSON operator ? for a parameter.
+            ResultSet rows = statement.executeQuery(query);
+            while (rows.next()) {
+                expected.add(Evidence.cells(rows));
+            }
+        }
+        List<List<@Nullable String>> actual = new ArrayList<>(answer.rows());
+        if (!answer.sql().toLowerCase(Locale.ROOT).contains("order by")) {
+            expected.sort(Comparator.comparing(List::toString));
+            actual.sort(Comparator.comparing(List::toString));
+        }
+        if (expected.size() != actual.size()) {
+            return Optional.of(actual.size() + " rows, instead of " + expected.size());
+        }
+        return IntStream.range(0, actual.size())
+                .filter(row -> IntStream.range(0, actual.get(row).size())
+                        .anyMatch(column -> !same(
+                                actual.get(row).get(column), expected.get(row).get(column))))
+                .mapToObj(row -> actual.get(row) + ", instead of " + expected.get(row))
+                .findFirst();
+    }
+
+    /** Whole numbers must be equal to the last digit. */
+    private static boolean same(@Nullable String actual, @Nullable String expected) {
+        if (actual == null || expected == null || actual.equals(expected)) {
+            return Objects.equals(actual, expected);
+        }
+        Double ours = Doubles.tryParse(actual);
+        Double theirs = Doubles.tryParse(expected);
+        return ours != null
+                && theirs != null
+                && (actual + expected).contains(".")
+                && Math.abs(ours - theirs) <= TOLERANCE * Math.abs(theirs);
+    }
+}
