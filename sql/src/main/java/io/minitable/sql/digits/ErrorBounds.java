@@ -1,5 +1,6 @@
 package io.minitable.sql.digits;
 
+import java.util.List;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
@@ -82,6 +83,10 @@ record ErrorBounds(RecipeSource source) {
     private static boolean isHarmless(Scalar recipe) {
         if (Recipe.operandOf(recipe).isPresent() || Scalars.isNull(recipe)) {
             return true;
+        }
+        List<Scalar> candidates = Recipe.candidatesOf(recipe);
+        if (!candidates.isEmpty()) {
+            return candidates.stream().allMatch(ErrorBounds::isHarmless);
         }
         return switch (recipe) {
             case Constant(String word, var _) -> HARMLESS_WORD.matcher(word).matches();

@@ -104,6 +104,19 @@ public final class Recipe {
                 word(operator));
     }
 
+    /** The recipes among which an {@link #extreme} chooses, or none if the recipe is something else. */
+    static List<Scalar> candidatesOf(Scalar recipe) {
+        List<Scalar> parts = partsOf(recipe);
+        return parts.size() == 3
+                        && (parts.getLast().equals(word("least")) || parts.getLast().equals(word("greatest")))
+                        && parts.get(1) instanceof Call present
+                        && present.name().equals("nullif")
+                        && present.arguments().getFirst() instanceof Call joined
+                        && joined.name().equals("concat_ws")
+                ? joined.arguments().subList(1, joined.arguments().size())
+                : List.of();
+    }
+
     /** An exact number with another scale than its type has. */
     static Scalar rounded(Scalar exact, Scalar scale) {
         return sequence(of(exact), of(scale), word("round"));

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.simd.Ranges;
 import java.util.Arrays;
 
 /** A condition that looks at vectors, and so at one batch after another. */
@@ -45,16 +46,17 @@ abstract class BatchCondition implements Condition {
         private final Expression right;
         private final boolean floats;
 
-        /** The values of {@code Long.compare(left, right)} to keep, each plus one, as bits. */
-        private final long signs;
+        private final boolean keepsLess;
+        private final boolean keepsEqual;
+        private final boolean keepsGreater;
 
         Comparison(String operator, Expression left, Expression right, boolean floats) {
             this.left = left;
             this.right = right;
             this.floats = floats;
-            this.signs = (operator.contains("<") ? 1 : 0)
-                    | (operator.contains("=") ? 2 : 0)
-                    | (operator.contains(">") ? 4 : 0);
+            this.keepsLess = operator.contains("<");
+            this.keepsEqual = operator.contains("=");
+            this.keepsGreater = operator.contains(">");
         }
 
         @Override
@@ -62,11 +64,10 @@ abstract class BatchCondition implements Condition {
             Vector one = floats ? left.evaluate(batch).toOrder() : left.evaluate(batch);
             Vector other = floats ? right.evaluate(batch).toOrder() : right.evaluate(batch);
             for (int word = 0; word * Long.SIZE < one.count; word++) {
-                long kept = 0;
-                for (int i = word * Long.SIZE, end = Math.min(i + Long.SIZE, one.count); i < end; i++) {
-                    kept |= (signs >>> (Integer.signum(Long.compare(one.values[i], other.values[i])) + 1) & 1) << i;
-                }
-                mask[word] = kept & ~(one.nulls[word] | other.nulls[word]);
+                int from = word * Long.SIZE;
+                long unlikeEqual = (keepsLess == keepsEqual ? 0 : Ranges.less(one.values, other.values, from))
+                        | (keepsGreater == keepsEqual ? 0 : Ranges.less(other.values, one.values, from));
+                mask[word] = (keepsEqual ? ~unlikeEqual : unlikeEqual) & ~(one.nulls[word] | other.nulls[word]);
             }
         }
     }

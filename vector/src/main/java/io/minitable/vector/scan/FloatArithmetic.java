@@ -1,5 +1,7 @@
 package io.minitable.vector.scan;
 
+import java.util.Set;
+import io.minitable.vector.simd.DoubleLoops;
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 
@@ -37,20 +39,32 @@ final class FloatArithmetic implements Expression {
         Vector other = right.evaluate(batch);
         out.reset(one.count).addNulls(one);
         out.addNulls(other);
-        long[] a = one.values;
-        long[] b = other.values;
-        long[] results = out.values;
-        for (int i = 0; i < out.count; i++) {
-            double x = longBitsToDouble(a[i]);
-            double y = longBitsToDouble(b[i]);
-            double exact = FloatBodies.apply(operator, x, y);
-            double result = real ? (float) exact : exact;
-            if ((!Double.isFinite(result) || result == 0) && !out.isNull(i)) {
-                result = FloatBodies.checked(operator, x, y, result);
-            }
-            results[i] = doubleToRawLongBits(result);
+        other.replaceNulls(HARMLESS);
+        boolean isSum = operator == '+' || operator == '-';
+        if (isSum) {
+            DoubleLoops.add(one.values, operator == '+' ? 1 : -1, other.values, out.values, out.count);
+        } else if (operator == '*') {
+            DoubleLoops.multiply(one.values, other.values, out.values, out.count);
+        } else {
+            DoubleLoops.divide(one.values, other.values, out.values, out.count);
+        }
+        if (real) {
+            DoubleLoops.roundToReals(out.values, out.count);
+        }
+        if (!DoubleLoops.areFinite(out.values, out.count)
+                || (!isSum && DoubleLoops.underflows(one.values, other.values, out.values, out.count))) {
+            check(one.values, other.values);
         }
         return out;
+    }
+
+    private void check(long[] x, long[] y) {
+        for (int i = 0; i < out.count; i++) {
+            if (!out.isNull(i)) {
+                var _ = FloatBodies.checked(
+                        operator, longBitsToDouble(x[i]), longBitsToDouble(y[i]), longBitsToDouble(out.values[i]));
+            }
+        }
     }
 
     @Override
@@ -77,8 +91,14 @@ final class FloatArithmetic implements Expression {
         public Vector evaluate(Selection batch) {
             Vector vector = operand.evaluate(batch);
             long[] values = vector.values;
-            for (int i = 0; i < vector.count; i++) {
-                values[i] = doubleToRawLongBits(nearest(values[i], scale));
+            if (scale == 0) {
+                DoubleLoops.fromWhole(values, vector.count);
+            } else if (scale < UNITS.length && vector.liesWithin(1 - EXACT, EXACT - 1)) {
+                DoubleLoops.fromWhole(values, UNITS[scale], vector.count);
+            } else {
+                for (int i = 0; i < vector.count; i++) {
+                    values[i] = doubleToRawLongBits(nearest(values[i], scale));
+                }
             }
             return vector.unbounded();
         }
@@ -155,16 +175,57 @@ final class FloatArithmetic implements Expression {
         }
     }
 
-    /** A function of one double. */
-    record Unary(DoubleUnaryOperator function, Expression operand) implements Expression {
+    /** A function of one double, with its name in SQL. */
+    record Unary(String name, DoubleUnaryOperator function, Expression operand) implements Expression {
+        private static final Set<String> ROUNDINGS = Set.of("floor", "ceil", "round", "trunc", "sign");
+
         @Override
         public Vector evaluate(Selection batch) {
             Vector vector = operand.evaluate(batch);
-            vector.replaceNulls(HARMLESS);
             long[] values = vector.values;
-            for (int i = 0; i < vector.count; i++) {
-                values[i] = doubleToRawLongBits(function.applyAsDouble(longBitsToDouble(values[i])));
+            switch (name) {
+                case "floor" -> DoubleLoops.floor(values, vector.count);
+                case "abs" -> DoubleLoops.abs(values, vector.count);
+                default -> {
+                    vector.replaceNulls(HARMLESS);
+                    for (int i = 0; i < vector.count; i++) {
+                        values[i] = doubleToRawLongBits(function.applyAsDouble(longBitsToDouble(values[i])));
+                    }
+                }
             }
+            return vector.unbounded();
+        }
+
+        @Override
+        public Expression index() {
+            return ROUNDINGS.contains(name) ? new Ordinal(this) : this;
+        }
+    }
+
+    /**
+     * Numbers the doubles that are whole, so that the bins of a histogram need no hashing: 1 is 1, 0 is 0, -0 is -1, and -1 is -2.
+     * Huge ones and NaN get a number that is too large for any index.
+     */
+    private record Ordinal(Expression whole) implements Expression {
+        @Override
+        public Vector evaluate(Selection batch) {
+            Vector vector = whole.evaluate(batch);
+            long[] values = vector.values;
+            vector.replaceNullsByAValue();
+            for (int i = 0, count = vector.count; i < count; i++) {
+                double value = longBitsToDouble(values[i]);
+                values[i] = Math.abs(value) < 0x1p53 ? (long) value + (values[i] >> 63) : Long.MAX_VALUE;
+            }
+            return vector.unbounded();
+        }
+    }
+
+    /** The square that stands beside a sum for the sake of its bounds. It never fails. */
+    record Square(Expression operand) implements Expression {
+        @Override
+        public Vector evaluate(Selection batch) {
+            Vector vector = operand.evaluate(batch);
+            DoubleLoops.multiply(vector.values, vector.values, vector.values, vector.count);
             return vector.unbounded();
         }
     }

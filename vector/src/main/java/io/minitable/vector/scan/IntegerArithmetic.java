@@ -31,7 +31,7 @@ record IntegerArithmetic(Operator operator, Expression left, Expression right, L
             return extreme(result, other);
         }
         result.addNulls(other);
-        return unchecked(result, other) ? result.unbounded() : checked(result, other);
+        return unchecked(result, other) ? result : checked(result, other);
     }
 
     private boolean unchecked(Vector result, Vector other) {
@@ -41,24 +41,30 @@ record IntegerArithmetic(Operator operator, Expression left, Expression right, L
         if (operator == Operator.AND) {
             for (int i = 0; i < count; i++) {
                 a[i] &= b[i];
-            }
+ }
+ result.unbounded();
             return true;
         }
         if (operator == Operator.DIVIDE || operator == Operator.REMAINDER) {
             return false;
         }
-        long reach = operator == Operator.MULTIPLY
-                ? LongMath.saturatedMultiply(reach(result), reach(other))
-                : LongMath.saturatedAdd(reach(result), reach(other));
+        long reach = reach(result, other);
+        if (!limits.surelyHold(-reach, reach)) {
+            result.tighten();
+            other.tighten();
+            reach = reach(result, other);
+        }
         if (!limits.surelyHold(-reach, reach)) {
             return false;
         }
         if (operator == Operator.MULTIPLY) {
+ result.bounded(result.min >= 0 && other.min >= 0 ? 0 : -reach, reach);
             for (int i = 0; i < count; i++) {
                 a[i] *= b[i];
             }
         } else {
             long negate = operator == Operator.SUBTRACT ? -1 : 0;
+            result.bounded(result.min + (negate == 0 ? other.min : -other.max), result.max + (negate == 0 ? other.max : -other.min));
             for (int i = 0; i < count; i++) {
                 a[i] += (b[i] ^ negate) - negate;
             }
@@ -66,8 +72,14 @@ record IntegerArithmetic(Operator operator, Expression left, Expression right, L
         return true;
     }
 
+    /** No result is further from 0 than this. */
+    private long reach(Vector one, Vector other) {
+        return operator == Operator.MULTIPLY
+                ? LongMath.saturatedMultiply(reach(one), reach(other))
+                : LongMath.saturatedAdd(reach(one), reach(other));
+    }
+
     private static long reach(Vector vector) {
-        vector.tighten();
         return Math.max(LongMath.saturatedSubtract(0, vector.min), vector.max);
     }
 

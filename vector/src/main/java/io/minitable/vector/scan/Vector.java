@@ -141,6 +141,14 @@ final class Vector {
         }
     }
 
+    /** Whether all the values lie between two. It makes the bounds exact if it has to. */
+    boolean liesWithin(long low, long high) {
+        if (min < low || max > high) {
+            tighten();
+        }
+        return min >= low && max <= high;
+    }
+
     long high(int position) {
         return isWide ? highs[position] : 0;
     }
@@ -185,6 +193,16 @@ final class Vector {
         for (int i = 0; hasNulls && i < Selection.MASK_WORDS; i++) {
             LongLoops.fill(values, i * Long.SIZE, nulls[i], value);
         }
+    }
+
+    /** Gives the NULLs the value of another row, or 0 if there is none, so that they widen no bounds. */
+    void replaceNullsByAValue() {
+        int word = 0;
+        while (nulls[word] == -1) {
+            word++;
+        }
+        int present = word * Long.SIZE + Long.numberOfTrailingZeros(~nulls[word]);
+        replaceNulls(present < count ? values[present] : 0);
     }
 
     /** Sets the rows of a mask to the values of a vector that has just as many. */

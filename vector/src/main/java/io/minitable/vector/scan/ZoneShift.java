@@ -47,6 +47,16 @@ final class ZoneShift implements Expression {
             }
             return vector.unbounded();
         }
+        if (reached(vector.min) != reached(vector.max)) {
+            vector.tighten();
+        }
+        if (reached(vector.min) == reached(vector.max)) {
+            long shift = shifts[reached(vector.min)];
+            for (int i = 0, count = vector.count; i < count; i++) {
+                values[i] += shift;
+            }
+            return vector.bounded(vector.min + shift, vector.max + shift);
+        }
         for (int i = 0; i < vector.count; i++) {
             values[i] += shifts[reached(values[i])];
         }

@@ -111,4 +111,19 @@ public final class Ranges {
         }
         return found;
     }
+
+    /** A bit for each of the 64 places from one on where the first array has the lesser value. */
+    public static long less(long[] one, long[] other, int from) {
+        long found = 0;
+        for (int at = 0; MASKS_OF_LONGS && at < Long.SIZE; at += LONGS.length()) {
+            found |= LongVector.fromArray(LONGS, one, from + at)
+                            .lt(LongVector.fromArray(LONGS, other, from + at))
+                            .toLong()
+                    << at;
+        }
+        for (int at = 0; !MASKS_OF_LONGS && at < Long.SIZE; at++) {
+            found |= (isWithin(other[from + at] ^ Long.MIN_VALUE, one[from + at] ^ Long.MIN_VALUE) ^ 1) << at;
+        }
+        return found;
+    }
 }
