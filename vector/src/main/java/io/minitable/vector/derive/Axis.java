@@ -1,5 +1,6 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.scan.Grain;
 import com.google.common.math.LongMath;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;

@@ -1,5 +1,6 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.scan.Grain;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.pattern.ByteAutomaton;

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Cells;
@@ -49,6 +50,7 @@ final class Compiler {
     private final @Nullable CommonExpressions common;
     private final Map<Scalar, LimbFields> limbs = new HashMap<>();
     private final HeldObjects held = new HeldObjects();
+    private final List<LongSupplier> tableBytes = new ArrayList<>();
     private int nodes;
     private int derived;
 
@@ -81,7 +83,16 @@ final class Compiler {
 
     /** About the memory of its expressions' buffers. */
     long sizeBytes() {
-        return (long) NODE_BYTES * nodes + held.sizeBytes();
+        long bytes = (long) NODE_BYTES * nodes + held.sizeBytes();
+        for (LongSupplier table : tableBytes) {
+            bytes += table.getAsLong();
+        }
+        return bytes;
+    }
+
+    /** Counts what an expression has beyond its buffers. */
+    void countMemory(LongSupplier bytes) {
+        tableBytes.add(bytes);
     }
 
     HeldObjects.Share newShare() {
@@ -132,11 +143,18 @@ final class Compiler {
             if (page == null && (kernel != null || !hasLocalBody(scalar))) {
                 return derivedColumn(scalar);
             }
-            return isWide ? new Speculation.Narrowed(withoutKernel(scalar)) : withoutKernel(scalar);
+            return tabulated(scalar, isWide ? new Speculation.Narrowed(withoutKernel(scalar)) : withoutKernel(scalar));
         }
-        return narrows
+        Expression whole = narrows
                 ? new Speculation.OfExpression(Limits.OUTGROWN, kernel, later(() -> ofAnyWidth(scalar)))
                 : kernel;
+        return kernel instanceof FloatArithmetic.Unary function && function.isDear() ? tabulated(scalar, whole) : whole;
+    }
+
+    /** The rows of a page are groups, which seldom repeat. */
+    private Expression tabulated(Scalar scalar, Expression dear) {
+        Expression table = page == null ? Tabulated.of(scalar, this, dear, () -> dear) : null;
+        return table == null ? dear : table;
     }
 
     /** A number that may have {@linkplain Vector#highs high halves}. It may also be an interval or a recipe, or over pages a value of any type. */
@@ -373,6 +391,7 @@ final class Compiler {
             when Domain.of(type) == Domain.BYTES -> new Expression.Fixed(pool.numberOf(Cells.encode(value)));
             case Call call
             when isChoice(call) && Domain.of(call) == Domain.BYTES -> choice(call, result -> string(result, pool));
+            case Call call when call.name().equals("zoned to_char") -> label(call, pool);
             default -> null;
         };
         if (kernel != null && !isBetterWhole(scalar, before)) {
@@ -380,6 +399,31 @@ final class Compiler {
         }
         noteColumn(unrelabelled(scalar));
         return pool.numbersOf(unrelabelled(scalar));
+    }
+
+    /** The text of a time is made in place for each day, hour or minute, and is derived only if those are too many. */
+    private @Nullable Expression label(Call call, StringPool pool) {
+        if (page != null
+                || !call.arguments().stream().skip(1).allMatch(Constant.class::isInstance)
+                || !(Bodies.of(call) instanceof JavaBody body)) {
+            return null;
+        }
+        var texts = new RowFunction(call, body, this);
+        Expression numbered = batch -> {
+            Vector vector = texts.evaluate(batch);
+            for (int i = 0; i < vector.count; i++) {
+                // Rows that share an object have the position of the first.
+                int first = (int) vector.values[i];
+                vector.values[i] = vector.isNull(i)
+                        ? 0
+                        : first < i ? vector.values[first] : pool.numberOf(Cells.encode(requireNonNull(vector.objects[i])));
+            }
+            vector.isBoxed = false;
+            return vector;
+        };
+        Supplier<Expression> fromColumn = () -> pool.numbersOf(call);
+        Expression table = Tabulated.of(call, this, numbered, fromColumn);
+        return table == null ? null : new Speculation.OfExpression(RowFunction.DECLINED, table, fromColumn);
     }
 
     /** Without the casts between kinds of text, which change nothing. */

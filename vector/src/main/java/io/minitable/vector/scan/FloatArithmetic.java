@@ -179,6 +179,11 @@ final class FloatArithmetic implements Expression {
     record Unary(String name, DoubleUnaryOperator function, Expression operand) implements Expression {
         private static final Set<String> ROUNDINGS = Set.of("floor", "ceil", "round", "trunc", "sign");
 
+        /** Whether it takes longer than a look-up. */
+        boolean isDear() {
+            return !ROUNDINGS.contains(name) && !Set.of("-", "abs", "sqrt", "degrees", "radians").contains(name);
+        }
+
         @Override
         public Vector evaluate(Selection batch) {
             Vector vector = operand.evaluate(batch);

@@ -1,5 +1,8 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.block.Bitmaps;
+import java.util.List;
+import java.util.Arrays;
 import com.google.common.math.LongMath;
 
 /**
@@ -8,6 +11,13 @@ import com.google.common.math.LongMath;
  */
 final class GroupIndex {
     private final long maxCells;
+    private final List<Expression> numbers;
+    private final Vector[] vectors;
+    private final Finder finder;
+    private final long[] mask = Selection.newMask();
+    private final Selection missed = new Selection();
+    private int[] places = {};
+    private int[] found = {};
 
     /** For each number, the value that stands for NULL. The values after it are its own, to make up the extent. */
     private final long[] origins;
@@ -17,19 +27,94 @@ final class GroupIndex {
     /** A group plus one, or 0. */
     private int[] cells = {};
 
-    GroupIndex(int numberCount, long maxCells) {
-        this.maxCells = maxCells;
-        this.origins = new long[numberCount];
-        this.extents = new long[numberCount];
+    /** Writes the group of each row of a batch, which no cell knows yet. */
+    interface Finder {
+        void find(Selection batch, int[] groups);
     }
 
-    /** Makes room for the vectors' values, and says whether that was possible. If not, it is of no more use. */
-    boolean cover(Vector[] numbers) {
+    /** Keys often share a number, as the year and the month share the day's. */
+    GroupIndex(List<Expression> numbers, long maxCells, Finder finder) {
+        this.maxCells = maxCells;
+        this.numbers = numbers.stream().distinct().toList();
+        this.finder = finder;
+        this.vectors = new Vector[this.numbers.size()];
+        this.origins = new long[vectors.length];
+        this.extents = new long[vectors.length];
+    }
+
+    /** Gives each row its group. If it returns false, as the numbers have spread too far, or if it throws, it is of no more use. */
+    boolean assign(Selection batch, Updates out) {
+        boolean alike = true;
+        for (int i = 0; i < vectors.length; i++) {
+            Vector vector = numbers.get(i).evaluate(batch);
+            if (seemsConstant(vector) || !covers(i, vector)) {
+                vector.tighten();
+            }
+            alike &= vector.min == vector.max && !vector.hasNulls;
+            vectors[i] = vector;
+        }
+        if (!cover()) {
+            return false;
+        }
+        int count = alike ? 1 : batch.count();
+        int[] groups = out.several(count);
+        long[] located = locate(count);
+        if (!lookUp(located, count, groups)) {
+            fill(located, batch, count, groups);
+        }
+        if (alike) {
+            out.allIn(groups[0], batch.count());
+        }
+        return true;
+    }
+
+    private static boolean seemsConstant(Vector vector) {
+        long differences = 0;
+        for (int i = vector.count - 1; i > 0; i -= Long.SIZE) {
+            differences |= vector.values[i] ^ vector.values[0];
+        }
+        return differences == 0;
+    }
+
+    /** Has the first row of each empty cell found. Meanwhile that cell has the complement of the row's place among those. */
+    private void fill(long[] located, Selection batch, int count, int[] groups) {
+        if (places.length < count) {
+            places = new int[Selection.roomFor(count)];
+            found = new int[places.length];
+        }
+        Arrays.fill(mask, 0);
+        int misses = 0;
+        for (int i = 0; i < count; i++) {
+            if (groups[i] < 0) {
+                int place = (int) located[i];
+                if (cells[place] == 0) {
+                    Bitmaps.set(mask, i);
+                    places[misses] = place;
+                    cells[place] = ~misses++;
+                }
+                groups[i] = cells[place];
+            }
+        }
+        missed.copy(batch);
+        missed.keep(mask);
+        finder.find(missed, found);
+        for (int i = 0; i < misses; i++) {
+            cells[places[i]] = found[i] + 1;
+        }
+        for (int i = 0; i < count; i++) {
+            if (groups[i] < 0) {
+                groups[i] = found[~groups[i]];
+            }
+        }
+    }
+
+    /** Makes room for the vectors' values, and says whether that was possible. */
+    private boolean cover() {
         boolean grown = false;
         long cellCount = 1;
         long before = origins[0];
-        for (int i = 0; i < numbers.length; i++) {
-            Vector number = numbers[i];
+        for (int i = 0; i < vectors.length; i++) {
+            Vector number = vectors[i];
             if (number.min < Long.MIN_VALUE / 2 || number.max > Long.MAX_VALUE / 2) {
                 return false;
             }
@@ -46,7 +131,7 @@ final class GroupIndex {
             int[] old = cells;
             cells = new int[(int) cellCount];
             // With one number the cells only move. A large dictionary grows block after block.
-            if (numbers.length == 1 && old.length > 0) {
+            if (vectors.length == 1 && old.length > 0) {
                 cells[0] = old[0];
                 System.arraycopy(old, 1, cells, (int) (before - origins[0]) + 1, old.length - 1);
             }
@@ -55,7 +140,7 @@ final class GroupIndex {
     }
 
     /** Whether there are cells for all that lies within the bounds of the number at a position. */
-    boolean covers(int position, Vector number) {
+    private boolean covers(int position, Vector number) {
         return number.min > origins[position] && number.max < origins[position] + extents[position];
     }
 
@@ -75,46 +160,35 @@ final class GroupIndex {
     }
 
     /** The cells of the first {@code count} rows, which take the place of the first vector's values. */
-    long[] locate(Vector[] numbers, int count) {
-        long[] places = numbers[0].values;
+    private long[] locate(int count) {
+        long[] located = vectors[0].values;
         long first = origins[0];
-        numbers[0].replaceNulls(first);
+        vectors[0].replaceNulls(first);
         for (int i = 0; i < count; i++) {
-            places[i] -= first;
+            located[i] -= first;
         }
-        for (int number = 1; number < numbers.length; number++) {
-            numbers[number].replaceNulls(origins[number]);
-            long[] values = numbers[number].values;
+        for (int number = 1; number < vectors.length; number++) {
+            vectors[number].replaceNulls(origins[number]);
+            long[] values = vectors[number].values;
             long origin = origins[number];
             long extent = extents[number];
             for (int i = 0; i < count; i++) {
-                places[i] = places[i] * extent + (values[i] - origin);
+                located[i] = located[i] * extent + (values[i] - origin);
             }
         }
-        return places;
+        return located;
     }
 
     /** Writes the group of each cell, or -1, and says whether all were known. */
-    boolean lookUp(long[] places, int count, int[] groups) {
+    private boolean lookUp(long[] located, int count, int[] groups) {
         int[] known = cells;
         int signs = 0;
         for (int i = 0; i < count; i++) {
-            int group = known[(int) places[i]] - 1;
+            int group = known[(int) located[i]] - 1;
             groups[i] = group;
             signs |= group;
         }
         return signs >= 0;
-    }
-
-    /** Marks a cell whose group is about to be found, and says whether it is the first time. */
-    boolean claim(long place) {
-        boolean first = cells[(int) place] == 0;
-        cells[(int) place] = first ? -1 : cells[(int) place];
-        return first;
-    }
-
-    void remember(long place, int group) {
-        cells[(int) place] = group + 1;
     }
 
     long sizeBytes() {

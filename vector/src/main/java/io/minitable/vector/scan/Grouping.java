@@ -4,7 +4,6 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.value.PgType;
-import io.minitable.vector.block.Bitmaps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,21 +25,9 @@ final class Grouping {
 
     private final long[] tuples;
 
-    private final int[] found = new int[Selection.BATCH_ROWS];
-    private final long[] mask = Selection.newMask();
-    private final Selection missed = new Selection();
+    
     /** Each is used until its numbers spread too far. After the last, every row is hashed. */
-    private final Deque<Way> ways = new ArrayDeque<>();
-
-    /** Numbers that determine the keys, and the index that they have. */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Way(List<Expression> numbers, Vector[] vectors, GroupIndex index) {
-        /** Keys often share a number, as the year and the month share the day's. */
-        static Way of(List<Expression> numbers, long maxCells) {
-            List<Expression> distinct = numbers.stream().distinct().toList();
-            return new Way(distinct, new Vector[distinct.size()], new GroupIndex(distinct.size(), maxCells));
-        }
-    }
+    private final Deque<GroupIndex> ways = new ArrayDeque<>();
 
     /** Clearing an index must take no longer than the rows would without it, so it is bounded by {@code expectedRows}. */
     Grouping(Compiler compiler, List<Scalar> scalars, List<StringPool> pools, GroupTable table, long expectedRows) {
@@ -61,9 +48,9 @@ final class Grouping {
             }
         }
         if (!columns.equals(indexes)) {
-            ways.add(Way.of(columns, Math.clamp(expectedRows / 32, MIN_CELLS, MAX_COLUMN_CELLS)));
+            ways.add(new GroupIndex(columns, Math.clamp(expectedRows / 32, MIN_CELLS, MAX_COLUMN_CELLS), this::hash));
         }
-        ways.add(Way.of(indexes, cells));
+        ways.add(new GroupIndex(indexes, cells, this::hash));
     }
 
     /** The one column that a key is computed from, if that may have few values. The key is then computed once for each. */
@@ -87,58 +74,11 @@ final class Grouping {
             return;
         }
         for (; !ways.isEmpty(); ways.remove()) {
-            if (assignByIndex(ways.element(), batch, out)) {
+            if (ways.element().assign(batch, out)) {
                 return;
             }
         }
         hash(batch, out.several(count));
-    }
-
-    private boolean assignByIndex(Way way, Selection batch, Updates out) {
-        GroupIndex cells = way.index;
-        Vector[] vectors = way.vectors;
-        boolean alike = true;
-        for (int key = 0; key < vectors.length; key++) {
-            Vector vector = way.numbers.get(key).evaluate(batch);
-            if (vector.values[0] == vector.values[vector.count - 1] || !cells.covers(key, vector)) {
-                vector.tighten();
-            }
-            alike &= vector.min == vector.max && !vector.hasNulls;
-            vectors[key] = vector;
-        }
-        if (!cells.cover(vectors)) {
-            return false;
-        }
-        int count = alike ? 1 : batch.count();
-        int[] groups = out.several(count);
-        long[] places = cells.locate(vectors, count);
-        if (!cells.lookUp(places, count, groups)) {
-            fill(cells, places, batch, count, groups);
-        }
-        if (alike) {
-            out.allIn(groups[0], batch.count());
-        }
-        return true;
-    }
-
-    private void fill(GroupIndex cells, long[] places, Selection batch, int count, int[] groups) {
-        Arrays.fill(mask, 0);
-        for (int i = 0; i < count; i++) {
-            if (groups[i] < 0 && cells.claim(places[i])) {
-                Bitmaps.set(mask, i);
-            }
-        }
-        missed.copy(batch);
-        missed.keep(mask);
-        // The keys may share the vector in which the places are.
-        long[] kept = Arrays.copyOf(places, count);
-        hash(missed, found);
-        for (int word = 0, next = 0; word < Selection.MASK_WORDS; word++) {
-            for (long left = mask[word]; left != 0; left &= left - 1) {
-                cells.remember(kept[word * Long.SIZE + Long.numberOfTrailingZeros(left)], found[next++]);
-            }
-        }
-        cells.lookUp(kept, count, groups);
     }
 
     private void hash(Selection batch, int[] groups) {
@@ -151,7 +91,7 @@ final class Grouping {
 
     /** With the pools that no other thread has counted. */
     long sizeBytes() {
-        long bytes = ways.isEmpty() ? 0 : ways.element().index.sizeBytes();
+        long bytes = ways.isEmpty() ? 0 : ways.element().sizeBytes();
         for (StringPool pool : pools) {
             bytes += pool.sizeBytes(this);
         }

@@ -86,16 +86,22 @@ final class TimeCompiler {
             case "date_trunc" -> isTimestamp(second.type()) ? truncated(TimeFields.field(first), second) : null;
             case "extract" -> extracted(TimeFields.field(first), second);
             case "date_bin" -> binned(first, second, arguments.getLast());
-            case "to local", "to instant" ->
-                second instanceof Constant(String zone, var _)
-                                && Regions.find(zone).isPresent()
-                        ? new ZoneShift(
-                                compiler.number(first),
-                                Regions.named(zone),
-                                call.name().equals("to local"))
-                        : null;
+            case "to local", "to instant" -> zoned(call);
             default -> null;
         };
+    }
+
+    private @Nullable Expression zoned(Call shift) {
+        Scalar time = shift.arguments().getFirst();
+        boolean toLocal = shift.name().equals("to local");
+        Scalar column = compiler.isOverPages() ? null : RowZones.zoneOf(shift);
+        if (column != null) {
+            return new Speculation.OfExpression(
+                    RowFunction.DECLINED, new RowZones(compiler.number(time), column, toLocal), () -> new ColumnValues(shift));
+        }
+        return shift.arguments().getLast() instanceof Constant(String zone, var _) && Regions.find(zone).isPresent()
+                ? new ZoneShift(compiler.number(time), new ZoneOffsets(Regions.named(zone), toLocal))
+                : null;
     }
 
     private @Nullable Expression moved(Call call) {

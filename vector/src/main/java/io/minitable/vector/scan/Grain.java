@@ -1,4 +1,4 @@
-package io.minitable.vector.derive;
+package io.minitable.vector.scan;
 
 import com.google.common.math.LongMath;
 import io.minitable.core.Micros;
@@ -35,7 +35,7 @@ import java.util.Locale;
  *
  * @param modern for values from {@code modernFrom} on
  */
-record Grain(long ancient, long modern, long modernFrom) {
+public record Grain(long ancient, long modern, long modernFrom) {
     /** Before this, many zones had odd offsets, and none is taken to keep to quarter hours. */
     private static final Instant EARLIEST_REGULAR = Instant.parse("1973-01-01T00:00:00Z");
 
@@ -48,7 +48,7 @@ record Grain(long ancient, long modern, long modernFrom) {
     /** No sum of grains or shifts overflows below this. */
     private static final long MAX_STEP = 1L << 55;
 
-    static Grain of(Scalar expression, Variable variable) {
+    public static Grain of(Scalar expression, Variable variable) {
         var modern = new Search(variable, QUARTER_HOUR_SECONDS * SECOND);
         long modernGrain = modern.of(expression, 1);
         return new Grain(
@@ -58,7 +58,7 @@ record Grain(long ancient, long modern, long modernFrom) {
     }
 
     /** The grain for a column whose least value is this. */
-    long from(long least) {
+    public long from(long least) {
         return least >= modernFrom ? modern : ancient;
     }
 
