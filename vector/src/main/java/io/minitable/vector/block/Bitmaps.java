@@ -1,5 +1,6 @@
 package io.minitable.vector.block;
 
+import io.minitable.vector.simd.Packing;
 import java.util.Arrays;
 
 /** Sets of a block's rows, as bare words so that loops can take 64 rows at a time. */
@@ -53,14 +54,22 @@ public final class Bitmaps {
         return count;
     }
 
+    /** A new bitmap of the rows that only the first has. */
+    public static long[] without(long[] bitmap, long[] others) {
+        long[] rest = new long[bitmap.length];
+        for (int index = 0; index < rest.length; index++) {
+            rest[index] = bitmap[index] & ~others[index];
+        }
+        return rest;
+    }
+
     /** The rows of the set, in order. */
     public static int[] rows(long[] bitmap) {
         int[] rows = new int[count(bitmap)];
         int found = 0;
         for (int index = 0; index < bitmap.length; index++) {
-            for (long word = bitmap[index]; word != 0; word &= word - 1) {
-                rows[found++] = index * Long.SIZE + Long.numberOfTrailingZeros(word);
-            }
+            Packing.list(bitmap[index], index * Long.SIZE, rows, found);
+            found += Long.bitCount(bitmap[index]);
         }
         return rows;
     }

@@ -3,7 +3,7 @@ package io.minitable.vector.block;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Whole numbers, each {@link #base} plus an unsigned value of {@link #width} bytes. A NULL row holds {@link #min}. */
+/** Whole numbers, each {@link #base} plus an unsigned value of {@link #width} bytes. A NULL row of a block holds {@link #min}. */
 public final class IntegerColumn implements BlockColumn {
     private final ColumnLayout layout;
     private final Bytes values;

@@ -1,6 +1,6 @@
 package io.minitable.vector.block;
 
-/** Columns over memory that their maker has filled. Their least and greatest values are only bounds. */
+/** Columns over memory that their maker has filled. Their least and greatest values are only bounds, and a NULL row may hold anything. */
 public final class WrappedColumns {
     private WrappedColumns() {}
 

@@ -49,6 +49,13 @@ final class ColumnWriter {
         return min;
     }
 
+    /** Makes the rows of a bitmap NULL, whatever is or is not written for them. */
+    void addNulls(long[] rows) {
+        for (int word = 0; word < nulls.length; word++) {
+            nulls[word] |= rows[word];
+        }
+    }
+
     /** Makes the rows from position {@code from} NULL where their flag is 1, and mends their words. The position is a multiple of
      * {@link Words#BATCH}, and there are that many flags. */
     void setNulls(int[] rows, int from, int count, byte[] flags, long[] words) {

@@ -1,5 +1,6 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.ByteValues;
 import io.minitable.vector.block.BytesColumn;
@@ -26,6 +27,31 @@ final class Gather {
         }
         var out = new ColumnWriter(formOf(source), to.rowCount, least(source), greatest(source), memory::allocate);
         copyWords(source, from, to.rows, to.count, out);
+        return finish(out, source);
+    }
+
+    /** The same for a source of words, if a bitmap has the rows that are NULL in the result. */
+    static BlockColumn withNulls(BlockColumn source, int[] from, Selection to, long[] nulls, Scratch memory) {
+        var out = new ColumnWriter(formOf(source), to.rowCount, least(source), greatest(source), memory::allocate);
+        copyWords(source, false, from, to.rows, to.count, out);
+        out.addNulls(nulls);
+        return finish(out, source);
+    }
+
+    /** One row of a source of words, so many times. Integers and codes then take no memory. */
+    static BlockColumn repeated(BlockColumn source, int row, int rowCount) {
+        long[] words = new long[source instanceof FloatColumn ? rowCount : 1];
+        Words.read(source, new int[] {row}, 0, 1, words);
+        Arrays.fill(words, words[0]);
+        var out = new ColumnWriter(formOf(source), rowCount, words[0], words[0], byte[]::new);
+        out.write(Selection.ALL_ROWS, 0, words.length, words);
+        if (source.nulls().get(row)) {
+            out.addNulls(Bitmaps.all(rowCount));
+        }
+        return finish(out, source);
+    }
+
+    private static BlockColumn finish(ColumnWriter out, BlockColumn source) {
         return out.finish(source instanceof CodedColumn coded ? coded.dictionary() : null);
     }
 
@@ -60,7 +86,9 @@ final class Gather {
             return byRow;
         }
         int[] chosen = new int[selection.count];
-        Arrays.setAll(chosen, i -> byRow[selection.rows[i]]);
+        for (int i = 0; i < chosen.length; i++) {
+ chosen[i] = byRow[selection.rows[i]];
+}
         return chosen;
     }
 
@@ -79,13 +107,17 @@ final class Gather {
 
     /** Writes each of the first {@code count} rows of {@code to} as the row at the same place in {@code from}. */
     static void copyWords(BlockColumn source, int[] from, int[] to, int count, ColumnWriter out) {
+        copyWords(source, source.nulls().any(), from, to, count, out);
+    }
+
+    private static void copyWords(BlockColumn source, boolean withNulls, int[] from, int[] to, int count, ColumnWriter out) {
         Nulls nulls = source.nulls();
         long[] words = new long[Math.min(count, Words.BATCH)];
         byte[] isNull = new byte[Words.BATCH];
         for (int start = 0; start < count; start += words.length) {
             int batch = Math.min(words.length, count - start);
             Words.read(source, from, start, batch, words);
-            if (nulls.any()) {
+            if (withNulls) {
                 nulls.flags(from, start, batch, isNull);
                 out.setNulls(to, start, batch, isNull, words);
             }

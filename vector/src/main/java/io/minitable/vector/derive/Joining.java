@@ -1,5 +1,7 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.block.CodedColumn;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -48,10 +50,15 @@ final class Joining {
     }
 
     void apply(DerivedSource input, long[] wanted, BiConsumer<Source, long[]> output) {
-        var selection = new Selection(input.rowCount(), wanted);
+        
         List<BlockColumn> keys = step.keys().stream()
                 .map(key -> Failures.raise(input.column(key.value(), wanted)))
                 .toList();
+        if (side.isUnique && keys.stream().allMatch(Joining::isConstant)) {
+            matchAll(input, keys, wanted, output);
+            return;
+        }
+        var selection = new Selection(input.rowCount(), wanted);
         int[] groups = side.groupsOf(keys, selection, cache);
         if (side.isUnique) {
             matchOnce(input, selection, groups, output);
@@ -60,14 +67,37 @@ final class Joining {
         }
     }
 
+    private static boolean isConstant(BlockColumn key) {
+        return (key instanceof IntegerColumn || key instanceof CodedColumn)
+                && !key.nulls().any()
+                && Gather.least(key) == Gather.greatest(key);
+    }
+
+    /** A block's rows all have one match if the join is on the start of the table's key. */
+    private void matchAll(DerivedSource input, List<BlockColumn> keys, long[] wanted, BiConsumer<Source, long[]> output) {
+        int match = side.firstRows[side.groupsOf(keys, new Selection(1, Bitmaps.all(1)), cache)[0]];
+        if (match != side.unmatched() || step.keepsUnmatched()) {
+            MatchedRows.SideValues values = (position, _) -> Gather.repeated(side.columns.get(position), match, input.rowCount());
+            output.accept(new MatchedRows(input, step.columns(), values), wanted);
+        }
+    }
+
     /** The array has each row's group, and is given its match instead. */
     private void matchOnce(DerivedSource input, Selection selection, int[] matches, BiConsumer<Source, long[]> output) {
         for (int i = 0; i < matches.length; i++) {
             matches[i] = side.firstRows[matches[i]];
         }
-        long[] rows =
-                step.keepsUnmatched() ? selection.wanted.clone() : selection.wantedExcept(matches, side.unmatched());
-        output.accept(new MatchedRows(input, selection, matches, step.columns(), side.columns), rows);
+        long[] matched = selection.wantedExcept(matches, side.unmatched());
+        MatchedRows.SideValues values = (position, wanted) -> {
+            Selection rows = selection.isDense ? new Selection(input.rowCount(), wanted) : selection;
+            int[] from = selection.isDense ? Gather.at(matches, rows) : matches;
+            BlockColumn column = side.columns.get(position);
+            // Mostly the row that stands for no match is the side's only NULL.
+            return column.nulls().count() > 1
+                    ? Gather.of(column, from, rows, input.scratch)
+                    : Gather.withNulls(column, from, rows, Bitmaps.without(wanted, matched), input.scratch);
+        };
+        output.accept(new MatchedRows(input, step.columns(), values), (step.keepsUnmatched() ? selection.wanted : matched).clone());
     }
 
     private void matchRepeatedly(

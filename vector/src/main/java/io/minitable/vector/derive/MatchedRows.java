@@ -11,17 +11,19 @@ import java.util.List;
 /** The rows of another source under their own numbers, each beside one row of a join's small side. */
 final class MatchedRows extends DerivedSource {
     private final DerivedSource parent;
-    private final Selection joined;
-    private final int[] matches;
+    
     private final List<Variable> added;
-    private final List<BlockColumn> side;
+    private final SideValues side;
 
-    /** {@code matches} has the side's row for each position of the selection. */
-    MatchedRows(DerivedSource parent, Selection joined, int[] matches, List<Variable> added, List<BlockColumn> side) {
+    interface SideValues {
+        /** The side's column at a position, beside the rows of a bitmap. */
+        BlockColumn get(int position, long[] wanted);
+    }
+
+    
+    MatchedRows(DerivedSource parent, List<Variable> added, SideValues side) {
         super(parent.deriver, parent.scratch);
         this.parent = parent;
-        this.joined = joined;
-        this.matches = matches;
         this.added = added;
         this.side = side;
     }
@@ -39,11 +41,7 @@ final class MatchedRows extends DerivedSource {
     @Override
     BlockColumn variable(Variable variable, long[] wanted) {
         int position = added.indexOf(variable);
-        if (position < 0) {
-            return parent.variable(variable, wanted);
-        }
-        Selection rows = joined.isDense ? new Selection(rowCount(), wanted) : joined;
-        return Gather.of(side.get(position), joined.isDense ? Gather.at(matches, rows) : matches, rows, scratch);
+        return position < 0 ? parent.variable(variable, wanted) : side.get(position, wanted);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.block.Nulls;
+import io.minitable.vector.simd.Ranges;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Block;
 import java.util.stream.IntStream;
@@ -36,17 +38,24 @@ final class Selection {
     /** A bitmap of the wanted rows at whose positions the array has another value than this. None is negative. */
     long[] wantedExcept(int[] byPosition, int value) {
         long[] kept = Bitmaps.none(rowCount);
-        for (int i = 0; !isDense && i < count; i++) {
-            kept[rows[i] >>> 6] |= (byPosition[i] == value ? 0L : 1L) << rows[i];
-        }
-        for (int word = 0; isDense && word < kept.length; word++) {
-            long bits = 0;
-            for (int row = word * Long.SIZE, end = Math.min(count, row + Long.SIZE); row < end; row++) {
-                bits |= (long) (-(byPosition[row] ^ value) >>> 31) << row;
-            }
-            kept[word] = bits & wanted[word];
+        for (int word = 0, from = 0; word < kept.length; word++) {
+            int to = isDense ? Math.min(count, from + Long.SIZE) : from + Long.bitCount(wanted[word]);
+            long others = ~Ranges.equal(byPosition, from, to, value);
+            kept[word] = isDense ? others & wanted[word] : Long.expand(others, wanted[word]);
+            from = to;
         }
         return kept;
+    }
+
+    /** Writes a value at the positions of the wanted rows that are NULL. */
+    void fillNulls(Nulls nulls, int[] byPosition, int value) {
+        for (int word = 0, from = 0; nulls.any() && word < wanted.length; word++) {
+            long visited = isDense ? -1 : wanted[word];
+            for (long left = Long.compress(nulls.word(word) & wanted[word], visited); left != 0; left &= left - 1) {
+                byPosition[from + Long.numberOfTrailingZeros(left)] = value;
+            }
+            from += Long.bitCount(visited);
+        }
     }
 
     /** Whether a row was asked for. The inputs at any other may be nonsense. */

@@ -98,9 +98,9 @@ final class SideIndex implements DerivedCache.Entry {
     int[] groupsOf(List<BlockColumn> values, Selection selection, DerivedCache cache) {
         int[] groups = keys.isEmpty()
                 ? oneGroup(selection.count)
-                : keys.getFirst().idsOf(values.getFirst(), selection.rows, selection.count, cache);
+                : keys.getFirst().idsOf(values.getFirst(), selection, cache);
         for (int key = 1; key < keys.size(); key++) {
-            int[] ids = keys.get(key).idsOf(values.get(key), selection.rows, selection.count, cache);
+            int[] ids = keys.get(key).idsOf(values.get(key), selection, cache);
             LongIds pair = pairs.get(key - 1);
             for (int i = 0; i < groups.length; i++) {
                 groups[i] = pair.find(pairOf(groups[i], ids[i]));

@@ -1,11 +1,11 @@
 package io.minitable.vector.derive;
 
+import com.google.common.math.LongMath;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.IntegerColumn;
-import io.minitable.vector.block.Nulls;
 import io.minitable.vector.block.PlainColumn;
 import io.minitable.vector.scan.Unsupported;
 import java.util.Arrays;
@@ -72,12 +72,14 @@ final class SideKey {
         } else {
             findWords(column, rows, ids, byOffset, Gather.least(column), byHash);
         }
-        return withNulls(ids, column.nulls(), rows);
+        Arrays.setAll(ids, row -> column.nulls().get(row) ? nullId : ids[row]);
+        return ids;
     }
 
-    /** The number of the value at each of the first {@code rowCount} rows, of which those not wanted may be nonsense. */
-    int[] idsOf(BlockColumn values, int[] rows, int rowCount, DerivedCache cache) {
-        int[] ids = new int[rowCount];
+    /** The number of the value at each of the selected rows, of which those not wanted may be nonsense. */
+    int[] idsOf(BlockColumn values, Selection selection, DerivedCache cache) {
+ int[] rows = selection.rows;
+ int[] ids = new int[selection.count];
         if (values instanceof IntegerColumn && column instanceof IntegerColumn side) {
             findWords(values, rows, ids, byOffset, side.min(), byHash);
         } else if (values instanceof CodedColumn coded && column instanceof CodedColumn side) {
@@ -87,17 +89,7 @@ final class SideKey {
         } else {
             throw new Unsupported("a numeric of many digits");
         }
-        return withNulls(ids, values.nulls(), rows);
-    }
-
-    private int[] withNulls(int[] ids, Nulls nulls, int[] rows) {
-        if (nulls.any()) {
-            byte[] flags = new byte[ids.length];
-            nulls.flags(rows, 0, ids.length, flags);
-            for (int i = 0; i < ids.length; i++) {
-                ids[i] ^= (ids[i] ^ nullId) & -flags[i];
-            }
-        }
+        selection.fillNulls(values.nulls(), ids, nullId);
         return ids;
     }
 
@@ -105,16 +97,31 @@ final class SideKey {
             BlockColumn values, int[] rows, int[] ids, int[] direct, long first, @Nullable LongIds hashed) {
         long[] words = new long[Math.min(ids.length, Words.BATCH)];
         int outside = direct.length - 1;
+        boolean isNear = hashed == null
+                && Gather.least(values) >= first
+                && LongMath.saturatedSubtract(Gather.greatest(values), first) < Integer.MAX_VALUE;
         for (int from = 0; from < ids.length; from += words.length) {
             int batch = Math.min(words.length, ids.length - from);
             Words.read(values, rows, from, batch, words);
-            for (int i = 0; hashed != null && i < batch; i++) {
-                ids[from + i] = hashed.find(words[i]);
+            if (isNear) {
+                findNear(words, batch, direct, first, ids, from);
+            } else if (hashed != null) {
+                for (int i = 0; i < batch; i++) {
+                    ids[from + i] = hashed.find(words[i]);
+                }
+            } else {
+                for (int i = 0; i < batch; i++) {
+                    long offset = words[i] - first;
+                    ids[from + i] = direct[Long.compareUnsigned(offset, outside) < 0 ? (int) offset : outside];
+                }
             }
-            for (int i = 0; hashed == null && i < batch; i++) {
-                long offset = words[i] - first;
-                ids[from + i] = direct[Long.compareUnsigned(offset, outside) < 0 ? (int) offset : outside];
-            }
+        }
+    }
+
+    /** For wanted words that lie at most an {@code int} after the first. Those beyond the array get its last entry. */
+    private static void findNear(long[] words, int count, int[] direct, long first, int[] ids, int at) {
+        for (int i = 0; i < count; i++) {
+            ids[at + i] = direct[Math.min((int) (words[i] - first) & Integer.MAX_VALUE, direct.length - 1)];
         }
     }
 

@@ -24,6 +24,8 @@ public final class Packing {
     private static final VectorSpecies<Byte> HALF_BYTES =
             LONGS.length() > 4 ? ByteVector.SPECIES_256 : ByteVector.SPECIES_128;
 
+    private static final IntVector LANES = IntVector.zero(INTS).addIndex(1);
+
     private Packing() {}
 
     private static boolean isWorthVectors(long word, int at, int length) {
@@ -122,6 +124,21 @@ public final class Packing {
         }
         for (long left = word; left != 0; left &= left - 1) {
             out[at++] = values[from + Long.numberOfTrailingZeros(left)];
+        }
+    }
+
+    /** Of the 64 numbers from {@code least} on. */
+    public static void list(long word, int least, int[] out, int first) {
+        int at = first;
+        if (isWorthVectors(word, first, out.length)) {
+            for (int i = 0; i < Long.SIZE; i += INTS.length()) {
+                LANES.add(least + i).compress(VectorMask.fromLong(INTS, word >>> i)).intoArray(out, at);
+                at += Long.bitCount((word >>> i) & ((1L << INTS.length()) - 1));
+            }
+            return;
+        }
+        for (long left = word; left != 0; left &= left - 1) {
+            out[at++] = least + Long.numberOfTrailingZeros(left);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.vector.simd;
 
+import static io.minitable.vector.simd.Species.INTS;
 import static io.minitable.vector.simd.Species.BYTES;
 import static io.minitable.vector.simd.Species.LONGS;
 import static jdk.incubator.vector.VectorOperators.ULE;
@@ -123,6 +124,19 @@ public final class Ranges {
         }
         for (int at = 0; !MASKS_OF_LONGS && at < Long.SIZE; at++) {
             found |= (isWithin(other[from + at] ^ Long.MIN_VALUE, one[from + at] ^ Long.MIN_VALUE) ^ 1) << at;
+        }
+        return found;
+    }
+
+    /** A bit for each of up to 64 places, from one up to another, that has a value. */
+    public static long equal(int[] values, int from, int to, int value) {
+        long found = 0;
+        int at = from;
+        for (; at <= to - INTS.length(); at += INTS.length()) {
+            found |= IntVector.fromArray(INTS, values, at).eq(value).toLong() << (at - from);
+        }
+        for (; at < to; at++) {
+            found |= (Integer.toUnsignedLong(values[at] ^ value) - 1) >>> 63 << (at - from);
         }
         return found;
     }

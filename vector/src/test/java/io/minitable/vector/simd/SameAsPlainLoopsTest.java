@@ -106,6 +106,12 @@ class SameAsPlainLoopsTest {
             Packing.pack(IntStream.range(0, 128).toArray(), Long.SIZE, word, out, at);
             assertThat(Arrays.copyOfRange(out, at, at + wanted.length)).isEqualTo(wanted);
 
+            int[] listed = new int[at + wanted.length + random.nextInt(40)];
+            Packing.list(word, Long.SIZE, listed, at);
+            assertThat(Arrays.copyOfRange(listed, at, at + wanted.length)).isEqualTo(wanted);
+            int[] flags = bitsOf(-1).map(bit -> -(int) (word >>> bit & 1)).toArray();
+            assertThat(Ranges.equal(flags, 3, Long.SIZE, -1)).isEqualTo(word >>> 3);
+
             long[] filled = new long[128];
             LongLoops.fill(filled, Long.SIZE, word, 1);
             assertThat(IntStream.range(0, 128)
