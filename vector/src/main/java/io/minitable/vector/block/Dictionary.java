@@ -80,6 +80,29 @@ public final class Dictionary {
         bytes.get(start(code), out, outOffset, length(code));
     }
 
+    /** Whether its entries are seldom in the processor's cache. */
+    public boolean isLarge() {
+        return size >= CACHED_ENTRIES;
+    }
+
+    /**
+     * Brings the entries of the first {@code count} of some codes into the cache, in loops whose loads do not wait for each other.
+     * A code may be nonsense, and is overwritten.
+     */
+    public void prefetch(long[] codes, int count) {
+        int last = size - 1;
+        Bytes ends = starts;
+        Bytes values = bytes;
+        for (int i = 0; i < count; i++) {
+            codes[i] = ends.getLong(Math.max(0, Math.min((int) codes[i], last)) * Integer.BYTES);
+        }
+        for (int i = 0; i < count; i++) {
+            int end = Math.max(0, (int) (codes[i] >>> Integer.SIZE) - 1);
+            int start = Math.min((int) codes[i], end);
+            codes[i] = values.getByte(start) | values.getByte((start + end) >>> 1) | values.getByte(end);
+        }
+    }
+
     /** The code of a value, or -1 if it has none yet. */
     public synchronized int find(byte[] value) {
         return codeIn(slotOf(hash(value, 0, value.length), value, 0, value.length));
@@ -117,7 +140,7 @@ public final class Dictionary {
 
     /** Reads what the look-ups will, in loops whose loads do not wait for each other. */
     private void fetch(StringBatch batch) {
-        if (size < CACHED_ENTRIES) {
+        if (!isLarge()) {
             return;
         }
         int[] fetched = batch.fetched;

@@ -1,5 +1,6 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.simd.Ranges;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.Bytes;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class ColumnWriter {
     /** A product with this has the lowest bits of eight bytes side by side at its top. */
     private static final long FLAGS_TO_BITS = 0x0102_0408_1020_4080L;
+
+    /** In a table for {@link #translate}, the byte that has no result. */
+    static final int NO_BYTE = 0xFF;
 
     private final Form form;
     private final int rowCount;
@@ -79,6 +83,26 @@ final class ColumnWriter {
     /** Writes the first {@code count} words at the rows from position {@code from}. */
     void write(int[] rows, int from, int count, long[] words) {
         Words.write(memory, width, min, rows, from, count, words);
+    }
+
+    /** Writes what a table of 256 has for each row's byte. False unless its words have one byte, and the table has all the wanted. */
+    boolean translate(Bytes stored, byte[] table, long[] wanted) {
+        if (width != 1) {
+            return false;
+        }
+        stored.get(0, memory, 0, rowCount);
+        translate(memory, rowCount, table);
+        long lacking = 0;
+        for (int word = 0; word < wanted.length; word++) {
+            lacking |= wanted[word] & Ranges.ofStored(memory, word * Long.SIZE, 1, NO_BYTE, 0);
+        }
+        return lacking == 0;
+    }
+
+    private static void translate(byte[] values, int count, byte[] table) {
+        for (int i = 0; i < count; i++) {
+            values[i] = table[values[i] & (table.length - 1)];
+        }
     }
 
     /** Strings need the dictionary of their codes. */

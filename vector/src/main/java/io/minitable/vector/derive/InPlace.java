@@ -1,5 +1,7 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.block.CodedColumn;
+import io.minitable.vector.block.Dictionary;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.function.JavaBody.Declined;
@@ -106,9 +108,11 @@ final class InPlace {
     private @Nullable Term leaf(Scalar part, Terms terms) {
         if (isInput(part)) {
             BlockColumn column = columnOf(part);
-            return column instanceof BytesColumn texts
-                    ? new Texts(texts)
-                    : new Integers((IntegerColumn) column, column.nulls());
+            return switch (column) {
+                case CodedColumn coded -> new Entries(coded);
+                case BytesColumn texts -> new Texts(texts);
+                default -> new Integers((IntegerColumn) column, column.nulls());
+            };
         }
         PatternTest test = PatternTest.of(part);
         Scalar text = test != null ? test.text() : Terms.measuredBy(part);
@@ -200,6 +204,41 @@ final class InPlace {
                 column.gather(rows, batchStart, batchEnd - batchStart, batch);
             }
             return !nulls.has(row) && set(batch[position - batchStart]);
+        }
+    }
+
+    /** Each entry of a large dictionary is two misses of the cache, so those of the next rows are fetched together. */
+    private final class Entries extends Term {
+        private static final int FETCHED = 128;
+
+        /** Terms read a text by whole words. */
+        private static final int SPARE_BYTES = 3 * Long.BYTES;
+
+        private final Integers codes;
+        private final Dictionary dictionary;
+        private final long[] fetched = new long[Math.min(rows.length, FETCHED)];
+        private int fetchedEnd;
+        private byte[] entry = {};
+
+        Entries(CodedColumn column) {
+            this.codes = new Integers(column.codes(), column.nulls());
+            this.dictionary = column.dictionary();
+        }
+
+        @Override
+        public boolean evaluate() {
+            if (!codes.evaluate()) {
+                return false;
+            }
+            if (position >= fetchedEnd && dictionary.isLarge()) {
+                fetchedEnd = Math.min(codes.batchEnd, position + fetched.length);
+                System.arraycopy(codes.batch, position - codes.batchStart, fetched, 0, fetchedEnd - position);
+                dictionary.prefetch(fetched, fetchedEnd - position);
+            }
+            int length = dictionary.length((int) codes.number);
+            entry = length + SPARE_BYTES <= entry.length ? entry : new byte[length + length / 2 + SPARE_BYTES];
+            dictionary.copy((int) codes.number, entry, 0);
+            return set(entry, 0, length);
         }
     }
 }

@@ -1,5 +1,9 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.block.Bitmaps;
+import com.google.common.math.LongMath;
+import org.jspecify.annotations.Nullable;
+import io.minitable.vector.block.IntegerColumn;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.MinitableException;
@@ -39,6 +43,9 @@ final class LookupTable {
     private static final int GUESSES_A_WANTED_ENTRY = 2;
     private static final int MAX_FAILED_GUESSES = 3;
     private static final int BYTES_A_FAILURE = 4096;
+
+    /** Rows that lie further apart are quicker to look up one by one. */
+    private static final int MAX_TRANSLATED_GAP = 10;
 
     final List<Axis> axes;
 
@@ -117,8 +124,18 @@ final class LookupTable {
      *
      * @param filled is told if entries were filled
      */
-    Computed lookUp(
-            List<BlockColumn> inputs, Selection selection, Evaluator evaluator, Scratch memory, Runnable filled) {
+    Computed lookUp(List<BlockColumn> inputs, long[] wanted, Evaluator evaluator, Scratch memory, Runnable filled) {
+        BlockColumn first = inputs.getFirst();
+        long[] present = wanted.clone();
+        if (inputs.size() == 1 && states[0] == NULL) {
+            first.nulls().removeFrom(present);
+        }
+        long[] nulls = Bitmaps.without(wanted, present);
+        ColumnWriter translated = inputs.size() == 1 ? translated(first, present, memory) : null;
+        if (translated != null) {
+            return Computed.of(finish(translated, nulls));
+        }
+        var selection = new Selection(first.rowCount(), present);
         int[] index = new int[selection.count];
         for (int i = 0; i < strides.length; i++) {
             axes.get(i).addSlots(inputs.get(i), selection, strides[i], index);
@@ -136,8 +153,41 @@ final class LookupTable {
             }
         }
         VarHandle.acquireFence();
-        BlockColumn column = column(index, selection, seen != VALUE, memory);
+        BlockColumn column = finish(column(index, selection, seen != VALUE, memory), nulls);
         return failures.isEmpty() ? Computed.of(column) : withFailures(column, index, selection);
+    }
+
+    private BlockColumn finish(ColumnWriter column, long[] nulls) {
+        column.addNulls(nulls);
+        return column.finish(derivation.strings);
+    }
+
+    /** Takes one pass, if the input and the result have a byte a row, and every wanted row has a value. Otherwise it gives null. */
+    private @Nullable ColumnWriter translated(BlockColumn input, long[] wanted, Scratch memory) {
+        IntegerColumn cells = input instanceof CodedColumn coded ? coded.codes() : (IntegerColumn) input;
+        Axis axis = axes.getFirst();
+        long least = min;
+        long greatest = max;
+        if (cells.width() != 1
+                || axis.scale().grain() != 1
+                || least > greatest
+                || LongMath.saturatedSubtract(greatest, least) >= ColumnWriter.NO_BYTE
+                || Bitmaps.count(wanted) * MAX_TRANSLATED_GAP < cells.rowCount()
+                || (cells.nulls().any() && !Arrays.equals(wanted, Bitmaps.without(wanted, cells.nulls().bitmap())))) {
+            return null;
+        }
+        byte[] results = new byte[1 << Byte.SIZE];
+        Arrays.fill(results, (byte) ColumnWriter.NO_BYTE);
+        for (long cell = Math.max(cells.min(), axis.first()); cell <= Math.min(cells.max(), axis.last()); cell++) {
+            int entry = (int) (cell - axis.first()) + 1;
+            boolean hasValue = states[entry] == VALUE;
+            VarHandle.acquireFence();
+            if (hasValue && words[entry] >= least && words[entry] <= greatest) {
+                results[(int) (cell - cells.base())] = (byte) (words[entry] - least);
+            }
+        }
+        var column = new ColumnWriter(derivation.result.form(), cells.rowCount(), least, greatest, memory::allocate);
+        return column.translate(cells.values(), results, wanted) ? column : null;
     }
 
     /** The wanted entries that are not filled, some of them twice. A branch here would be guessed wrongly, and wait for memory each time. */
@@ -152,7 +202,7 @@ final class LookupTable {
         return Arrays.copyOf(entries, count);
     }
 
-    private BlockColumn column(int[] index, Selection selection, boolean hasNulls, Scratch memory) {
+    private ColumnWriter column(int[] index, Selection selection, boolean hasNulls, Scratch memory) {
         var column = new ColumnWriter(derivation.result.form(), selection.rowCount, min, max, memory::allocate);
         long[] batch = new long[Math.min(index.length, Words.BATCH)];
         byte[] isNull = new byte[Words.BATCH];
@@ -168,8 +218,8 @@ final class LookupTable {
                 column.setNulls(selection.rows, from, count, isNull, batch);
             }
             column.write(selection.rows, from, count, batch);
-        }
-        return column.finish(derivation.strings);
+ }
+ return column;
     }
 
     private Computed withFailures(BlockColumn column, int[] index, Selection selection) {

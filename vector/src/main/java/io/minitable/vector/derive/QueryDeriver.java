@@ -1,5 +1,6 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.block.CodedColumn;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.QuerySession;
 import io.minitable.sql.fragment.Step;
@@ -89,7 +90,7 @@ public final class QueryDeriver implements Deriver, QuerySession {
     /** The inputs are the derivation's variables at the source's rows. */
     Computed compute(Derivation derivation, List<BlockColumn> inputs, DerivedSource source, long[] wanted) {
         Derivation rest = derivation.ofExtracts;
-        if (rest != null && inputs.stream().anyMatch(PlainColumn.class::isInstance)) {
+        if (rest != null && inputs.stream().anyMatch(QueryDeriver::hasManyTexts)) {
             Extracts extracts = derivation.extracts.orElseThrow();
             List<Computed> parts = rest.variables.stream()
                     .map(variable -> source.column(extracts.meaningOf(variable), wanted))
@@ -99,6 +100,11 @@ public final class QueryDeriver implements Deriver, QuerySession {
             }
         }
         return lookUp(derivation, inputs, source, wanted).orElseGet(() -> byRow(derivation, inputs, source, wanted));
+    }
+
+    private static boolean hasManyTexts(BlockColumn column) {
+        return column instanceof PlainColumn
+                || (column instanceof CodedColumn coded && coded.dictionary().isLarge());
     }
 
     Derivation derivationOf(Scalar expression) {
@@ -121,7 +127,7 @@ public final class QueryDeriver implements Deriver, QuerySession {
         Runnable resized = () -> resized(derivation, key, tables);
         return Optional.ofNullable(tables.covering(axes, cache.maxEntryBytes(), resized))
                 .map(table -> table.lookUp(
-                        inputs, new Selection(source.rowCount(), wanted), evaluator, source.scratch, resized));
+                        inputs, wanted, evaluator, source.scratch, resized));
     }
 
     private Computed byRow(Derivation derivation, List<BlockColumn> inputs, DerivedSource source, long[] wanted) {
