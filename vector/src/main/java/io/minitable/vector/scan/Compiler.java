@@ -391,7 +391,7 @@ final class Compiler {
             when Domain.of(type) == Domain.BYTES -> new Expression.Fixed(pool.numberOf(Cells.encode(value)));
             case Call call
             when isChoice(call) && Domain.of(call) == Domain.BYTES -> choice(call, result -> string(result, pool));
-            case Call call when call.name().equals("zoned to_char") -> label(call, pool);
+            case Call call when call.name().equals("zoned to_char") -> page == null ? TimeLabels.numbered(call, pool, this) : null;
             default -> null;
         };
         if (kernel != null && !isBetterWhole(scalar, before)) {
@@ -399,31 +399,6 @@ final class Compiler {
         }
         noteColumn(unrelabelled(scalar));
         return pool.numbersOf(unrelabelled(scalar));
-    }
-
-    /** The text of a time is made in place for each day, hour or minute, and is derived only if those are too many. */
-    private @Nullable Expression label(Call call, StringPool pool) {
-        if (page != null
-                || !call.arguments().stream().skip(1).allMatch(Constant.class::isInstance)
-                || !(Bodies.of(call) instanceof JavaBody body)) {
-            return null;
-        }
-        var texts = new RowFunction(call, body, this);
-        Expression numbered = batch -> {
-            Vector vector = texts.evaluate(batch);
-            for (int i = 0; i < vector.count; i++) {
-                // Rows that share an object have the position of the first.
-                int first = (int) vector.values[i];
-                vector.values[i] = vector.isNull(i)
-                        ? 0
-                        : first < i ? vector.values[first] : pool.numberOf(Cells.encode(requireNonNull(vector.objects[i])));
-            }
-            vector.isBoxed = false;
-            return vector;
-        };
-        Supplier<Expression> fromColumn = () -> pool.numbersOf(call);
-        Expression table = Tabulated.of(call, this, numbered, fromColumn);
-        return table == null ? null : new Speculation.OfExpression(RowFunction.DECLINED, table, fromColumn);
     }
 
     /** Without the casts between kinds of text, which change nothing. */

@@ -207,7 +207,7 @@ public record Grain(long ancient, long modern, long modernFrom) {
     }
 
     /** It errs on the fine side, since it takes a field's letters anywhere for that field. */
-    private static long unitOfLayout(String layout) {
+    static long unitOfLayout(String layout) {
         String fields = layout.toUpperCase(Locale.ROOT);
         if (fields.matches("(?s).*(MS|US|FF|TZ|OF).*")) {
             return 1;
