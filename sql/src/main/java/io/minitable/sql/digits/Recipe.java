@@ -108,7 +108,8 @@ public final class Recipe {
     static List<Scalar> candidatesOf(Scalar recipe) {
         List<Scalar> parts = partsOf(recipe);
         return parts.size() == 3
-                        && (parts.getLast().equals(word("least")) || parts.getLast().equals(word("greatest")))
+                        && (parts.getLast().equals(word("least"))
+                                || parts.getLast().equals(word("greatest")))
                         && parts.get(1) instanceof Call present
                         && present.name().equals("nullif")
                         && present.arguments().getFirst() instanceof Call joined

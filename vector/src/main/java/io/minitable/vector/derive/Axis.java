@@ -1,12 +1,12 @@
 package io.minitable.vector.derive;
 
-import io.minitable.vector.scan.Grain;
 import com.google.common.math.LongMath;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.scan.Grain;
 import java.util.Optional;
 
 /**

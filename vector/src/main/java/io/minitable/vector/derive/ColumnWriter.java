@@ -1,6 +1,5 @@
 package io.minitable.vector.derive;
 
-import io.minitable.vector.simd.Ranges;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.Bytes;
@@ -9,6 +8,7 @@ import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Form;
 import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.WrappedColumns;
+import io.minitable.vector.simd.Ranges;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.minitable.vector.derive;
 
-import io.minitable.vector.scan.Grain;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.pattern.ByteAutomaton;
@@ -10,6 +9,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Memory;
+import io.minitable.vector.scan.Grain;
 import io.minitable.vector.scan.Unsupported;
 import java.util.List;
 import java.util.Optional;

@@ -87,8 +87,8 @@ final class Gather {
         }
         int[] chosen = new int[selection.count];
         for (int i = 0; i < chosen.length; i++) {
- chosen[i] = byRow[selection.rows[i]];
-}
+            chosen[i] = byRow[selection.rows[i]];
+        }
         return chosen;
     }
 
@@ -110,7 +110,8 @@ final class Gather {
         copyWords(source, source.nulls().any(), from, to, count, out);
     }
 
-    private static void copyWords(BlockColumn source, boolean withNulls, int[] from, int[] to, int count, ColumnWriter out) {
+    private static void copyWords(
+            BlockColumn source, boolean withNulls, int[] from, int[] to, int count, ColumnWriter out) {
         Nulls nulls = source.nulls();
         long[] words = new long[Math.min(count, Words.BATCH)];
         byte[] isNull = new byte[Words.BATCH];

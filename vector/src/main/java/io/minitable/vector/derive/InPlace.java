@@ -1,7 +1,5 @@
 package io.minitable.vector.derive;
 
-import io.minitable.vector.block.CodedColumn;
-import io.minitable.vector.block.Dictionary;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.function.JavaBody.Declined;
@@ -14,6 +12,8 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;
+import io.minitable.vector.block.CodedColumn;
+import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Form;
 import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.Nulls;

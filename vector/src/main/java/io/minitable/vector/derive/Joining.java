@@ -1,7 +1,5 @@
 package io.minitable.vector.derive;
 
-import io.minitable.vector.block.IntegerColumn;
-import io.minitable.vector.block.CodedColumn;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -9,6 +7,8 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.block.CodedColumn;
+import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.scan.Source;
 import io.minitable.vector.scan.Unsupported;
 import java.util.List;
@@ -50,7 +50,7 @@ final class Joining {
     }
 
     void apply(DerivedSource input, long[] wanted, BiConsumer<Source, long[]> output) {
-        
+
         List<BlockColumn> keys = step.keys().stream()
                 .map(key -> Failures.raise(input.column(key.value(), wanted)))
                 .toList();
@@ -74,10 +74,12 @@ final class Joining {
     }
 
     /** A block's rows all have one match if the join is on the start of the table's key. */
-    private void matchAll(DerivedSource input, List<BlockColumn> keys, long[] wanted, BiConsumer<Source, long[]> output) {
+    private void matchAll(
+            DerivedSource input, List<BlockColumn> keys, long[] wanted, BiConsumer<Source, long[]> output) {
         int match = side.firstRows[side.groupsOf(keys, new Selection(1, Bitmaps.all(1)), cache)[0]];
         if (match != side.unmatched() || step.keepsUnmatched()) {
-            MatchedRows.SideValues values = (position, _) -> Gather.repeated(side.columns.get(position), match, input.rowCount());
+            MatchedRows.SideValues values =
+                    (position, _) -> Gather.repeated(side.columns.get(position), match, input.rowCount());
             output.accept(new MatchedRows(input, step.columns(), values), wanted);
         }
     }
@@ -97,7 +99,9 @@ final class Joining {
                     ? Gather.of(column, from, rows, input.scratch)
                     : Gather.withNulls(column, from, rows, Bitmaps.without(wanted, matched), input.scratch);
         };
-        output.accept(new MatchedRows(input, step.columns(), values), (step.keepsUnmatched() ? selection.wanted : matched).clone());
+        output.accept(
+                new MatchedRows(input, step.columns(), values),
+                (step.keepsUnmatched() ? selection.wanted : matched).clone());
     }
 
     private void matchRepeatedly(

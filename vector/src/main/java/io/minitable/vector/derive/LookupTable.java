@@ -1,14 +1,13 @@
 package io.minitable.vector.derive;
 
-import io.minitable.vector.block.Bitmaps;
 import com.google.common.math.LongMath;
-import org.jspecify.annotations.Nullable;
-import io.minitable.vector.block.IntegerColumn;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.MinitableException;
+import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;
+import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.scan.Computed;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An expression's outcome for each combination of its inputs' cells. Entries are filled when rows want them, by as many
@@ -173,7 +173,9 @@ final class LookupTable {
                 || least > greatest
                 || LongMath.saturatedSubtract(greatest, least) >= ColumnWriter.NO_BYTE
                 || Bitmaps.count(wanted) * MAX_TRANSLATED_GAP < cells.rowCount()
-                || (cells.nulls().any() && !Arrays.equals(wanted, Bitmaps.without(wanted, cells.nulls().bitmap())))) {
+                || (cells.nulls().any()
+                        && !Arrays.equals(
+                                wanted, Bitmaps.without(wanted, cells.nulls().bitmap())))) {
             return null;
         }
         byte[] results = new byte[1 << Byte.SIZE];
@@ -218,8 +220,8 @@ final class LookupTable {
                 column.setNulls(selection.rows, from, count, isNull, batch);
             }
             column.write(selection.rows, from, count, batch);
- }
- return column;
+        }
+        return column;
     }
 
     private Computed withFailures(BlockColumn column, int[] index, Selection selection) {

@@ -11,7 +11,7 @@ import java.util.List;
 /** The rows of another source under their own numbers, each beside one row of a join's small side. */
 final class MatchedRows extends DerivedSource {
     private final DerivedSource parent;
-    
+
     private final List<Variable> added;
     private final SideValues side;
 
@@ -20,7 +20,6 @@ final class MatchedRows extends DerivedSource {
         BlockColumn get(int position, long[] wanted);
     }
 
-    
     MatchedRows(DerivedSource parent, List<Variable> added, SideValues side) {
         super(parent.deriver, parent.scratch);
         this.parent = parent;

@@ -1,12 +1,12 @@
 package io.minitable.vector.derive;
 
-import io.minitable.vector.block.CodedColumn;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.QuerySession;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.PlainColumn;
 import io.minitable.vector.scan.Computed;
 import io.minitable.vector.scan.Deriver;
@@ -126,8 +126,7 @@ public final class QueryDeriver implements Deriver, QuerySession {
         GrowingTable tables = cache.get(key, GrowingTable.class, () -> new GrowingTable(derivation));
         Runnable resized = () -> resized(derivation, key, tables);
         return Optional.ofNullable(tables.covering(axes, cache.maxEntryBytes(), resized))
-                .map(table -> table.lookUp(
-                        inputs, wanted, evaluator, source.scratch, resized));
+                .map(table -> table.lookUp(inputs, wanted, evaluator, source.scratch, resized));
     }
 
     private Computed byRow(Derivation derivation, List<BlockColumn> inputs, DerivedSource source, long[] wanted) {

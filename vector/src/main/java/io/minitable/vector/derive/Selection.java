@@ -1,9 +1,9 @@
 package io.minitable.vector.derive;
 
-import io.minitable.vector.block.Nulls;
-import io.minitable.vector.simd.Ranges;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Block;
+import io.minitable.vector.block.Nulls;
+import io.minitable.vector.simd.Ranges;
 import java.util.stream.IntStream;
 
 /** The rows that a loop visits, in order: those that are wanted, or all of them if listing those would cost more. */

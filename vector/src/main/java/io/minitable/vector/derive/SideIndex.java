@@ -96,9 +96,8 @@ final class SideIndex implements DerivedCache.Entry {
 
     /** The group of each selected row, given its keys. It may be one without rows. */
     int[] groupsOf(List<BlockColumn> values, Selection selection, DerivedCache cache) {
-        int[] groups = keys.isEmpty()
-                ? oneGroup(selection.count)
-                : keys.getFirst().idsOf(values.getFirst(), selection, cache);
+        int[] groups =
+                keys.isEmpty() ? oneGroup(selection.count) : keys.getFirst().idsOf(values.getFirst(), selection, cache);
         for (int key = 1; key < keys.size(); key++) {
             int[] ids = keys.get(key).idsOf(values.get(key), selection, cache);
             LongIds pair = pairs.get(key - 1);

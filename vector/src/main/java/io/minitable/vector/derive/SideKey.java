@@ -78,8 +78,8 @@ final class SideKey {
 
     /** The number of the value at each of the selected rows, of which those not wanted may be nonsense. */
     int[] idsOf(BlockColumn values, Selection selection, DerivedCache cache) {
- int[] rows = selection.rows;
- int[] ids = new int[selection.count];
+        int[] rows = selection.rows;
+        int[] ids = new int[selection.count];
         if (values instanceof IntegerColumn && column instanceof IntegerColumn side) {
             findWords(values, rows, ids, byOffset, side.min(), byHash);
         } else if (values instanceof CodedColumn coded && column instanceof CodedColumn side) {

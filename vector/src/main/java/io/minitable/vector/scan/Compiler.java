@@ -1,6 +1,5 @@
 package io.minitable.vector.scan;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Cells;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +49,7 @@ final class Compiler {
     private final @Nullable PageBatch page;
     private final @Nullable CommonExpressions common;
     private final Map<Scalar, LimbFields> limbs = new HashMap<>();
+    private final SharedValues shared = new SharedValues();
     private final HeldObjects held = new HeldObjects();
     private final List<LongSupplier> tableBytes = new ArrayList<>();
     private int nodes;
@@ -117,7 +118,8 @@ final class Compiler {
         } else if (Limits.isWide(scalar.type())) {
             noteNarrowing();
         }
-        return once(scalar, Form.NUMBER, this::compileNumber);
+        Expression kernel = once(scalar, Form.NUMBER, this::compileNumber);
+        return page == null ? shared.share(scalar, kernel) : kernel;
     }
 
     private Expression once(Scalar written, Form form, Function<Scalar, Expression> compiler) {
@@ -391,7 +393,8 @@ final class Compiler {
             when Domain.of(type) == Domain.BYTES -> new Expression.Fixed(pool.numberOf(Cells.encode(value)));
             case Call call
             when isChoice(call) && Domain.of(call) == Domain.BYTES -> choice(call, result -> string(result, pool));
-            case Call call when call.name().equals("zoned to_char") -> page == null ? TimeLabels.numbered(call, pool, this) : null;
+            case Call call
+            when call.name().equals("zoned to_char") -> page == null ? TimeLabels.numbered(call, pool, this) : null;
             default -> null;
         };
         if (kernel != null && !isBetterWhole(scalar, before)) {

@@ -79,7 +79,7 @@ record Division(
     /** Of a function that has an index, that is cheaper to compute and has few values too. */
     @Override
     public Expression index() {
-        return operand instanceof Expression.Mapped ? operand.index() : this;
+        return SharedValues.kernelOf(operand) instanceof Expression.Mapped ? operand.index() : this;
     }
 
     private boolean isQuick(Vector vector) {

@@ -1,13 +1,13 @@
 package io.minitable.vector.scan;
 
-import java.util.Set;
-import io.minitable.vector.simd.DoubleLoops;
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 
 import com.google.common.math.LongMath;
 import io.minitable.sql.compute.FloatBodies;
+import io.minitable.vector.simd.DoubleLoops;
 import java.math.BigDecimal;
+import java.util.Set;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
@@ -181,7 +181,8 @@ final class FloatArithmetic implements Expression {
 
         /** Whether it takes longer than a look-up. */
         boolean isDear() {
-            return !ROUNDINGS.contains(name) && !Set.of("-", "abs", "sqrt", "degrees", "radians").contains(name);
+            return !ROUNDINGS.contains(name)
+                    && !Set.of("-", "abs", "sqrt", "degrees", "radians").contains(name);
         }
 
         @Override
@@ -225,12 +226,32 @@ final class FloatArithmetic implements Expression {
         }
     }
 
-    /** The square that stands beside a sum for the sake of its bounds. It never fails. */
-    record Square(Expression operand) implements Expression {
+    /**
+     * One of the powers whose sums give a sum its bounds. It never fails.
+     *
+     * @param ofSize whether the sign is dropped first, in which case every power of 0 is 0
+     */
+    record Power(Expression operand, double exponent, boolean ofSize) implements Expression {
+        static boolean takes(double exponent, boolean ofSize) {
+            return exponent == 1 || exponent == 2 || exponent == 3 || (ofSize && (exponent == 0 || exponent == 0.5));
+        }
+
         @Override
         public Vector evaluate(Selection batch) {
             Vector vector = operand.evaluate(batch);
-            DoubleLoops.multiply(vector.values, vector.values, vector.values, vector.count);
+            long[] values = vector.values;
+            if (ofSize) {
+                DoubleLoops.abs(values, vector.count);
+            }
+            if (exponent == 0) {
+                DoubleLoops.oneUnlessZero(values, vector.count);
+            } else if (exponent == 0.5) {
+                DoubleLoops.root(values, vector.count);
+            } else if (exponent == 2) {
+                DoubleLoops.multiply(values, values, values, vector.count);
+            } else if (exponent == 3) {
+                DoubleLoops.cube(values, vector.count);
+            }
             return vector.unbounded();
         }
     }

@@ -1,9 +1,9 @@
 package io.minitable.vector.scan;
 
-import io.minitable.vector.block.Bitmaps;
-import java.util.List;
-import java.util.Arrays;
 import com.google.common.math.LongMath;
+import io.minitable.vector.block.Bitmaps;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * An array with a cell for each combination of some small numbers, which remembers its group. It stands in front of the

@@ -25,7 +25,6 @@ final class Grouping {
 
     private final long[] tuples;
 
-    
     /** Each is used until its numbers spread too far. After the last, every row is hashed. */
     private final Deque<GroupIndex> ways = new ArrayDeque<>();
 

@@ -41,8 +41,8 @@ record IntegerArithmetic(Operator operator, Expression left, Expression right, L
         if (operator == Operator.AND) {
             for (int i = 0; i < count; i++) {
                 a[i] &= b[i];
- }
- result.unbounded();
+            }
+            result.unbounded();
             return true;
         }
         if (operator == Operator.DIVIDE || operator == Operator.REMAINDER) {
@@ -58,13 +58,15 @@ record IntegerArithmetic(Operator operator, Expression left, Expression right, L
             return false;
         }
         if (operator == Operator.MULTIPLY) {
- result.bounded(result.min >= 0 && other.min >= 0 ? 0 : -reach, reach);
+            result.bounded(result.min >= 0 && other.min >= 0 ? 0 : -reach, reach);
             for (int i = 0; i < count; i++) {
                 a[i] *= b[i];
             }
         } else {
             long negate = operator == Operator.SUBTRACT ? -1 : 0;
-            result.bounded(result.min + (negate == 0 ? other.min : -other.max), result.max + (negate == 0 ? other.max : -other.min));
+            result.bounded(
+                    result.min + (negate == 0 ? other.min : -other.max),
+                    result.max + (negate == 0 ? other.max : -other.min));
             for (int i = 0; i < count; i++) {
                 a[i] += (b[i] ^ negate) - negate;
             }

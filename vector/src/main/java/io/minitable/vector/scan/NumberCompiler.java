@@ -1,6 +1,5 @@
 package io.minitable.vector.scan;
 
-import io.minitable.sql.rewrite.Numbers;
 import com.google.common.math.LongMath;
 import io.minitable.sql.compute.FloatBodies;
 import io.minitable.sql.compute.NumericBodies;
@@ -272,13 +271,19 @@ final class NumberCompiler {
         if (call.arguments().size() == 1) {
             DoubleUnaryOperator function = FloatBodies.named(call.name());
             Expression operand = function == null ? null : compiler.convert(first, SqlType.DOUBLE);
-            return function == null || operand == null ? null : new FloatArithmetic.Unary(call.name(), function, operand);
+            return function == null || operand == null
+                    ? null
+                    : new FloatArithmetic.Unary(call.name(), function, operand);
         }
         DoubleBinaryOperator unchecked = PlanBodies.ofDoubles(PlanFunction.calledBy(call));
         if (unchecked != null || FinalFunction.RATIO.is(call)) {
             Expression left = compiler.convert(first, SqlType.DOUBLE);
-            if (left != null && PlanFunction.POWER.is(call) && last.equals(Numbers.real(2))) {
-                return new FloatArithmetic.Square(left);
+            boolean ofSize = PlanFunction.SIZE_POWER.is(call);
+            if (left != null
+                    && (ofSize || PlanFunction.POWER.is(call))
+                    && last instanceof Constant(Double exponent, var _)
+                    && FloatArithmetic.Power.takes(exponent, ofSize)) {
+                return new FloatArithmetic.Power(left, exponent, ofSize);
             }
             Expression right = compiler.convert(last, SqlType.DOUBLE);
             return left == null || right == null

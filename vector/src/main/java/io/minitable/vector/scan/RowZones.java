@@ -1,14 +1,15 @@
 package io.minitable.vector.scan;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.engine.function.Regions;
-import java.time.ZoneId;
-import io.minitable.sql.tree.Scalar.Call;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.minitable.engine.function.Regions;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Variable;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** As {@link ZoneShift}, where each row names its own zone: {@code ts AT TIME ZONE city.zone}. It declines a name that is no region's. */
 final class RowZones implements Expression {
@@ -62,7 +63,9 @@ final class RowZones implements Expression {
         Vector vector = times.evaluate(batch);
         part.reset(vector.count).loadNulls(batch, names.open(batch).nulls());
         vector.addNulls(part);
-        return zoneOfRow.only() == Updates.SEVERAL ? shiftByZone(vector) : zones.get(zoneOfRow.only()).shift(vector);
+        return zoneOfRow.only() == Updates.SEVERAL
+                ? shiftByZone(vector)
+                : zones.get(zoneOfRow.only()).shift(vector);
     }
 
     /** Sorts the rows by their zones, by counting, and moves those of each together. */

@@ -1,15 +1,15 @@
 package io.minitable.vector.scan;
 
-import java.math.RoundingMode;
-import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 import com.google.common.primitives.Longs;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import java.util.Map;
-import java.util.function.Supplier;
+import java.math.RoundingMode;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a dear expression once for each combination of its inputs' <i>cells</i>, and looks the other rows up. A cell is an input
@@ -46,7 +46,8 @@ final class Tabulated implements Expression {
         Map<Scalar, Variable> inputs = new LinkedHashMap<>();
         Scalar rest = withoutInputs(scalar, false, inputs);
         if (inputs.isEmpty()
-                || inputs.keySet().stream().anyMatch(input -> Domain.of(input) != Domain.INTEGER || Limits.isWide(input.type()))) {
+                || inputs.keySet().stream()
+                        .anyMatch(input -> Domain.of(input) != Domain.INTEGER || Limits.isWide(input.type()))) {
             return null;
         }
         Supplier<List<Expression>> cells = () -> inputs.entrySet().stream()

@@ -97,9 +97,12 @@ final class TimeCompiler {
         Scalar column = compiler.isOverPages() ? null : RowZones.zoneOf(shift);
         if (column != null) {
             return new Speculation.OfExpression(
-                    RowFunction.DECLINED, new RowZones(compiler.number(time), column, toLocal), () -> new ColumnValues(shift));
+                    RowFunction.DECLINED,
+                    new RowZones(compiler.number(time), column, toLocal),
+                    () -> new ColumnValues(shift));
         }
-        return shift.arguments().getLast() instanceof Constant(String zone, var _) && Regions.find(zone).isPresent()
+        return shift.arguments().getLast() instanceof Constant(String zone, var _)
+                        && Regions.find(zone).isPresent()
                 ? new ZoneShift(compiler.number(time), new ZoneOffsets(Regions.named(zone), toLocal))
                 : null;
     }

@@ -1,6 +1,7 @@
 package io.minitable.vector.scan;
 
 import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.Cells;
 import io.minitable.sql.compute.Bodies;
 import io.minitable.sql.function.JavaBody;

@@ -1,15 +1,15 @@
 package io.minitable.vector.scan;
 
-import java.time.zone.ZoneOffsetTransition;
-import java.time.zone.ZoneRules;
+import io.minitable.core.Micros;
 import io.minitable.engine.function.ZoneFunction;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import java.time.ZoneOffset;
-import io.minitable.core.Micros;
-import java.time.Duration;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** What one thread has listed of a region's offsets, to turn instants into local times or back. A repeated local time is the later instant. */
 final class ZoneOffsets {
@@ -71,8 +71,8 @@ final class ZoneOffsets {
         return (int) reached;
     }
 
-/** Lists the transitions between two values, unless they are far apart. */
-private boolean cover(long low, long high) {
+    /** Lists the transitions between two values, unless they are far apart. */
+    private boolean cover(long low, long high) {
         if (low < -MAX_SPAN_MICROS || high > MAX_SPAN_MICROS) {
             return false;
         }
@@ -94,7 +94,7 @@ private boolean cover(long low, long high) {
         return true;
     }
 
-private static long micros(ZoneOffset offset) {
+    private static long micros(ZoneOffset offset) {
         return offset.getTotalSeconds() * Micros.PER_SECOND;
     }
 }

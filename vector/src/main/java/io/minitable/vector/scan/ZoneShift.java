@@ -1,6 +1,5 @@
 package io.minitable.vector.scan;
 
-
 /** Turns instants into the local times of one region, or back. */
 record ZoneShift(Expression operand, ZoneOffsets offsets) implements Expression {
     @Override

@@ -51,6 +51,26 @@ public final class DoubleLoops {
         }
     }
 
+    public static void root(long[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            values[i] = doubleToRawLongBits(Math.sqrt(longBitsToDouble(values[i])));
+        }
+    }
+
+    public static void cube(long[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            double value = longBitsToDouble(values[i]);
+            values[i] = doubleToRawLongBits(value * value * value);
+        }
+    }
+
+    /** Of values without signs. */
+    public static void oneUnlessZero(long[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            values[i] = (-values[i] >> 63) & doubleToRawLongBits(1);
+        }
+    }
+
     /** Replaces whole numbers by the nearest doubles. */
     public static void fromWhole(long[] values, int count) {
         for (int i = 0; i < count; i++) {

@@ -132,7 +132,9 @@ public final class Packing {
         int at = first;
         if (isWorthVectors(word, first, out.length)) {
             for (int i = 0; i < Long.SIZE; i += INTS.length()) {
-                LANES.add(least + i).compress(VectorMask.fromLong(INTS, word >>> i)).intoArray(out, at);
+                LANES.add(least + i)
+                        .compress(VectorMask.fromLong(INTS, word >>> i))
+                        .intoArray(out, at);
                 at += Long.bitCount((word >>> i) & ((1L << INTS.length()) - 1));
             }
             return;

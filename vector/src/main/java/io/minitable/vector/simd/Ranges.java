@@ -1,7 +1,7 @@
 package io.minitable.vector.simd;
 
-import static io.minitable.vector.simd.Species.INTS;
 import static io.minitable.vector.simd.Species.BYTES;
+import static io.minitable.vector.simd.Species.INTS;
 import static io.minitable.vector.simd.Species.LONGS;
 import static jdk.incubator.vector.VectorOperators.ULE;
 

@@ -1,25 +1,26 @@
 package io.minitable.vector.scan;
 
-import java.time.LocalDate;
-import io.minitable.core.ColumnType;
-import io.minitable.sql.plan.FirstRead;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.Instant;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.TestInstance;
-import io.minitable.core.TableSchema;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import io.minitable.vector.block.TestShard;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import java.util.Arrays;
-import java.nio.file.Path;
-import io.minitable.core.Column;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.TableSchema;
+import io.minitable.sql.plan.FirstRead;
+import io.minitable.vector.block.TestShard;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is computed once for each day, zone or bin gives what DuckDB does for each row, and derives nothing. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -33,8 +34,8 @@ class TabulatedTest {
                     Column.of("measure", ColumnType.DOUBLE),
                     Column.of("zone", ColumnType.TEXT)),
             "id");
-    private static final List<String> ZONES =
-            List.of("Europe/Berlin", "america/new_york", "UTC", "Asia/Kathmandu", "Africa/Monrovia", "Australia/Lord_Howe");
+    private static final List<String> ZONES = List.of(
+            "Europe/Berlin", "america/new_york", "UTC", "Asia/Kathmandu", "Africa/Monrovia", "Australia/Lord_Howe");
     private static final int BLOCK_ROWS = 3000;
 
     private Twin twin;
@@ -59,7 +60,8 @@ class TabulatedTest {
             for (long id = (long) block * BLOCK_ROWS; rows.size() < BLOCK_ROWS; id++) {
                 List<Object> row = Arrays.asList(
                         id,
-                        Instant.parse("2026-03-29T01:00:00Z").plusSeconds(random.nextLong(-86_400L * days, 86_400L * days)),
+                        Instant.parse("2026-03-29T01:00:00Z")
+                                .plusSeconds(random.nextLong(-86_400L * days, 86_400L * days)),
                         LocalDate.of(2025, 12, 31).minusDays(random.nextInt(days + 1)),
                         1 + random.nextInt(50 * days),
                         random.nextGaussian() * days,
@@ -110,7 +112,8 @@ class TabulatedTest {
     @Test
     void aCellThatFailsFailsTheQuery() {
         load(1, 1, 1, 1, 1, 1, 3);
-        assertThatThrownBy(() -> twin.actual(FirstRead.of("SELECT sum(ln(140 - millis::float8)) FROM t", SCHEMA), false))
+        assertThatThrownBy(
+                        () -> twin.actual(FirstRead.of("SELECT sum(ln(140 - millis::float8)) FROM t", SCHEMA), false))
                 .hasMessageContaining("logarithm");
     }
 }

@@ -80,9 +80,13 @@ class SameAsPlainLoopsTest {
                             .mapToLong(row -> 1L << row)
                             .sum());
 
-            long[] others = bitsOf(-1).mapToLong(row -> values[row * row % Long.SIZE]).toArray();
+            long[] others =
+                    bitsOf(-1).mapToLong(row -> values[row * row % Long.SIZE]).toArray();
             assertThat(Ranges.less(values, others, 0))
-                    .isEqualTo(bitsOf(-1).filter(row -> values[row] < others[row]).mapToLong(row -> 1L << row).sum());
+                    .isEqualTo(bitsOf(-1)
+                            .filter(row -> values[row] < others[row])
+                            .mapToLong(row -> 1L << row)
+                            .sum());
 
             long word = anyWord();
             long[] out = new long[5 + Long.bitCount(word) + random.nextInt(40)];
