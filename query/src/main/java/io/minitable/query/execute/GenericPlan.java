@@ -74,10 +74,11 @@ record GenericPlan(PreparedQuery generic, @Nullable JoinedPlan plan, boolean isJ
         return new PreparedQuery(
                 generic.estimates(),
                 generic.digits(),
-                generic.variables().copy(),
+                generic.forPlans().apart(),
                 generic.origins(),
                 generic.columns(),
                 withFindings,
-                new Use(this, times));
+                new Use(this, times),
+                generic.forPlans());
     }
 }

@@ -157,7 +157,7 @@ final class PlanCache {
             plans.put(key, GenericPlan.of(() -> anew.apply(key.shape.relation(), findings), fresh, times));
         }
         return new PreparedQuery(
-                fresh.estimates(), fresh.digits(), fresh.variables(), fresh.origins(), fresh.columns(), informer);
+                fresh.estimates(), fresh.digits(), fresh.forPlans(), fresh.origins(), fresh.columns(), informer);
     }
 
     long size() {

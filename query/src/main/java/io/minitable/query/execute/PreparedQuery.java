@@ -46,8 +46,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query whose tables' origins are chosen and whose estimates are rewritten. All that is left depends on the moment.
  *
+ * @param variables for what is computed beside the plan, such as surveys and probes
  * @param withFindings prepares it again, once what its bounds ask is answered
  * @param reused if it is not null, the trees have parameters in the places of their times
+ * @param forPlans is only ever copied, so that each attempt has an equal plan, and finds the sides and the final step of the last
  */
 record PreparedQuery(
         Estimates estimates,
@@ -56,7 +58,8 @@ record PreparedQuery(
         Origins origins,
         List<Variable> columns,
         Function<Findings, PreparedQuery> withFindings,
-        GenericPlan.@Nullable Use reused) {
+        GenericPlan.@Nullable Use reused,
+        Variables forPlans) {
     PreparedQuery(
             Estimates estimates,
             ExactDigits digits,
@@ -64,7 +67,7 @@ record PreparedQuery(
             Origins origins,
             List<Variable> columns,
             Function<Findings, PreparedQuery> withFindings) {
-        this(estimates, digits, variables, origins, columns, withFindings, null);
+        this(estimates, digits, variables.apart(), origins, columns, withFindings, null, variables.copy());
     }
 
     /** A query that follows one whose sum of floats was not finite tests each of its addends. */
@@ -150,7 +153,7 @@ record PreparedQuery(
         if (reused != null && reused.hasPlan() && !reused.kept().isJoined()) {
             return reused.plan().plan();
         }
-        return Plan.of(at(watermark), variables, this::originOf);
+        return Plan.of(at(watermark), forPlans.copy(), this::originOf);
     }
 
     /** A plan that does more beside the rows by computing some sides first, if there is one. */
@@ -158,7 +161,7 @@ record PreparedQuery(
         if (reused != null && reused.hasPlan()) {
             return reused.kept().isJoined() ? Optional.of(reused.plan()) : Optional.empty();
         }
-        return BroadcastJoins.plan(at(watermark), variables, this::originOf, origins.dimensions());
+        return BroadcastJoins.plan(at(watermark), forPlans.copy(), this::originOf, origins.dimensions());
     }
 
     /** The reads of either plan. */
@@ -182,7 +185,8 @@ record PreparedQuery(
                 new Origins(cramped, origins.dimensions()),
                 columns,
                 withFindings,
-                reused == null ? null : reused.withoutPlan());
+                reused == null ? null : reused.withoutPlan(),
+                forPlans);
     }
 
     private Origin originOf(Scan scan) {

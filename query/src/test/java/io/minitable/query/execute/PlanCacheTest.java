@@ -157,4 +157,14 @@ class PlanCacheTest {
 
         assertThat(plans.size()).isBetween(100L, 500L);
     }
+
+    @Test
+    void aSecondAttemptHasThePlanOfTheFirstAndSoFindsWhatThatHasKept() {
+        for (String panel : PANELS) {
+            PreparedQuery query = tables.surveyed(plans, at(panel.replace("#", "ok"), 0), "10%");
+
+            assertThat(query.joinedPlan(1)).as(panel).isEqualTo(query.joinedPlan(1));
+            assertThat(query.plan(1L)).as(panel).isEqualTo(query.plan(1L));
+        }
+    }
 }

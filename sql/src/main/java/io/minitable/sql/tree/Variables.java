@@ -17,6 +17,13 @@ public final class Variables {
         return variables;
     }
 
+    /** One whose variables differ from all that this one and its copies will give. */
+    public Variables apart() {
+        var variables = new Variables();
+        variables.nextId = FIRST_FOR_EMITTER / 2;
+        return variables;
+    }
+
     /** Goes on from the same point by itself. */
     public Variables copy() {
         var copy = new Variables();
