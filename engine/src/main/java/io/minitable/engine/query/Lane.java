@@ -73,6 +73,15 @@ public enum Lane {
                 || this == HUGE_BUILD;
     }
 
+    /** Whether its queries run on background threads, which leave the cores to the other lanes whenever those have work. */
+    public boolean givesWay() {
+        return this == SHORT_REPEAT
+                || this == LONG_BUILD
+                || this == LONG_REPEAT
+                || this == HUGE_BUILD
+                || this == HUGE_REPEAT;
+    }
+
     /** Makes the queue of this lane. The timer is as for {@link Turns}. */
     public Turns newTurns(int lightSeats, LongSupplier nanoTime, BiConsumer<Duration, Runnable> timer) {
         int seats = Math.ceilDiv(lightSeats, narrowing);

@@ -14,7 +14,10 @@ final class QuerySlots {
     QuerySlots(Environment environment, String role, Lane lane, int lightSeats) {
         Loop loop = environment.loop();
         this.turns = lane.newTurns(lightSeats, loop::nanoTime, loop::schedule);
-        this.worker = environment.newWorker(role + "-query-" + lane.label(), turns.room());
+        String name = role + "-query-" + lane.label();
+        this.worker = lane.givesWay()
+                ? environment.newBackgroundWorker(name, turns.room())
+                : environment.newWorker(name, turns.room());
     }
 
     <T> CompletableFuture<T> run(Requester requester, Callable<T> task) {

@@ -13,8 +13,10 @@ final class ThreadPriority {
 
     private ThreadPriority() {}
 
-    /** Lowers the calling thread's priority for good. It does nothing on systems where threads share one. */
+    /** Lowers the calling thread's priority for good. On systems where threads share one, only {@link Thread#getPriority} shows it. */
+    @SuppressWarnings("ThreadPriorityCheck")
     static void lower() {
+        Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
         if (!System.getProperty("os.name").equals("Linux")) {
             return;
         }

@@ -1,5 +1,6 @@
 package io.minitable.sample.query;
 
+import io.minitable.protocol.QueryLeases;
 import static io.minitable.rpc.methods.QueryMethods.SAMPLE_PAGING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -279,6 +280,7 @@ class QueryServiceTest {
 
         do {
             writeAndCount();
+            process.rpc().send(address, SAMPLE_PAGING.renew(), QueryLeases.newBuilder().addQueryIds(1).build());
         } while (!greedy.isDone());
 
         assertFails(greedy, SqlState.OUT_OF_MEMORY);

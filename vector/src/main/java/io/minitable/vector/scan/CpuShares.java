@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  * Shares threads among users, and among the sessions of one user, by what each has used lately. Any thread may call.
  *
  * <p>A free thread serves the user who has used least. Of that user's queries it serves the one whose session has used
- * least, and the oldest of those that are about equal. The queries of a session that has used much are <em>long</em>. They
+ * least, and the oldest of those that are about equal. The queries of a session that has used much are <em>long</em>, as are those that begin on a background thread. They
  * run on other threads, which the operating system interrupts for the rest, so no short query waits for a long one's unit.
  */
 final class CpuShares {
@@ -70,6 +70,7 @@ final class CpuShares {
         private final Usage user;
         private final Usage session;
         private final long startNanos = nanoTime.getAsLong();
+        private final boolean isOfBackground = Thread.currentThread().getPriority() < Thread.NORM_PRIORITY;
 
         Share(Requester requester) {
             this.user = accounts.getUnchecked(requester.user());
@@ -83,7 +84,7 @@ final class CpuShares {
         }
 
         boolean isLong() {
-            return session.at(nanoTime.getAsLong()) >= LONG_NANOS;
+            return isOfBackground || session.at(nanoTime.getAsLong()) >= LONG_NANOS;
         }
 
         /** Has a thread run the task when this query's turn comes. The task should be brief. */
