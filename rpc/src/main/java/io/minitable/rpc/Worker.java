@@ -2,6 +2,7 @@ package io.minitable.rpc;
 
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Threads for work that blocks, such as an fsync or a scan. With one thread, tasks run in the order given. The queue has
@@ -23,5 +24,12 @@ public interface Worker {
     /** Blocking work without a result. */
     interface Task {
         void run() throws Exception;
+    }
+
+    /** For tasks that deliver their own results. */
+    default Executor asExecutor() {
+        return task -> {
+            var _ = run(task::run);
+        };
     }
 }

@@ -187,4 +187,43 @@ class AutomaticRateTest {
             admin.assertFails("DELETE FROM numbers WHERE kind = 1", "0A000", "minitable.sample is set");
         }
     }
+
+    @Test
+    void theLargestSampleAnswersIfItsHeadlineMeetsTheErrorAndNoColumnIsMostlyNoise() throws SQLException {
+        String twoFigures =
+                "SELECT kind, count(*), count(*) FILTER (WHERE weight < %d) FROM numbers GROUP BY 1 ORDER BY %s";
+        String lateCrowd = "SELECT least(weight, 30), count(*) FROM numbers GROUP BY 1 ORDER BY 1";
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            for (int repeat = 0; repeat < 2; repeat++) {
+                assertThat(rateOf(analyst, twoFigures.formatted(100, "1"))).isEqualTo("10%");
+                assertThat(analyst.notices()).anyMatch(notice -> notice.contains("only the leading figures"));
+                analyst.assertFails(twoFigures.formatted(100, "3 DESC"), "0A000", "the least error is 1");
+                analyst.assertFails(twoFigures.formatted(7, "1"), "0A000", "the least error is");
+            }
+            assertThat(rateOf(analyst, lateCrowd.replace("weight", "weight / 10")))
+                    .isEqualTo("10%");
+            analyst.assertFails(lateCrowd, "0A000", "the least error is");
+
+            analyst.run(ALLOW);
+            assertThat(rateOf(analyst, twoFigures.formatted(100, "1"))).isEqualTo("off");
+        }
+    }
+
+    @Test
+    void neitherANewThresholdNorARepeatedRefusalPaysForTrials() throws SQLException {
+        String panel = "SELECT count(*) + 1 FROM numbers WHERE weight >= ";
+        LocalNode gateway = cluster.nodes(RoleName.GATEWAY).getFirst();
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            assertThat(rateOf(analyst, panel + 600)).isEqualTo("10%");
+            analyst.assertFails(RARE, "0A000", "the least error is");
+            double plans = TestCluster.metric(gateway, "minitable_gateway_sample_plans");
+
+            assertThat(rateOf(analyst, panel + 700)).isEqualTo("10%");
+            analyst.assertFails(panel + 990, "0A000", "the least error is 1");
+            analyst.assertFails(RARE, "0A000", "the least error is");
+
+            assertThat(TestCluster.metric(gateway, "minitable_gateway_sample_plans"))
+                    .isEqualTo(plans + 3);
+        }
+    }
 }

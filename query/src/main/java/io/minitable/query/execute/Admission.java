@@ -15,8 +15,11 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -41,8 +44,10 @@ final class Admission {
     private final SharedBuilds builds = new SharedBuilds();
     private final AtomicInteger savedAnswers = new AtomicInteger(MAX_SAVED_ANSWERS);
     private final Duration waitLimit;
+    private final Background background;
 
-    Admission(Settings settings, MeterRegistry meters) {
+    /** {@code lowThreads} makes so many threads that give way to others. */
+    Admission(Settings settings, MeterRegistry meters, IntFunction<Executor> lowThreads) {
         int seats = settings.count("gateway.sample_queries_at_once", 8);
         this.waitLimit = settings.duration("gateway.sample_wait_limit", Duration.ofMinutes(5));
         for (Lane lane : Lane.values()) {
@@ -56,6 +61,16 @@ final class Admission {
                     .description("Sample queries that wait for their turn")
                     .register(meters);
         }
+        this.background = new Background(lowThreads.apply(Stream.of(Lane.values())
+                .filter(Lane::givesWay)
+                .mapToInt(lane ->
+                        turnsOf(lane, false).room() + turnsOf(lane, true).room())
+                .sum()));
+    }
+
+    /** Does the work of a turn in the lane, on the caller's thread unless the lane gives way. */
+    <T> T runIn(Lane lane, Supplier<T> work) {
+        return lane.givesWay() ? background.call(work) : work.get();
     }
 
     private static void runAfter(Duration delay, Runnable task) {

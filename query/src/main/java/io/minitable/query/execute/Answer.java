@@ -164,6 +164,10 @@ final class Answer implements QueryResult {
         }
     }
 
+    void note(String message) {
+        notices.add(new Notice(false, message));
+    }
+
     void warn(String message) {
         notices.add(new Notice(true, message));
     }

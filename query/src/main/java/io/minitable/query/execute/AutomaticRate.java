@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import static io.minitable.query.execute.RateChoice.SURE;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,26 +32,25 @@ import org.jspecify.annotations.Nullable;
  *   <li>the source, if the query's keys narrow it to a few rows;
  *   <li>each sample from the smallest up, if it settles the query with enough {@link Precision};
  *   <li>the source, if the user's limits allow it;
- *   <li>the largest sample, if the answer lacks nothing but what no interval measures, as a listing does.
+ *   <li>the largest sample, if the answer's headline has enough precision, or has no interval, as in a listing.
  * </ol>
  *
- * <p>A {@link QueryShape} keeps its choice, and then runs as at a fixed rate. Each answer shows how many sampled rows it rests on, so it costs
- * nothing to notice when the error has passed its limit. A smaller sample is tried again only once the rows have quadrupled.
+ * <p>A {@link QueryShape} keeps its {@link RateChoice}, and then runs as at a fixed rate. Each answer shows how many sampled rows it rests on, so it
+ * costs nothing to follow its error, and a trial is made again only where that leaves a doubt. A new shape starts from the choice of its
+ * {@linkplain QueryShape#kin kin}.
  */
 final class AutomaticRate {
-    /** A sample is taken without a trial of its own if a smaller one predicts this share of the allowed error. */
-    private static final double SURE = 0.8;
+    /** So a panel whose rows come and go does not flap. One that has never been answered has nothing to flap from. */
+    private static final double GROWTH_TO_STEP_DOWN = 4;
 
-    private static final long GROWTH_TO_STEP_DOWN = 4;
-
-    /** Then a choice is tried again, since values can spread and tables grow while no count of sampled rows shows it. */
-    private static final long REVIEW_NANOS = Duration.ofMinutes(30).toNanos();
+    private static final double GROWTH_BEYOND_KIN = 1.1;
 
     private static final int MAX_CHOICES = 50_000;
 
     private final Reads reads;
-    private final Cache<Key, Choice> choices;
+    private final Cache<Key, RateChoice> choices;
     private final Key key;
+    private final QueryShape shape;
     private final BoundQuery query;
     private final QueryContext context;
     private final double maxError;
@@ -68,6 +68,10 @@ final class AutomaticRate {
         /** The context has a fixed rate. */
         Answer sample(BoundQuery query, QueryContext context);
 
+        /** The same for an answer that nobody will see, and whose age does not matter. */
+        Answer trial(BoundQuery query, QueryContext context);
+
+        /** Fails with {@link ScanTooLarge} if the source would be refused, before any tablet is troubled. */
         boolean isNarrow();
 
         /** An exact answer that has a watermark. */
@@ -81,16 +85,14 @@ final class AutomaticRate {
             List<Rate> rates,
             ReadSettings.Auto auto,
             boolean allowLargeScans,
-            Duration timeForSource) {}
+            Duration timeForSource) {
+        /** Kin share no choice unless they may all read the source, or none may. No shape has these sizes. */
+        Key ofKin(int kin, boolean mayReadSource) {
+            return new Key(kin, mayReadSource ? -1 : -2, rates, auto, allowLargeScans, timeForSource);
+        }
+    }
 
-    /**
-     * @param rate null for the source
-     * @param error as of when the answer rested on {@code support} sampled rows; infinite if the query was refused
-     * @param mayReadSource false once the source has been refused
-     */
-    record Choice(@Nullable Rate rate, double error, long support, boolean mayReadSource, long madeNanos) {}
-
-    static Cache<Key, Choice> newChoices() {
+    static Cache<Key, RateChoice> newChoices() {
         return CacheBuilder.newBuilder().maximumSize(MAX_CHOICES).build();
     }
 
@@ -115,7 +117,7 @@ final class AutomaticRate {
 
     AutomaticRate(
             Reads reads,
-            Cache<Key, Choice> choices,
+            Cache<Key, RateChoice> choices,
             BoundQuery query,
             QueryShape shape,
             List<Rate> rates,
@@ -131,6 +133,7 @@ final class AutomaticRate {
                 auto,
                 settings.allowLargeScans(),
                 settings.markStale() ? Duration.ZERO : settings.maxStaleness());
+        this.shape = shape;
         this.query = query;
         this.context = context;
         this.maxError = auto.maxError().fraction().doubleValue();
@@ -140,77 +143,111 @@ final class AutomaticRate {
 
     /** What the query would be run on first. Empty for the source. */
     Optional<Rate> first() {
-        Choice kept = choices.getIfPresent(key);
-        return kept == null ? key.rates.stream().findFirst() : Optional.ofNullable(kept.rate);
+        RateChoice kept = choices.getIfPresent(key);
+        return kept == null ? key.rates.stream().findFirst() : Optional.ofNullable(kept.rate());
     }
 
     Answer answer() {
         if (key.rates.isEmpty()) {
             return reads.source();
         }
-        Choice kept = choices.getIfPresent(key);
+        RateChoice kept = choices.getIfPresent(key);
         if (kept == null) {
-            return fromSource(true).orElseGet(() -> climb(key.rates.getFirst(), maxError));
+            return fromSource(true).orElseGet(this::asItsKin);
         }
-        boolean isDue = System.nanoTime() - kept.madeNanos > REVIEW_NANOS;
-        mayReadSource &= isDue || kept.mayReadSource;
-        if (kept.rate == null) {
-            return (isDue ? fromSource(true) : unlessRefused(() -> Optional.of(reads.source())))
-                    .orElseGet(() -> climb(key.rates.getFirst(), mayReadSource ? SURE * maxError : maxError));
-        } else if (isDue || kept.error > maxError) {
-            return climb(kept.rate, maxError);
+        Rate rate = kept.rate();
+        Supplier<Answer> anew = () -> rate == null
+                ? climb(key.rates.getFirst(), mayReadSource ? SURE * maxError : maxError)
+                : climb(rate, maxError);
+        if (kept.isDue(maxError)) {
+            return fromSource(true).orElseGet(anew);
         }
+        mayReadSource &= kept.mayReadSource();
+        return rate == null
+                ? unlessRefused(() -> Optional.of(reads.source())).orElseGet(anew)
+                : follow(kept, rate, GROWTH_TO_STEP_DOWN);
+    }
 
+    private Answer asItsKin() {
+        RateChoice kins = choices.getIfPresent(key.ofKin(shape.kin(), mayReadSource));
+        Rate rate = kins == null ? null : kins.rate();
+        if (kins == null || rate == null || kins.isDue(maxError) || !isOfPresent) {
+            return climb(key.rates.getFirst(), maxError);
+        }
+        choices.put(key, kins);
+        return follow(kins, rate, GROWTH_BEYOND_KIN);
+    }
+
+    /** Runs the query at the chosen rate, and chooses again if its rows call for that. */
+    private Answer follow(RateChoice kept, Rate rate, double growthToStepDown) {
+        int place = key.rates.indexOf(rate);
+        List<Rate> larger = key.rates.subList(place + 1, key.rates.size());
         Tentative repeated;
         try {
-            repeated = run(query, kept.rate);
+            repeated = run(query, rate);
         } catch (Unsettled refusal) {
-            return climb(
-                    key.rates.stream()
-                            .filter(rate -> rate.compareTo(kept.rate) > 0)
-                            .toList(),
-                    maxError,
-                    refusal);
+            return climb(larger, maxError, refusal, Optional.empty());
         }
         long support = repeated.support(query);
-        boolean hasGrown = support / GROWTH_TO_STEP_DOWN > kept.support && !kept.rate.equals(key.rates.getFirst());
-        boolean hasThinned = support < kept.support
-                && (support == 0 || kept.error * Math.sqrt((double) kept.support / (double) support) > maxError);
-        if (!hasGrown && !hasThinned) {
-            return repeated.accept(context);
+        Precision predicted = kept.precision().at(support);
+        boolean mayStepDown = place > 0
+                && (double) support
+                        > growthToStepDown * (double) kept.precision().support()
+                && predicted
+                                .extrapolated(rate, key.rates.get(place - 1))
+                                .orElse(predicted)
+                                .error()
+                        <= maxError;
+        boolean isLastResort = larger.isEmpty() && !mayReadSource;
+        RateChoice.Verdict verdict = kept.judge(support, maxError, isLastResort);
+        if (verdict == RateChoice.Verdict.ENOUGH && !mayStepDown) {
+            return accept(repeated, predicted);
         }
         repeated.answer.close();
-        return climb(hasGrown ? key.rates.getFirst() : kept.rate, maxError);
+        if (mayStepDown || verdict == RateChoice.Verdict.IN_DOUBT || (larger.isEmpty() && !isLastResort)) {
+            return climb(mayStepDown ? key.rates.getFirst() : rate, maxError);
+        }
+        return climb(
+                larger,
+                maxError,
+                tooRough(rate, (predicted.headlineError() > maxError ? predicted : kept.precision()).headlineError()),
+                larger.stream().findFirst().flatMap(next -> predicted.extrapolated(rate, next)));
     }
 
     private Answer climb(Rate from, double bar) {
-        return climb(key.rates.subList(key.rates.indexOf(from), key.rates.size()), bar, null);
+        return climb(key.rates.subList(key.rates.indexOf(from), key.rates.size()), bar, null, Optional.empty());
     }
 
-    /** {@code earlier} is why the sample before these would not do. */
-    private Answer climb(List<Rate> declared, double bar, @Nullable MinitableException earlier) {
+    /** {@code earlier} is why the sample before these would not do, and {@code expected} what it predicts for the first. */
+    private Answer climb(
+            List<Rate> declared, double bar, @Nullable MinitableException earlier, Optional<Precision> expected) {
         List<Rate> rates = declared.isEmpty() ? declared : reads.ready(declared);
         isLasting = rates.equals(declared);
         MinitableException refusal = earlier;
-        Optional<Precision> predicted = Optional.empty();
+        Optional<Precision> predicted = expected;
+        Precision best = Precision.UNSETTLED;
         for (int i = 0; i < rates.size(); i++) {
             Rate rate = rates.get(i);
             boolean isLargest = i == rates.size() - 1;
             try {
                 Precision precision = rate.isWhole()
                         ? Precision.EXACT
-                        : predicted.filter(guess -> guess.error() <= SURE * bar).orElseGet(() -> trial(rate));
+                        : predicted
+                                .filter(guess -> guess.errorThatCounts(isLargest && !mayReadSource) <= SURE * bar)
+                                .orElseGet(() -> trial(rate));
                 Optional<Answer> answer = answerIfEnough(rate, precision, bar, isLargest);
                 if (answer.isPresent()) {
                     return answer.get();
                 }
-                refusal = tooRough(rate, precision.error());
+                refusal = tooRough(rate, precision.headlineError());
+                best = precision;
                 predicted = isLargest ? Optional.empty() : precision.extrapolated(rate, rates.get(i + 1));
             } catch (MinitableException failure) {
                 if (!failure.is(SqlState.FEATURE_NOT_SUPPORTED)) {
                     throw failure;
                 }
                 refusal = failure;
+                best = Precision.UNSETTLED;
                 predicted = Optional.empty();
             }
         }
@@ -221,34 +258,43 @@ final class AutomaticRate {
             // No sample was ready, which this says in the usual way.
             return run(query, declared.getFirst()).accept(context);
         }
-        keep(key.rates.getLast(), Double.POSITIVE_INFINITY, 0);
+        if (!rates.isEmpty()) {
+            keep(rates.getLast(), best);
+        }
         throw refusal;
     }
 
     private Optional<Answer> answerIfEnough(Rate rate, Precision precision, double bar, boolean isLargest) {
         boolean isLacking = precision.kind() == Precision.Kind.PARTIAL || precision.kind() == Precision.Kind.SHORT;
         // A sample of 100% has all that the source has.
-        if (isLacking
-                && (isLargest
-                        || (precision.kind() == Precision.Kind.PARTIAL
-                                && !key.rates.getLast().isWhole()))) {
-            Optional<Answer> exact = fromSource(false);
-            if (exact.isPresent()) {
-                return exact;
-            }
-        }
-        if (precision.error() > bar || (isLacking && !isLargest)) {
-            return Optional.empty();
+        boolean needsSource = isLargest
+                ? isLacking || precision.error() > bar
+                : precision.kind() == Precision.Kind.PARTIAL
+                        && !key.rates.getLast().isWhole();
+        Optional<Answer> exact = needsSource ? fromSource(false) : Optional.empty();
+        if (exact.isPresent()
+                || precision.errorThatCounts(isLargest) > (isLargest ? maxError : bar)
+                || (isLacking && !isLargest)) {
+            return exact;
         }
         Tentative chosen = run(query, rate);
         if (precision.kind() != Precision.Kind.FILLED) {
-            keep(rate, precision.error(), chosen.support(query));
+            keep(rate, precision.withSupport(chosen.support(query)));
         }
-        return Optional.of(chosen.accept(context));
+        return Optional.of(accept(chosen, precision));
+    }
+
+    private Answer accept(Tentative chosen, Precision precision) {
+        if (precision.error() > maxError) {
+            chosen.answer.note(
+                    "only the leading figures meet minitable.max_error, and no larger sample can be read; see minitable_low() and minitable_high() for the others");
+        }
+        return chosen.accept(context);
     }
 
     private Precision trial(Rate rate) {
-        try (Answer bounded = run(Precision.trialOf(query), rate).answer) {
+        try (Answer bounded =
+                reads.trial(Precision.trialOf(query), context.at(rate).withoutOpenPin())) {
             return Precision.of(query.relation(), bounded, rate);
         } catch (MinitableException failure) {
             if (failure instanceof Unsettled
@@ -282,7 +328,7 @@ final class AutomaticRate {
     private Optional<Answer> fromSource(boolean onlyIfNarrow) {
         Optional<Answer> answer =
                 unlessRefused(() -> onlyIfNarrow && !reads.isNarrow() ? Optional.empty() : Optional.of(reads.source()));
-        answer.ifPresent(_ -> keep(null, 0, 0));
+        answer.ifPresent(_ -> keep(null, Precision.EXACT));
         return answer;
     }
 
@@ -296,14 +342,21 @@ final class AutomaticRate {
                 throw failure;
             }
             mayReadSource = false;
+            if (isOfPresent) {
+                choices.asMap().computeIfPresent(key, (_, kept) -> kept.withoutSource());
+            }
             return Optional.empty();
         }
     }
 
     /** What was chosen at a fixed watermark says little of the present. */
-    private void keep(@Nullable Rate rate, double error, long support) {
+    private void keep(@Nullable Rate rate, Precision precision) {
         if (isLasting && isOfPresent) {
-            choices.put(key, new Choice(rate, error, support, mayReadSource, System.nanoTime()));
+            var choice = new RateChoice(rate, precision, mayReadSource, System.nanoTime());
+            choices.put(key, choice);
+            if (rate != null && precision.kind() != Precision.Kind.SHORT) {
+                choices.put(key.ofKin(shape.kin(), mayReadSource), choice);
+            }
         }
     }
 

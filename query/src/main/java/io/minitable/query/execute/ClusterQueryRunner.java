@@ -67,7 +67,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final PlanCache planCache;
     private final Set<Surveyor.ValueRead> surveyed = Surveyor.newMemory();
     private final Map<Surveyor.ValueRead, LoneGroups> surveyedKeys = Surveyor.newKeyMemory();
-    private final Cache<AutomaticRate.Key, AutomaticRate.Choice> choices = AutomaticRate.newChoices();
+    private final Cache<AutomaticRate.Key, RateChoice> choices = AutomaticRate.newChoices();
     private final SampleChoice sampleChoice = new SampleChoice();
     private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
@@ -88,7 +88,12 @@ public final class ClusterQueryRunner implements QueryRunner {
         this.plans = new PlanReader(engines, settings, meters);
         this.maxDimensionRows = settings.orZero().count("gateway.dimension_rows", 3_000_000);
         this.tailFetcher = new TailFetcher(environment, cluster.clock(), client);
-        this.admission = new Admission(settings, meters);
+        this.admission = new Admission(
+                settings,
+                meters,
+                threads -> environment
+                        .newBackgroundWorker("gateway-dear-query", threads)
+                        .asExecutor());
         this.planCache = new PlanCache(
                 settings.orZero()
                         .bytes("gateway.plan_memory", Runtime.getRuntime().maxMemory() / 16),
@@ -212,10 +217,15 @@ public final class ClusterQueryRunner implements QueryRunner {
             return new Steps(query, query.equals(bound) ? shape : shapeOf(query), fixed, false).run();
         }
 
+        @Override
+        public Answer trial(BoundQuery query, QueryContext fixed) {
+            return new Steps(query, shapeOf(query), fixed, false).run(false);
+        }
+
         /** A table without a sample is read at the source in any case. */
         @Override
         public boolean isNarrow() {
-            return new Steps(written, shapeOf(written), context.at(null), true)
+            List<Read> reads = new Steps(written, shapeOf(written), context.at(null), true)
                     .prepare(false).plan(0L).reads().stream()
                             .filter(read -> switch (read) {
                                 case Read.Rows rows ->
@@ -224,7 +234,13 @@ public final class ClusterQueryRunner implements QueryRunner {
                                     sampledIds.contains(partial.table().id());
                                 case Read.Virtual _ -> false;
                             })
-                            .allMatch(read -> source.isNarrow(read, NARROW_ROWS, context.cancellation()));
+                            .toList();
+            boolean isNarrow =
+                    reads.stream().allMatch(read -> source.isNarrow(read, NARROW_ROWS, context.cancellation()));
+            if (!isNarrow && !context.settings().allowLargeScans()) {
+                reads.forEach(read -> source.requireScannable(read, context.cancellation()));
+            }
+            return isNarrow;
         }
 
         @Override
@@ -249,7 +265,11 @@ public final class ClusterQueryRunner implements QueryRunner {
         }
 
         Answer run() {
-            try (var run = new QueryRun(this, runMeters, context)) {
+            return run(true);
+        }
+
+        Answer run(boolean mayRefresh) {
+            try (var run = new QueryRun(this, runMeters, context, mayRefresh)) {
                 return run.answer();
             }
         }

@@ -12,6 +12,7 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +36,22 @@ import org.jspecify.annotations.Nullable;
  * groups, nor a series to a bucket that has just begun.
  *
  * @param error the widest half of an interval among their figures, relative to the figure; infinite if a side is open
- * @param support the sampled rows that the least of them rests on
+ * @param headlineError the same for the <em>headline</em>: the three largest rows' figures in the column that orders the answer, or else in its first
+ *     column of estimates. It is at least a fifth of any column's median error, so no answer passes by it with a column that is mostly noise.
+ * @param support the sampled rows that the least of the leading rows rests on
+ * @param lacksTail whether some bounds had to do without the source's outliers
  */
-record Precision(Kind kind, double error, long support) {
-    static final Precision EXACT = new Precision(Kind.MEASURED, 0, Answer.UNKNOWN_ROWS);
+record Precision(Kind kind, double error, double headlineError, long support, boolean lacksTail) {
+    static final Precision EXACT = new Precision(Kind.MEASURED, 0, 0, Answer.UNKNOWN_ROWS, false);
+
+    /** Of a query that the sample refuses. */
+    static final Precision UNSETTLED =
+            new Precision(Kind.MEASURED, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY, 0, false);
 
     private static final int FIRST_ROWS = 20;
     private static final int LARGEST_TO_LEADING = 5;
+    private static final int HEADLINE_ROWS = 3;
+    private static final int MEDIAN_TO_HEADLINE = 5;
     private static final double Z_95 = 1.96;
 
     /** Intervals on fewer rows say little of those on more. */
@@ -92,29 +103,76 @@ record Precision(Kind kind, double error, long support) {
         }
         OptionalLong wanted = anyRowsWanted(query);
         if (wanted.isPresent() || rows.isEmpty()) {
-            return new Precision(rows.size() >= wanted.orElse(1) ? Kind.FILLED : Kind.SHORT, 0, 0);
+            return new Precision(rows.size() >= wanted.orElse(1) ? Kind.FILLED : Kind.SHORT, 0, 0, 0, false);
         }
 
         int[] leading = leading(query, supports);
         int[] numbers = numbersOf(query);
         boolean isOneSideEnough = !Collections.disjoint(trial.caveats(), OF_OPEN_SIDES);
-        double error = 0;
-        for (int number = 0; number < numbers.length; number++) {
-            int column = numbers[number];
-            int bounds = query.columns().size() + 2 * number;
-            List<Figure> figures = IntStream.of(leading)
-                    .mapToObj(row -> Figure.in(rows.get(row), column, bounds, supports[row]))
-                    .toList();
-            // A difference or a rare count can be near zero in some rows, so those are held to their column's median.
-            double median = figures.stream().mapToDouble(Figure::size).sorted().toArray()[figures.size() / 2];
-            for (Figure figure : figures) {
-                error = Math.max(error, figure.error(median, isOneSideEnough, rate));
-            }
-        }
+        List<Figures> estimates = IntStream.range(0, numbers.length)
+                .mapToObj(number -> new Figures(
+                        numbers[number],
+                        row -> Figure.in(
+                                rows.get(row), numbers[number], query.columns().size() + 2 * number, supports[row]),
+                        isOneSideEnough,
+                        rate))
+                .filter(column -> column.worstError(leading) > 0)
+                .toList();
+        double error = estimates.stream()
+                .mapToDouble(column -> column.worstError(leading))
+                .max()
+                .orElse(0);
+        double headlineError = estimates.stream()
+                .mapToDouble(column -> column.errors(leading)[(leading.length - 1) / 2] / MEDIAN_TO_HEADLINE)
+                .reduce(headlineError(query, estimates, leading, supports), Math::max);
         long support = supportOf(query, supports);
         boolean isPartial = (error == 0 && support == Answer.UNKNOWN_ROWS)
                 || !Collections.disjoint(trial.caveats(), OF_PARTIAL_ANSWERS);
-        return new Precision(isPartial ? Kind.PARTIAL : Kind.MEASURED, error, support);
+        return new Precision(
+                isPartial ? Kind.PARTIAL : Kind.MEASURED,
+                error,
+                Math.min(error, headlineError),
+                support,
+                trial.caveats().contains(Caveat.NO_TAIL));
+    }
+
+    /** A series is ordered by its keys, so its largest rows may be anywhere. */
+    private static double headlineError(Relation query, List<Figures> estimates, int[] leading, long[] supports) {
+        Optional<Figures> ranking = estimates.stream()
+                .filter(column -> isOrderedBy(query, query.columns().get(column.position)))
+                .findFirst();
+        int[] largest = largestOf(
+                ranking.isPresent()
+                        ? IntStream.of(leading)
+                        : IntStream.range(0, supports.length).filter(row -> supports[row] != Answer.UNKNOWN_ROWS),
+                supports,
+                HEADLINE_ROWS);
+        int[] headline = IntStream.of(largest)
+                .filter(row -> supports[row] >= supports[largest[0]] / LARGEST_TO_LEADING)
+                .toArray();
+        return ranking.or(() -> estimates.stream()
+                        .filter(column -> column.byRow.apply(leading[0]).hasInterval())
+                        .findFirst())
+                .or(() -> estimates.stream().findFirst())
+                .map(column -> column.worstError(headline.length == 0 ? leading : headline))
+                .orElse(0.0);
+    }
+
+    /** One column of a trial. */
+    private record Figures(int position, IntFunction<Figure> byRow, boolean isOneSideEnough, Rate rate) {
+        /** From the least up. A difference or a rare count can be near zero in some rows, so those are held to the rows' median. */
+        double[] errors(int[] rows) {
+            List<Figure> figures = IntStream.of(rows).mapToObj(byRow).toList();
+            double median = figures.stream().mapToDouble(Figure::size).sorted().toArray()[figures.size() / 2];
+            return figures.stream()
+                    .mapToDouble(figure -> figure.error(median, isOneSideEnough, rate))
+                    .sorted()
+                    .toArray();
+        }
+
+        double worstError(int[] rows) {
+            return errors(rows)[rows.length - 1];
+        }
     }
 
     /** NaN stands for NULL. */
@@ -129,12 +187,16 @@ record Precision(Kind kind, double error, long support) {
                     : Double.NaN;
         }
 
+        boolean hasInterval() {
+            return !Double.isNaN(low) || !Double.isNaN(high);
+        }
+
         double size() {
             return Double.isNaN(value) ? 0 : Math.abs(value);
         }
 
         double error(double leastSize, boolean isOneSideEnough, Rate rate) {
-            if (Double.isNaN(low) && Double.isNaN(high)) {
+            if (!hasInterval()) {
                 // It is of a kind that has no interval, such as a deviation, and is taken to err as a count of its rows
                 // would.
                 return support == Answer.UNKNOWN_ROWS
@@ -161,16 +223,34 @@ record Precision(Kind kind, double error, long support) {
     }
 
     private static int[] leading(Relation query, long[] supports) {
-        int[] first = IntStream.range(0, isOrdered(query) ? Math.min(FIRST_ROWS, supports.length) : supports.length)
-                .boxed()
-                .sorted(Comparator.comparingLong(row -> -supports[row]))
-                .limit(FIRST_ROWS)
-                .mapToInt(row -> row)
-                .toArray();
+        int[] first = largestOf(
+                IntStream.range(0, isOrdered(query) ? Math.min(FIRST_ROWS, supports.length) : supports.length),
+                supports,
+                FIRST_ROWS);
         return IntStream.of(first)
                 .filter(row -> supports[row]
                         >= Math.min(supports[first[(first.length - 1) / 2]], supports[first[0]] / LARGEST_TO_LEADING))
                 .toArray();
+    }
+
+    private static int[] largestOf(IntStream rows, long[] supports, int most) {
+        return rows.boxed()
+                .sorted(Comparator.comparingLong(row -> -supports[row]))
+                .limit(most)
+                .mapToInt(row -> row)
+                .toArray();
+    }
+
+    private static boolean isOrderedBy(Relation query, Scalar value) {
+        return switch (query) {
+            case Limit limit -> isOrderedBy(limit.input(), value);
+            case Project(Relation input, List<Binding> columns) ->
+                columns.stream()
+                        .anyMatch(column -> column.variable().equals(value) && isOrderedBy(input, column.value()));
+            case Relation.Sort sort ->
+                sort.keys().stream().limit(1).anyMatch(key -> key.value().equals(value));
+            default -> false;
+        };
     }
 
     private static boolean isOrdered(Relation query) {
@@ -195,11 +275,30 @@ record Precision(Kind kind, double error, long support) {
         };
     }
 
-    /** What a larger sample should give, if this one has enough rows to tell. Errors fall with the root of the rows. */
-    Optional<Precision> extrapolated(Rate own, Rate larger) {
-        double factor = larger.fraction().doubleValue() / own.fraction().doubleValue();
+    /** What another sample should give, if this one has enough rows to tell. */
+    Optional<Precision> extrapolated(Rate own, Rate other) {
+        double factor = other.fraction().doubleValue() / own.fraction().doubleValue();
         return support < ROWS_TO_EXTRAPOLATE
                 ? Optional.empty()
-                : Optional.of(new Precision(kind, error / Math.sqrt(factor), (long) ((double) support * factor)));
+                : Optional.of(scaled(factor, (long) ((double) support * factor)));
+    }
+
+    /** What it should be when the least of the leading rows rests on so many. */
+    Precision at(long rows) {
+        return (rows == support || rows == 0 || support == 0) ? this : scaled((double) rows / (double) support, rows);
+    }
+
+    Precision withSupport(long rows) {
+        return scaled(1, rows);
+    }
+
+    /** Errors fall with the root of the rows. */
+    private Precision scaled(double growth, long rows) {
+        return new Precision(kind, error / Math.sqrt(growth), headlineError / Math.sqrt(growth), rows, lacksTail);
+    }
+
+    /** The error that must meet the limit. Where nothing better can be read, the headline's is enough. */
+    double errorThatCounts(boolean isLastResort) {
+        return isLastResort ? headlineError : error;
     }
 }

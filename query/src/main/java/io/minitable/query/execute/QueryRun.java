@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryRun implements AutoCloseable {
     private final Steps steps;
     private final Meters meters;
+    private final boolean mayRefresh;
     private final QueryContext context;
     private final Multiset<Setback> setbacks = EnumMultiset.create(Setback.class);
     private PreparedQuery query;
@@ -89,7 +90,9 @@ final class QueryRun implements AutoCloseable {
         }
     }
 
-    QueryRun(Steps steps, Meters meters, QueryContext context) {
+    /** @param mayRefresh whether a slow answer is worth computing again, to make it younger */
+    QueryRun(Steps steps, Meters meters, QueryContext context, boolean mayRefresh) {
+        this.mayRefresh = mayRefresh;
         this.steps = steps;
         this.meters = meters;
         this.context = context;
@@ -112,7 +115,7 @@ final class QueryRun implements AutoCloseable {
                     dropOlder();
                     releaseSource();
                     older = answered;
-                    if (!attempts().refreshesAfter(answered.freshness.ageMillis())) {
+                    if (!attempts().refreshesAfter(answered.freshness.ageMillis()) || !mayRefresh) {
                         return deliver(answered);
                     }
                     meters.refreshes.increment();
@@ -142,8 +145,8 @@ final class QueryRun implements AutoCloseable {
             Samples awaited = samples == null ? steps.await(query) : samples;
             samples = awaited;
             QueryContext reading = heldSource == null ? context : context.readingFrom(heldSource);
-            return steps.readSamples(
-                    new SampleRead(query, awaited.tails, awaited.attempts.view(), hasRoom, allowanceMillis, reading));
+            var read = new SampleRead(query, awaited.tails, awaited.attempts.view(), hasRoom, allowanceMillis, reading);
+            return awaited.attempts.run(() -> steps.readSamples(read));
         } catch (MinitableException failure) {
             return new Failed(failure);
         }

@@ -5,6 +5,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.type.SqlType;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -14,6 +15,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -31,6 +33,8 @@ final class QueryShape {
     private static final int MAX_TIMES = 8;
 
     private static final int BYTES_A_PART = 64;
+
+    private static final Set<String> THRESHOLD_TESTS = Set.of("<", "<=", ">", ">=");
 
     /** Some tools leave the reading of a time to {@code to_timestamp}. */
     private static final Pattern WRITTEN_TIME =
@@ -139,6 +143,27 @@ final class QueryShape {
         Relation bare = Trees.replaceAll(
                 relation, scalar -> scalar instanceof Constant constant ? new Constant(null, constant.type()) : scalar);
         return 31 * bare.hashCode() + distances.hashCode();
+    }
+
+    /**
+     * A hash that is equal for shapes that are <em>akin</em>: they differ only in how far apart their times lie, and in thresholds that are
+     * between the same two powers of 4. So {@code ms > 1200} is akin to {@code ms > 3000}, but {@code lang = 'en'} is not to {@code lang = 'de'}.
+     */
+    int kin() {
+        return Trees.replaceAll(
+                        relation,
+                        scalar -> scalar instanceof Scalar.Call test && THRESHOLD_TESTS.contains(test.name())
+                                ? test.map(QueryShape::magnitudeOf)
+                                : scalar)
+                .hashCode();
+    }
+
+    private static Scalar magnitudeOf(Scalar operand) {
+        if (!(operand instanceof Constant constant && constant.value() instanceof Number threshold)) {
+            return operand;
+        }
+        double value = threshold.doubleValue();
+        return new Constant(Math.scalb(Math.signum(value), Math.getExponent(value) & ~1), SqlType.DOUBLE);
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ final class SampleAttempts implements AutoCloseable {
     private static final long OLD_MILLIS = 110;
 
     private static final long LEAST_GAIN_NANOS = Duration.ofMillis(40).toNanos();
+
+    /** The second run must not wait for more than this part of that. On a gateway that is short of CPU, it would lengthen every queue. */
+    private static final int WAITS_IN_A_GAIN = 10;
 
     /** A queue stands once its first query has waited for this part of the staleness limit. */
     private static final int WAITS_IN_A_LIMIT = 4;
@@ -182,6 +186,11 @@ final class SampleAttempts implements AutoCloseable {
         }
     }
 
+    /** Does the work of the attempt that is under way. */
+    <T> T run(Supplier<T> work) {
+        return admission.runIn(lane, work);
+    }
+
     /** Moves the attempt that is under way on to this timestamp, unless its watermark is there already. */
     void notBefore(long sourceChange) {
         view = choice.notBefore(requireNonNull(view), sourceChange);
@@ -201,8 +210,11 @@ final class SampleAttempts implements AutoCloseable {
                 && context.trace().equals(Trace.NONE)
                 && ageMillis >= OLD_MILLIS
                 && gainNanos >= Math.max(LEAST_GAIN_NANOS, shape.repeatNanos())
-                && (shape.repeatLane() == Lane.LIGHT
-                        || turnsIn(shape.repeatLane()).waiting() == 0)
+                && turnsIn(shape.repeatLane())
+                                .backlogOf(context.requester().user())
+                                .age()
+                                .toNanos()
+                        < gainNanos / WAITS_IN_A_GAIN
                 && (spent.hasBuilt() || (shape.repeatLane() == Lane.LIGHT && admission.takeSecondRun()));
         purpose = Purpose.REFRESH;
         choice.renewPatience();

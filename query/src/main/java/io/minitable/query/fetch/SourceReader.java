@@ -244,6 +244,24 @@ public final class SourceReader {
         }
     }
 
+    /** Fails as the read would with {@link ScanTooLarge}, but without first pinning each of its tablets. */
+    public void requireScannable(Read read, Cancellation cancellation) {
+        if (read instanceof Read.Partial scan
+                && scan.enough().equals(Read.Enough.ALL)
+                && !scan.ranges().isEmpty()) {
+            Table table = open(client, scan.table());
+            var cuts = new Cuts(table, scan.ranges(), cancellation);
+            if (cuts.tabletCount() <= guard.maxTablets()) {
+                cuts.refine(table, cancellation);
+            }
+            guard.check(
+                    scan.table(),
+                    cuts.pieces(scan.ranges()).size() - scan.ranges().size() + 1,
+                    false,
+                    cancellation);
+        }
+    }
+
     /** Pins the keys that a query could read, for any number of queries that are made of its parts. It must scan a table. */
     public BlockSnapshot pin(Relation query, OptionalLong readAt, Cancellation cancellation) {
         Map<Relation, List<Scalar>> conditions = new HashMap<>();

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Settings;
+import io.minitable.engine.WorkClock;
 import io.minitable.engine.query.Lane;
 import io.minitable.engine.query.Requester;
 import io.minitable.engine.query.Turns;
@@ -17,7 +18,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class AdmissionTest {
-    private final Admission admission = new Admission(Settings.defaults(), new SimpleMeterRegistry());
+    private final Admission admission = new Admission(
+            Settings.defaults(),
+            new SimpleMeterRegistry(),
+            _ -> Thread.ofPlatform().name("low")::start);
 
     private void ask(Lane lane, String user, Duration patience) {
         admission.requireNoBacklog(lane, admission.turnsOf(lane, false), user, patience);
@@ -72,5 +76,22 @@ class AdmissionTest {
         await().atMost(Duration.ofMinutes(1)).until(() -> lane.running() == lane.room() / 2);
         assertThat(lane.request(new Requester("bob", 0)).begun()).succeedsWithin(Duration.ofMinutes(1));
         assertThat(lane.running()).isEqualTo(lane.room() / 2 + 1).isLessThan(10);
+    }
+
+    @Test
+    void onlyDearLanesLeaveTheSessionsThreadAndTheirWorkAndErrorsAreStillItsOwn() {
+        assertThat(admission.runIn(Lane.LIGHT, Thread::currentThread)).isSameAs(Thread.currentThread());
+        assertThat(admission.runIn(Lane.LONG_BUILD, Thread::currentThread).getName())
+                .isEqualTo("low");
+
+        long sinceNanos = WorkClock.nanos();
+        var tooDeep = new StackOverflowError();
+        assertThatThrownBy(() -> admission.runIn(Lane.HUGE_REPEAT, () -> {
+                    WorkClock.credit(Duration.ofHours(1).toNanos());
+                    throw tooDeep;
+                }))
+                .isSameAs(tooDeep);
+        assertThat(WorkClock.nanos() - sinceNanos)
+                .isGreaterThan(Duration.ofHours(1).toNanos());
     }
 }

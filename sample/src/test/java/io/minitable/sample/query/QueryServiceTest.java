@@ -1,6 +1,5 @@
 package io.minitable.sample.query;
 
-import io.minitable.protocol.QueryLeases;
 import static io.minitable.rpc.methods.QueryMethods.SAMPLE_PAGING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import io.minitable.protocol.CancelQueryRequest;
 import io.minitable.protocol.FetchPageRequest;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.PartialQuery;
+import io.minitable.protocol.QueryLeases;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.rpc.Futures;
@@ -280,7 +280,11 @@ class QueryServiceTest {
 
         do {
             writeAndCount();
-            process.rpc().send(address, SAMPLE_PAGING.renew(), QueryLeases.newBuilder().addQueryIds(1).build());
+            process.rpc()
+                    .send(
+                            address,
+                            SAMPLE_PAGING.renew(),
+                            QueryLeases.newBuilder().addQueryIds(1).build());
         } while (!greedy.isDone());
 
         assertFails(greedy, SqlState.OUT_OF_MEMORY);
