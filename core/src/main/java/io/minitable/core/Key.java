@@ -73,7 +73,13 @@ public final class Key implements Comparable<Key> {
 
     /** The position that ends the keys whose first {@code columns} are the same as this one's. */
     public Key endOfPrefix(int columns) {
-        return new Key(KeyEncoding.endOfPrefix(bytes, columns));
+        return new Key(KeyEncoding.endOfPrefix(bytes, KeyEncoding.lengthOf(bytes, columns)));
+    }
+
+    /** The same for those of them whose next column begins with a text, as this one's does. */
+    public Key endOfPrefix(int columns, String text) {
+        int unterminated = of(text).bytes.length - 1;
+        return new Key(KeyEncoding.endOfPrefix(bytes, KeyEncoding.lengthOf(bytes, columns) + unterminated));
     }
 
     /** The key that has this one's columns and then the other's. */

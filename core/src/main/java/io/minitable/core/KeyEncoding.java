@@ -107,10 +107,10 @@ final class KeyEncoding {
         return reader.position;
     }
 
-    /** A position after all the keys with the same first {@code columns}, and before any later one. No tag is as high. */
-    static byte[] endOfPrefix(byte[] key, int columns) {
-        byte[] end = Arrays.copyOf(key, lengthOf(key, columns) + 1);
-        end[end.length - 1] = ESCAPE;
+    /** A position after all the keys that go on from these first bytes with a tag or with text, neither of which is as high. */
+    static byte[] endOfPrefix(byte[] key, int length) {
+        byte[] end = Arrays.copyOf(key, length + 1);
+        end[length] = ESCAPE;
         return end;
     }
 

@@ -69,17 +69,50 @@ public final class Messages {
     public static SamplingDescriptor of(Sampling by) {
         SamplingDescriptor.Builder message = SamplingDescriptor.newBuilder();
         for (Sampling.Part part : by.parts()) {
-            message.addPartsBuilder().setColumn(part.column()).setKeyIndex(part.keyIndex());
+            SamplingDescriptor.Part.Builder added = message.addPartsBuilder().setColumn(part.column());
+            switch (part) {
+                case Sampling.KeyPart inKey -> added.setKeyIndex(inKey.keyIndex());
+                case Sampling.GeneratedPart generated ->
+                    added.getGeneratedBuilder()
+                            .setType(ofKeyType(generated.type()))
+                            .setSql(generated.generation().sql())
+                            .addAllKeyNames(generated.generation().keyNames())
+                            .addAllKeyTypes(generated.keyTypes().stream()
+                                    .map(Messages::ofKeyType)
+                                    .toList());
+            }
         }
         return message.build();
+    }
+
+    private static SamplingDescriptor.Type ofKeyType(ColumnType type) {
+        return SamplingDescriptor.Type.newBuilder()
+                .setKind(type.kind().name())
+                .setPrecision(type.precision())
+                .build();
+    }
+
+    private static ColumnType keyType(SamplingDescriptor.Type type) {
+        return new ColumnType(ColumnType.Kind.valueOf(type.getKind()), type.getPrecision(), 0, null);
+    }
+
+    private static Sampling.Part part(SamplingDescriptor.Part part) {
+        SamplingDescriptor.Generated generated = part.getGenerated();
+        return part.hasGenerated()
+                ? new Sampling.GeneratedPart(
+                        part.getColumn(),
+                        keyType(generated.getType()),
+                        new Generation(generated.getSql(), generated.getKeyNamesList()),
+                        generated.getKeyTypesList().stream()
+                                .map(Messages::keyType)
+                                .toList())
+                : new Sampling.KeyPart(part.getColumn(), part.getKeyIndex());
     }
 
     public static Sampling sampling(SamplingDescriptor by) {
         return by.getPartsCount() == 0
                 ? Sampling.ROWS
-                : new Sampling(by.getPartsList().stream()
-                        .map(part -> new Sampling.Part(part.getColumn(), part.getKeyIndex()))
-                        .toList());
+                : new Sampling(by.getPartsList().stream().map(Messages::part).toList());
     }
 
     /** All the samples that were asked of a table, in their order. */

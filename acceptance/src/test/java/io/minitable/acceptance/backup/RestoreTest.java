@@ -59,7 +59,8 @@ class RestoreTest {
                 "ALTER TABLE docs ADD COLUMN status int DEFAULT 200",
                 "ALTER TABLE docs ADD COLUMN bucket int GENERATED ALWAYS AS (id / 100) STORED",
                 "CREATE TABLE \"No Rows\" (id int PRIMARY KEY)",
-                "CALL minitable.create_sample('docs', '10%')");
+                "CALL minitable.create_sample('docs', '10%')",
+                "CALL minitable.create_sample('docs', '50%', by => 'bucket')");
         rows = cluster.query(ROWS);
         cluster.execute("CALL minitable.backup('" + folder.resolve("original") + "')", "DROP TABLE docs, \"No Rows\"");
     }
@@ -130,8 +131,12 @@ class RestoreTest {
         cluster.execute(restore("docs"));
         assertThat(tables()).containsExactlyInAnyOrder("docs", "other");
         assertThat(cluster.query(ROWS)).isEqualTo(rows);
-        assertThat(cluster.query("SELECT table_name, rate FROM minitable.samples"))
-                .containsExactly(List.of("docs", "10%"));
+        assertThat(cluster.query("SELECT table_name, rate, coalesce(sampled_by, '') FROM minitable.samples"))
+                .containsExactly(List.of("docs", "10%", ""), List.of("docs", "50%", "bucket"));
+        cluster.execute("CALL minitable.create_sample('docs', '50%', by => 'bucket', wait => true)");
+        assertThat(cluster.query(
+                        "SELECT DISTINCT count(*) FROM docs TABLESAMPLE BERNOULLI (50) BY (bucket) GROUP BY bucket"))
+                .containsExactly(List.of("100"));
         assertThat(cluster.query("SELECT table_name FROM minitable.tablets WHERE state <> 'sealing'"))
                 .containsOnly(List.of("docs"), List.of("other"));
         refuses("42P07", restore("docs"));

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
+import io.minitable.core.Key;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -93,6 +94,36 @@ class SiteSamplesTest {
         sql.run("CALL minitable.drop_sample('site_links', '1%')");
         sql.run("CALL minitable.drop_sample('site_links', '1%', by => 'dst,source')");
         assertThat(samplesOf("site_links")).isEqualTo("1%|source");
+    }
+
+    @Test
+    void aLiveTableGetsAGeneratedColumnAndASampleByItWhichGoesOnlyWithCascade() throws SQLException {
+        sql.run("CREATE TABLE site_pages (url varchar(99) PRIMARY KEY, n int)");
+        sql.run("INSERT INTO site_pages SELECT 'h' || 5000 / n || '/' || n FROM generate_series(1, 5000) n");
+        try (MinitableClient client = TestCluster.shared().client()) {
+            Table unaware = client.table("site_pages");
+            sql.run("ALTER TABLE site_pages ADD host text GENERATED ALWAYS AS (split_part(url, '/', 1)) STORED");
+            sql.run("ALTER TABLE site_pages RENAME url TO address");
+            sql.run("CALL minitable.create_sample('site_pages', '50%', by => 'host', wait => true)");
+            IntStream.range(0, 100)
+                    .mapToObj(host -> unaware.put(List.of("h" + host + "/java", 1)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        String pagesOfHosts = "SELECT host, count(*) FROM site_pages %s GROUP BY 1 ORDER BY 1";
+        List<List<String>> hosts = TestCluster.query(sql.connection(), pagesOfHosts.formatted(""));
+        awaitSamplesOf("site_pages", "UPDATE site_pages SET n = 2 WHERE address = 'h0/java'");
+
+        assertThat(TestCluster.query(sql.connection(), pagesOfHosts.formatted("TABLESAMPLE BERNOULLI (50) BY (host)")))
+                .hasSizeGreaterThan(50)
+                .isEqualTo(hosts.stream()
+                        .filter(host -> Key.of(host.getFirst()).hash() >= 0)
+                        .toList());
+
+        sql.refuses("2BP01", "ALTER TABLE site_pages DROP host");
+        sql.run("ALTER TABLE site_pages DROP host CASCADE");
+        assertThat(samplesOf("site_pages")).isEmpty();
+        assertThat(sql.run("DELETE FROM site_pages")).isEqualTo(5_100);
     }
 
     private void insertLinks() throws SQLException {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Gives random commands, and waits for the end of none. Most may be refused or go unanswered. */
@@ -22,17 +23,22 @@ final class Operator {
 
     static final String SCRATCH_TABLE = "scratch";
     private static final List<String> RATES = List.of("10%", "30%", "60%", "100%");
+    private static final List<List<String>> SAMPLINGS =
+            List.of(List.of(), List.of("run"), List.of("run"), List.of("residue"), List.of("residue", "run"));
     private static final int MAX_TABLETS = 9;
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final ControlClient control;
     private final GivenUpCommands givenUp;
+    private final boolean hasSites;
     private final List<CompletableFuture<?>> commands = new ArrayList<>();
     private final Set<String> drained = new TreeSet<>();
     private List<TabletListing> tablets = List.of();
 
-    Operator(SimulatedCluster cluster) {
+    /** With {@code hasSites}, the table has the {@link Workload#SITE_COLUMNS}. */
+    Operator(SimulatedCluster cluster, boolean hasSites) {
+        this.hasSites = hasSites;
         this.cluster = cluster;
         this.random = cluster.world().random();
         this.control = cluster.control();
@@ -48,15 +54,17 @@ final class Operator {
         var _ = control.listTablets().thenAccept(listed -> tablets = listed);
         Key key = Key.of(random.nextLong(1, Workload.KEYS));
         Rate rate = Rate.parse(RATES.get(random.nextInt(RATES.size())));
+        String[] by = (hasSites ? Faults.any(SAMPLINGS, random) : List.<String>of()).toArray(String[]::new);
+        String sample = rate + " " + List.of(by);
         return switch (random.nextInt(20)) {
             case 0, 1, 2 ->
                 tablets.size() >= MAX_TABLETS
                         ? merge(key, false)
                         : give("split at " + key, control.splitTablet(TABLE, key));
             case 3, 4, 5 -> move();
-            case 6 -> createSampleWhileCommitsStall(rate);
-            case 7, 8 -> give("create sample " + rate, control.createSample(TABLE, rate));
-            case 9 -> give("drop sample " + rate, control.dropSample(TABLE, rate));
+            case 6 -> whileCommitsStall(() -> give("create sample " + sample, control.createSample(TABLE, rate, by)));
+            case 7, 8 -> give("create sample " + sample, control.createSample(TABLE, rate, by));
+            case 9 -> give("drop sample " + sample, control.dropSample(TABLE, rate, by));
             case 10 -> give("split shard at " + key, cluster.samples().splitShard(TABLE, key));
             case 11 ->
                 drain(Faults.any(cluster.nodes(random.nextBoolean() ? NodeRole.TABLET : NodeRole.SAMPLE), random)
@@ -109,11 +117,11 @@ final class Operator {
     }
 
     /** Writes from before the new rate's capture then commit only after its backfill could have begun. */
-    private String createSampleWhileCommitsStall(Rate rate) {
+    private String whileCommitsStall(Supplier<String> createSample) {
         World world = cluster.world();
         world.network().hold(packet -> packet.method().name().startsWith("replication.tablet."));
         world.runFor(Duration.ofMillis(200));
-        String given = give("create sample " + rate + " while commits stall", control.createSample(TABLE, rate));
+        String given = createSample.get() + " while commits stall";
         world.runFor(Duration.ofMillis(400));
         world.network().release();
         return given;

@@ -3,6 +3,7 @@ package io.minitable.lab.sim;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.minitable.core.DurableFiles;
+import io.minitable.core.Rate;
 import io.minitable.lab.sim.history.Excuses;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.TabletListing;
@@ -64,13 +65,22 @@ public final class Simulation {
         cluster.awaitHealthy();
         this.workload = new Workload(cluster);
         this.faults = new Faults(cluster);
-        this.operator = new Operator(cluster);
+        this.operator = new Operator(cluster, hasSites(seed));
         workload.createTable(Operator.TABLE, random.nextInt(1, 4), random.nextInt(1, 3), "30%");
+        if (hasSites(seed)) {
+            workload.addSiteColumns(Operator.TABLE);
+            var _ = world.await(cluster.control().createSample(Operator.TABLE, Rate.parse("30%"), "run"));
+        }
         this.loadInterval = Duration.ofMillis(random.nextInt(10, 60));
     }
 
     public static boolean hasDisasters(long seed) {
         return Math.floorMod(seed, 4) == 3;
+    }
+
+    /** In one seed of three, the table also has samples by site. */
+    static boolean hasSites(long seed) {
+        return Math.floorMod(seed, 3) == 2;
     }
 
     /** One seed in eight has three zones, and loses them. One in four of those has disasters too. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Generation;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
@@ -36,6 +37,9 @@ public final class Workload {
     /** Each write puts a value of its own, so a row names the write that made it. */
     public static final TableSchema SCHEMA =
             TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT), Column.of("value", ColumnType.BIGINT)), "id");
+
+    /** Columns that a table may gain and be sampled by. The first has runs of keys, and the second scatters its sites. */
+    static final List<Column> SITE_COLUMNS = List.of(siteColumn("run", "id / 4"), siteColumn("residue", "id % 11"));
 
     /** The keys are the numbers below this. */
     public static final int KEYS = 64;
@@ -76,6 +80,17 @@ public final class Workload {
             var _ = world.await(cluster.control().createSample(name, Rate.parse(rate)));
         }
         awaitFresh(name);
+    }
+
+    private static Column siteColumn(String name, String sql) {
+        return Column.of(name, ColumnType.BIGINT).generatedAs(new Generation(sql, List.of("id")));
+    }
+
+    /** Gives a table the {@link #SITE_COLUMNS}. */
+    void addSiteColumns(String table) {
+        for (Column column : SITE_COLUMNS) {
+            var _ = world.await(cluster.control().addColumn(table, column));
+        }
     }
 
     CompletableFuture<String> beginTable(String name, int tablets, int shards) {

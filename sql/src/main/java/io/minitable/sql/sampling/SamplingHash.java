@@ -1,51 +1,44 @@
 package io.minitable.sql.sampling;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.minitable.core.Key;
-import io.minitable.core.KeyRange;
 import io.minitable.core.Sampling;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.UnaryOperator;
 
 /** Computes a {@link Sampling}'s hash of keys. Any thread may use it. */
 public final class SamplingHash {
+    private static final int MAX_COMPILED = 4_096;
     private static final SamplingHash OF_ROWS = new SamplingHash(Sampling.ROWS);
+    private static final LoadingCache<Sampling, SamplingHash> COMPILED =
+            CacheBuilder.newBuilder().maximumSize(MAX_COMPILED).build(CacheLoader.from(SamplingHash::new));
 
-    private final Sampling sampling;
-
-    /** Each gives a column of the site. */
-    private final List<UnaryOperator<Key>> parts;
+    private final List<SiteColumn> columns;
 
     private SamplingHash(Sampling sampling) {
-        this.sampling = sampling;
-        this.parts = sampling.isRows()
-                ? List.of(UnaryOperator.identity())
-                : sampling.parts().stream().map(SamplingHash::reader).toList();
+        this.columns = sampling.parts().stream().map(SiteColumn::of).toList();
     }
 
     public static SamplingHash by(Sampling sampling) {
-        return sampling.isRows() ? OF_ROWS : new SamplingHash(sampling);
-    }
-
-    private static UnaryOperator<Key> reader(Sampling.Part part) {
-        return key -> key.column(part.keyIndex());
+        return sampling.isRows() ? OF_ROWS : COMPILED.getUnchecked(sampling);
     }
 
     /** The unsigned hash that decides which of the sampling's samples hold the row. Fails unless the key is well formed. */
     public long of(Key key) {
-        Key site = parts.getFirst().apply(key);
-        for (int i = 1; i < parts.size(); i++) {
-            site = site.followedBy(parts.get(i).apply(key));
+        Key site = columns.isEmpty() ? key : columns.getFirst().valueIn(key);
+        for (int i = 1; i < columns.size(); i++) {
+            site = site.followedBy(columns.get(i).valueIn(key));
         }
         return site.hash();
     }
 
-    /** Keys from this one on that are all of its site, as the rest of {@code (a, *)} is by the first column. */
-    public Optional<KeyRange> runFrom(Key key) {
-        return sampling.parts().stream()
-                .map(part -> key.endOfPrefix(part.keyIndex() + 1))
+    /** A position after the key, up to which all keys are of its site: by host, the end of {@code a.org/…} for {@code a.org/x}. */
+    public Key endOfRun(Key key) {
+        return columns.stream()
+                .map(column -> column.endOfRun(key))
                 .min(Comparator.naturalOrder())
-                .map(end -> new KeyRange(key, end));
+                .orElseGet(key::successor);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Generation;
 import io.minitable.core.Key;
 import io.minitable.core.Sampling;
 import io.minitable.core.TableSchema;
@@ -41,6 +42,18 @@ class SamplingHashTest {
         assertThat(hash(LINK, "crawl"))
                 .isEqualTo(Key.of(7L).hash())
                 .isEqualTo(Key.of((short) 7).hash());
+    }
+
+    @Test
+    void aGeneratedColumnIsHashedAsAKeyOfItsValueAndTheRowsWithoutOneAreOneSite() {
+        var generation = new Generation("nullif(split_part(src, '/', 1), '')", List.of("src", "crawl", "dst"));
+        TableSchema table = LINKS.withColumn(Column.of("host", ColumnType.TEXT).generatedAs(generation));
+        SamplingHash byHost = SamplingHash.by(Sampling.of(table, List.of("host")));
+
+        assertThat(byHost.of(LINK)).isEqualTo(Key.of("a.org").hash());
+        assertThat(byHost.of(Key.of("/x", 1, "")))
+                .isEqualTo(byHost.of(Key.of("/y", 2, "")))
+                .isNotEqualTo(Key.of("").hash());
     }
 
     @Test

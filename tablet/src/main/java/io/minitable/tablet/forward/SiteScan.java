@@ -41,7 +41,7 @@ final class SiteScan implements RowCursor {
     @Override
     public @Nullable StoredRow next() {
         if (repeats == ROWS_BEFORE_SEEK && !isInBand()) {
-            hash.runFrom(lastKey).ifPresent(this::seekPast);
+            seek(hash.endOfRun(lastKey));
         }
         StoredRow row = ended ? null : cursor.next();
         if (row != null) {
@@ -54,12 +54,12 @@ final class SiteScan implements RowCursor {
         return row;
     }
 
-    private void seekPast(KeyRange run) {
+    private void seek(Key position) {
         repeats = 0;
-        ended = !run.hasEnd() || !keys.contains(run.end());
+        ended = !keys.contains(position);
         if (!ended) {
             RowCursor passed = cursor;
-            cursor = view.rows(new KeyRange(run.end(), keys.end()), HashBand.ALL);
+            cursor = view.rows(new KeyRange(position, keys.end()), HashBand.ALL);
             passed.close();
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Generation;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -32,14 +33,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Chunks of a band of sites, against a filter over all the keys. */
 class SiteScanTest {
-    private static final TableSchema LINKS =
-            TableSchema.of(List.of(Column.of("src", ColumnType.TEXT), Column.of("n", ColumnType.INTEGER)), "src", "n");
+    private static final TableSchema LINKS = TableSchema.of(
+                    List.of(Column.of("src", ColumnType.TEXT), Column.of("n", ColumnType.INTEGER)), "src", "n")
+            .withColumn(generated("host", "split_part(src, '/', 1)"))
+            .withColumn(generated("second", "nullif(upper(split_part(src, '/', 2)), '')"))
+            .withColumn(generated("last", "split_part(src, '/', -1)"))
+            .withColumn(generated("mixed", "split_part(src, '/', 1) || n / 40"));
 
     private final NavigableSet<Key> keys = new TreeSet<>();
 
     /** The texts begin with one another, and have the characters on both sides of a slash and of a key's terminator. */
     @ParameterizedTest
-    @ValueSource(strings = {"src", "n", "n,src"})
+    @ValueSource(strings = {"src", "n", "n,src", "host", "second", "last", "mixed", "host,src"})
     void chunksTileTheKeysAndHaveExactlyTheRowsOfTheSampledSites(String by) {
         var random = new Random(1);
         for (int source = 0; source < 600; source++) {
@@ -60,9 +65,10 @@ class SiteScanTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = "src")
+    @ValueSource(strings = {"src", "host"})
     void largeSitesOutsideTheSampleAreHardlyRead(String by) {
-        IntStream.range(0, 100_000).forEach(n -> keys.add(Key.of("site" + n % 50 + "/page", n)));
+        IntStream.range(0, 100_000)
+                .forEach(n -> keys.add(Key.of("site" + n % 50 + "/" + (by.equals("host") ? n : 0), n)));
 
         List<RowChunk> chunks = chunks(KeyRange.ALL, band("10%", by), 1 << 20);
 
@@ -78,6 +84,10 @@ class SiteScanTest {
 
         assertThat(keysIn(chunks)).isEmpty();
         assertThat(chunks).hasSize(3).allMatch(chunk -> chunk.bytesRead() > 100_000);
+    }
+
+    private static Column generated(String name, String sql) {
+        return Column.of(name, ColumnType.TEXT).generatedAs(new Generation(sql, List.of("src", "n")));
     }
 
     private static HashBand band(String rate, String... by) {

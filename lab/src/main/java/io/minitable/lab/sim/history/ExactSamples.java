@@ -1,7 +1,9 @@
 package io.minitable.lab.sim.history;
 
+import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.Sample;
+import io.minitable.core.Sampling;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,9 @@ final class ExactSamples {
             for (SampleRead read : reads) {
                 boolean belongs = read.keys().contains(key)
                         && sampled.computeIfAbsent(
-                                read.sample(), sample -> sample.hashes().contains(key.hash()));
+                                read.sample(),
+                                sample -> sample.hashes()
+                                        .contains(siteOf(key, sample.by()).hash()));
                 check(
                         history,
                         read,
@@ -40,6 +44,16 @@ final class ExactSamples {
         });
     }
 
+    /** The workload's generated columns, at positions 2 and 3, worked out without the servers' code. */
+    private static Key siteOf(Key key, Sampling by) {
+        long id = (Long) key.values(List.of(ColumnType.BIGINT)).getFirst();
+        return by.isRows()
+                ? key
+                : Key.of(by.columns().stream()
+                        .map(position -> position == 2 ? id / 4 : id % 11)
+                        .toArray());
+    }
+
     private static void check(KeyHistory key, SampleRead read, List<Version> found, List<Version> expected) {
         // A delete leaves no trace, so one whose answer was lost may explain a missing row.
         boolean explained = found.size() == 1
@@ -47,8 +61,15 @@ final class ExactSamples {
                         || (!found.getFirst().exists()
                                 && key.unknownWriteExplains(read.answeredNanos(), row -> !row.exists())));
         if (!explained) {
-            throw key.violation("at %d the %s sample on %s had %s instead of %s (read at %d)"
-                    .formatted(read.at(), read.sample(), read.node(), found, expected, read.answeredNanos()));
+            throw key.violation("at %d the %s sample by the columns %s on %s had %s instead of %s (read at %d)"
+                    .formatted(
+                            read.at(),
+                            read.sample().rate(),
+                            read.sample().by().columns(),
+                            read.node(),
+                            found,
+                            expected,
+                            read.answeredNanos()));
         }
     }
 }
