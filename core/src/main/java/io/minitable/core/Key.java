@@ -37,9 +37,9 @@ public final class Key implements Comparable<Key> {
         return new Key(KeyEncoding.encode(Arrays.asList(columnValues)));
     }
 
-    /** The byte that a key has ahead of each column of this type. */
-    public static byte tagOf(ColumnType type) {
-        return KeyEncoding.tagOf(type.kind().javaClass());
+    /** Whether a well-formed key has one column for each of these types, encoded as that type is. */
+    public boolean hasColumnsOf(List<ColumnType> types) {
+        return KeyEncoding.hasColumnsOf(bytes, types);
     }
 
     /** The encoded bytes themselves, which must not be changed. */

@@ -98,11 +98,22 @@ final class KeyEncoding {
         return XXH3.hashBytesToLong(framed.array(), 0, framed.position());
     }
 
+    static boolean hasColumnsOf(byte[] key, List<ColumnType> types) {
+        Reader reader = new Reader(key);
+        for (ColumnType type : types) {
+            if (!reader.hasNext() || key[reader.position] != tagOf(type.kind().javaClass())) {
+                return false;
+            }
+            reader.skip();
+        }
+        return !reader.hasNext();
+    }
+
     /** Where the first {@code columns} of a key end. */
     static int lengthOf(byte[] key, int columns) {
         Reader reader = new Reader(key);
         for (int column = 0; column < columns; column++) {
-            reader.next();
+            reader.skip();
         }
         return reader.position;
     }
@@ -175,6 +186,17 @@ final class KeyEncoding {
             };
         }
 
+        /** As {@link #next}, without copying a string. */
+        void skip() {
+            if (hasNext() && (key[position] == TEXT || key[position] == BYTES)) {
+                do {
+                    position = nextZero() + 1;
+                } while (atEscape());
+            } else {
+                next();
+            }
+        }
+
         private byte[] fixed(int length) {
             if (position + length > key.length) {
                 throw malformed();
@@ -203,11 +225,15 @@ final class KeyEncoding {
         }
 
         private byte[] upToZero() {
+            byte[] run = Arrays.copyOfRange(key, position, nextZero());
+            position += run.length + 1;
+            return run;
+        }
+
+        private int nextZero() {
             for (int end = position; end < key.length; end++) {
                 if (key[end] == 0) {
-                    byte[] run = Arrays.copyOfRange(key, position, end);
-                    position = end + 1;
-                    return run;
+                    return end;
                 }
             }
             throw malformed();

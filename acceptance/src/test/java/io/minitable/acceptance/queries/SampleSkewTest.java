@@ -71,7 +71,7 @@ class SampleSkewTest {
             assertThat(cluster.query("SELECT url FROM skew_urls TABLESAMPLE BERNOULLI (" + percent + ")"))
                     .map(List::getFirst)
                     .containsExactlyInAnyOrderElementsOf(urls.stream()
-                            .filter(Coverage.ofSample(percent).keys())
+                            .filter(Coverage.sample(percent, false))
                             .toList());
         }
         assertBinomial("skew_urls", "split_part(url, '/', 3)");

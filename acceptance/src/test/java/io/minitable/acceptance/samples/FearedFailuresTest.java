@@ -8,6 +8,7 @@ import io.minitable.acceptance.RecordedLoad;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
+import io.minitable.workload.check.Verdict;
 import io.minitable.workload.report.Report;
 import io.minitable.workload.run.Plan;
 import java.nio.file.Path;
@@ -22,7 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The three failures that would most easily make a sample drift, on real processes, judged by the checker. The largest sample is 100%,
- * so every mutation is a sample mutation. {@code -Dminitable.size=full} runs them at 20,000 mutations a second.
+ * so every mutation is a sample mutation. Samples by site lie beside those of rows.
+ * {@code -Dminitable.size=full} runs them at 20,000 mutations a second.
  */
 class FearedFailuresTest {
     private static final boolean FULL = "full".equals(System.getProperty("minitable.size"));
@@ -117,7 +119,9 @@ class FearedFailuresTest {
         String key = keyInside(0);
         LocalNode leader = cluster.node(tabletAt(key, "leader"));
         LocalNode sample = cluster.nodes(RoleName.SAMPLE).getFirst();
-        cluster.execute("CALL minitable.create_sample('docs', '100%')");
+        cluster.execute(
+                "CALL minitable.create_sample('docs', '100%')",
+                "CALL minitable.create_sample('docs', '60%', by => 'site')");
         await().atMost(TestCluster.PATIENCE)
                 .pollInterval(Duration.ofMillis(20))
                 .until(() -> Double.parseDouble(newSample("progress")) > 0);
@@ -128,15 +132,18 @@ class FearedFailuresTest {
         cluster.kill(sample);
         cluster.restart();
 
-        await().atMost(TestCluster.PATIENCE).until(() -> newSample("state").equals("ready"));
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> cluster.value("SELECT bool_and(state = 'ready') FROM minitable.samples")
+                        .equals("t"));
         awaitSecondsOfWrites(3);
         finish("backfill");
     }
 
     private void start(Map<String, String> settings, String samples) throws Exception {
         cluster = TestCluster.start(FULL ? 6 : 4, 2, settings);
-        String options = "--rows %d --rate %d --tablets %d --samples %s --cover 100%% --analysts %d --refresh-seconds 3"
-                .formatted(ROWS, MUTATIONS_PER_SECOND, FULL ? 24 : 6, samples, FULL ? 4 : 2);
+        String options =
+                "--rows %d --rate %d --tablets %d --samples %s --site-samples 5%%,30%% --cover 100%% --analysts %d --refresh-seconds 3"
+                        .formatted(ROWS, MUTATIONS_PER_SECOND, FULL ? 24 : 6, samples, FULL ? 4 : 2);
         Plan plan = Plan.of((options + " --max-staleness-seconds " + STALENESS_SECONDS).split(" ", -1));
         load = new RecordedLoad(cluster, plan, history);
     }
@@ -144,9 +151,12 @@ class FearedFailuresTest {
     private void finish(String phase) throws Exception {
         load.close();
         report(phase);
-        System.out.println(load.assertPromisesKept());
+        Verdict verdict = load.assertPromisesKept();
+        System.out.println(verdict);
+        assertThat(verdict.toString()).contains("rows of samples by site");
         assertThat(cluster.query("SELECT rows_checked > 0, mismatches FROM minitable.audit('docs')"))
-                .containsExactly(List.of("t", "0"), List.of("t", "0"));
+                .hasSameSizeAs(cluster.query("SELECT rate FROM minitable.samples"))
+                .containsOnly(List.of("t", "0"));
     }
 
     private void report(String phase) {

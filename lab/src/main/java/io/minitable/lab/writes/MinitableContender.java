@@ -36,8 +36,10 @@ final class MinitableContender implements Sampler {
 
     private final LocalCluster cluster;
     private final Target target;
+    private final boolean bySite;
 
-    MinitableContender(Path dir, int basePort, Map<String, String> settings) throws IOException {
+    MinitableContender(Path dir, int basePort, Map<String, String> settings, boolean bySite) throws IOException {
+        this.bySite = bySite;
         cluster = LocalCluster.define(dir, new Layout(basePort, 3, 2, settings));
         target = Target.of(cluster);
     }
@@ -50,6 +52,10 @@ final class MinitableContender implements Sampler {
                     connection,
                     "CREATE TABLE docs (%s) WITH (tablet_splits = '{%s}')"
                             .formatted(Crawl.COLUMNS, String.join(",", crawl.splitKeys(TABLETS))));
+            if (bySite) {
+                Sql.execute(connection, "ALTER TABLE docs ADD " + Crawl.SITE_COLUMN);
+                Sql.execute(connection, "CALL minitable.create_sample('docs', '1%')");
+            }
         }
     }
 
@@ -75,7 +81,7 @@ final class MinitableContender implements Sampler {
     private static Write encode(Table table, Edit edit) {
         Key key = table.key(edit.url());
         return switch (edit) {
-            case Edit.Put put -> Write.put(key, table.schema().valueOf(put.row()));
+            case Edit.Put put -> Write.put(key, Crawl.encode(put.row(), table.schema()));
             case Edit.Update update -> Write.update(key, table.schema().patchOf(Crawl.changes(update.page())));
             case Edit.Delete _ -> Write.erase(key);
         };
@@ -111,24 +117,28 @@ final class MinitableContender implements Sampler {
     @Override
     public void createSample() throws SQLException {
         try (Connection connection = connect()) {
-            Sql.execute(connection, "CALL minitable.create_sample('docs', '1%')");
-            Sql.awaitRow(connection, "SELECT 1 FROM minitable.samples WHERE state = 'ready'");
+            Sql.execute(connection, call("create_sample"));
+            Sql.awaitRow(connection, "SELECT 1 FROM minitable.samples HAVING bool_and(state = 'ready')");
         }
     }
 
     @Override
     public void dropSample() throws SQLException {
         try (Connection connection = connect()) {
-            Sql.execute(connection, "CALL minitable.drop_sample('docs', '1%')");
+            Sql.execute(connection, call("drop_sample"));
         }
+    }
+
+    private String call(String procedure) {
+        return "CALL minitable." + procedure + "('docs', '1%'" + (bySite ? ", by => 'site')" : ")");
     }
 
     @Override
     public boolean sampleIsExact() throws SQLException {
         try (Connection connection = connect();
                 Statement statement = connection.createStatement();
-                ResultSet audit =
-                        statement.executeQuery("SELECT rows_checked, mismatches FROM minitable.audit('docs')")) {
+                ResultSet audit = statement.executeQuery(
+                        "SELECT min(rows_checked), sum(mismatches) FROM minitable.audit('docs')")) {
             return audit.next() && audit.getLong(1) > 0 && audit.getLong(2) == 0;
         }
     }

@@ -80,6 +80,12 @@ public final class WriteBenchCommand implements Callable<Integer> {
             description = "How often Minitable's sample is then dropped and made, to find what it costs the writes.")
     private int sampleCycles = 10;
 
+    @Option(
+            names = "--by-site",
+            description =
+                    "Minitable keeps its sample of rows throughout, and the one that is dropped and made is by site.")
+    private boolean bySite;
+
     @Option(names = "--sessions", description = "Clients that write again as soon as they have their answer.")
     int sessions = 32;
 
@@ -132,7 +138,7 @@ public final class WriteBenchCommand implements Callable<Integer> {
         if (!onlyPeers) {
             run(
                     "Minitable",
-                    new MinitableContender(scratch.resolve("minitable"), basePort, settings),
+                    new MinitableContender(scratch.resolve("minitable"), basePort, settings, bySite),
                     List.of(scratch),
                     sampleCycles,
                     results);

@@ -2,6 +2,7 @@ package io.minitable.sql.sampling;
 
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
+import io.minitable.core.MinitableException;
 import io.minitable.core.Sampling;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.tree.Scalar;
@@ -13,7 +14,13 @@ import java.util.Optional;
 
 /** One of the columns that a sampling hashes, as it follows from a row's key. */
 sealed interface SiteColumn {
-    /** Its value, as a key of one column. */
+    /** The rows without a value are one site. This byte is no text, number or truth value. */
+    Key NULL = Key.of((Object) new byte[] {(byte) 0xFF});
+
+    /**
+     * Its value, as a key of one column. A key of another table gives {@link #NULL}: a tablet logs the delete of any
+     * well-formed key, and must be able to apply it.
+     */
     Key valueIn(Key key);
 
     /** A position after the key, up to which all keys have its value. */
@@ -23,16 +30,18 @@ sealed interface SiteColumn {
         return switch (part) {
             case Sampling.KeyPart inKey -> new InKey(inKey.keyIndex());
             case Sampling.GeneratedPart generated ->
-                new Generated(
-                        GeneratedColumns.of(generated.schema()),
-                        generated.keyTypes().size());
+                new Generated(GeneratedColumns.of(generated.schema()), generated.keyTypes());
         };
     }
 
     record InKey(int index) implements SiteColumn {
         @Override
         public Key valueIn(Key key) {
-            return key.column(index);
+            try {
+                return key.column(index);
+            } catch (MinitableException tooShort) {
+                return NULL;
+            }
         }
 
         @Override
@@ -41,19 +50,17 @@ sealed interface SiteColumn {
         }
     }
 
-    record Generated(GeneratedColumns columns, int position) implements SiteColumn {
-        /** The rows without a value are one site. This byte is no text, number or truth value. */
-        private static final Key NULL = Key.of((Object) new byte[] {(byte) 0xFF});
+    record Generated(GeneratedColumns columns, List<ColumnType> keyTypes) implements SiteColumn {
 
         @Override
         public Key valueIn(Key key) {
-            Object value = columns.valueAt(position, key);
+            Object value = key.hasColumnsOf(keyTypes) ? columns.valueAt(keyTypes.size(), key) : null;
             return value == null ? NULL : Key.of(value);
         }
 
         @Override
         public Key endOfRun(Key key) {
-            return endOfRun(columns.expressionAt(position), key);
+            return endOfRun(columns.expressionAt(keyTypes.size()), key);
         }
 
         /** An expression keeps its value while the part of the key that it looks at stays the same. */

@@ -54,6 +54,9 @@ class SamplingHashTest {
         assertThat(byHost.of(Key.of("/x", 1, "")))
                 .isEqualTo(byHost.of(Key.of("/y", 2, "")))
                 .isNotEqualTo(Key.of("").hash());
+        assertThat(List.of(byHost.of(Key.of(1)), byHost.of(Key.of("a", 1, "b", 2)), hash(Key.of("a"), "dst")))
+                .as("the keys of other tables")
+                .containsOnly(byHost.of(Key.of("/x", 1, "")));
     }
 
     @Test

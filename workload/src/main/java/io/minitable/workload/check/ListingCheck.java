@@ -1,9 +1,11 @@
 package io.minitable.workload.check;
 
 import io.minitable.workload.check.Verdict.Fault;
+import io.minitable.workload.history.Coverage;
 import io.minitable.workload.history.Event.Listing;
 import io.minitable.workload.history.Event.Seen;
 import io.minitable.workload.history.Event.Stamp;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Promises 1 and 2, row by row: a sample holds exactly the source's rows at its watermark that hash under its rate. */
@@ -18,14 +20,17 @@ final class ListingCheck {
 
     void check(Listing listing) {
         Stamp stamp = listing.stamp();
+        Predicate<String> ofSampledSite = Coverage.sample(stamp.percent(), true);
         model.match(
                 listing.keys(),
-                Model.inSample(stamp.percent()),
+                listing.bySite() ? history -> ofSampledSite.test(history.key) : Model.inSample(stamp.percent()),
                 listing.rows(),
                 verdict,
                 (history, row) -> judge(stamp, history, row));
         verdict.count("sample listings", 1);
-        verdict.count("sample rows", listing.rows().size());
+        verdict.count(
+                listing.bySite() ? "rows of samples by site" : "sample rows",
+                listing.rows().size());
     }
 
     private void judge(Stamp stamp, KeyHistory history, @Nullable Seen row) {

@@ -1,12 +1,15 @@
 package io.minitable.workload.crawl;
 
 import io.minitable.client.Row;
+import io.minitable.core.EncodedValues;
 import io.minitable.core.Micros;
+import io.minitable.core.TableSchema;
 import io.minitable.workload.history.Event.Keys;
 import io.minitable.workload.history.Event.Page;
 import io.minitable.workload.history.Event.Seen;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -26,6 +29,9 @@ public final class Crawl {
     public static final String COLUMNS = """
             url text PRIMARY KEY, host text NOT NULL, lang text, mime text, status smallint, bytes integer, \
             fetched_at timestamptz, version bigint, digest bytea, title text""";
+
+    /** Follows those in a table that is sampled by site. */
+    public static final String SITE_COLUMN = "site text GENERATED ALWAYS AS (split_part(url, '/', 1)) STORED";
 
     /** How far back the fetch times of the first rows go. */
     public static final Duration HISTORY = Duration.ofDays(30);
@@ -100,6 +106,12 @@ public final class Crawl {
                 page.version(),
                 digest(random),
                 title(random));
+    }
+
+    /** Encodes such a row for a table with or without the {@link #SITE_COLUMN}. */
+    public static EncodedValues encode(List<Object> row, TableSchema schema) {
+        return schema.valueOf(
+                Arrays.asList(row.toArray(new Object[schema.columns().size()])));
     }
 
     /** The columns that a new fetch of an unchanged page sets, by position. */

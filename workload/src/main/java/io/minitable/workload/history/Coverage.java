@@ -12,17 +12,18 @@ import java.util.function.Predicate;
  * out here from its definition, so that a mistake in the servers' own cannot hide.
  *
  * @param percent the largest sample that can be checked
+ * @param sites whether the sample by site of that size can be checked too
  * @param oneIn of the other keys, one in this many is covered too
  */
-public record Coverage(String percent, int oneIn) {
+public record Coverage(String percent, boolean sites, int oneIn) {
     private static final int NO_OTHERS = 0;
 
     private static final BigDecimal HASHES_A_PERCENT =
             BigDecimal.TWO.pow(Long.SIZE).movePointLeft(2);
 
-    /** Just the keys of one sample. */
-    public static Coverage ofSample(String percent) {
-        return new Coverage(percent, NO_OTHERS);
+    /** Just the keys of the samples at one rate. */
+    public static Coverage ofSample(String percent, boolean sites) {
+        return new Coverage(percent, sites, NO_OTHERS);
     }
 
     public static long hash(String key) {
@@ -38,11 +39,19 @@ public record Coverage(String percent, int oneIn) {
                 .longValue();
     }
 
+    /** The keys of one sample. A key's site is all that comes before its first slash. */
+    public static Predicate<String> sample(String percent, boolean bySite) {
+        long last = lastHash(percent);
+        return key -> Long.compareUnsigned(hash(bySite ? key.split("/", 2)[0] : key), last) <= 0;
+    }
+
     public Predicate<String> keys() {
         long last = lastHash(percent);
+        Predicate<String> ofSampledSite = sample(percent, true);
         return key -> {
             long hash = hash(key);
             return Long.compareUnsigned(hash, last) <= 0
+                    || (sites && ofSampledSite.test(key))
                     || (oneIn != NO_OTHERS && Long.remainderUnsigned(hash, oneIn) == 0);
         };
     }

@@ -101,7 +101,7 @@ public sealed interface Event {
     }
 
     /** All the rows that a sample had among the keys. */
-    record Listing(Stamp stamp, Keys keys, List<Seen> rows) implements SampleRead {}
+    record Listing(Stamp stamp, boolean bySite, Keys keys, List<Seen> rows) implements SampleRead {}
 
     /** A NULL value is recorded as NaN. */
     record Group(String name, double value) {}

@@ -44,7 +44,8 @@ public final class ExcerptCommand implements Callable<Integer> {
         Event.Header header = History.header(file);
         BigDecimal percent =
                 largest.percent().min(new BigDecimal(header.coverage().percent()));
-        Coverage coverage = Coverage.ofSample(percent.toPlainString());
+        Coverage coverage =
+                Coverage.ofSample(percent.toPlainString(), header.coverage().sites());
         Predicate<String> covered = coverage.keys();
         try (Recorder recorder = new Recorder(into, new Event.Header(header.format(), header.clock(), coverage))) {
             History.read(file, (_, event) -> {

@@ -129,7 +129,7 @@ final class Analysts implements Closeable {
                 due = Recorder.nowMicros() + pauseMicros * plan.parts) {
             Event.Keys keys = probedRanges.get(ThreadLocalRandom.current().nextInt(probedRanges.size()));
             try {
-                probes.use(reader -> reader.listTogether(reader.readyRates(), keys))
+                probes.use(reader -> reader.listTogether(reader.readySamples(), keys))
                         .forEach(recorder::record);
             } catch (SQLException failed) {
                 countError("probe", failed);

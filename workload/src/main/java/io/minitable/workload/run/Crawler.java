@@ -88,7 +88,7 @@ final class Crawler implements AutoCloseable {
             return Write.delete(key);
         }
         return intent.operation == Operation.PUT
-                ? Write.put(key, table.schema().valueOf(Crawl.row(intent.url, intent.page, random)))
+                ? Write.put(key, Crawl.encode(Crawl.row(intent.url, intent.page, random), table.schema()))
                 : Write.update(key, table.schema().patchOf(Crawl.changes(intent.page)));
     }
 

@@ -7,6 +7,7 @@ import io.minitable.workload.history.Coverage;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -38,6 +39,13 @@ public final class Plan {
 
     @Option(names = "--samples", split = ",", paramLabel = "RATE", description = "The samples to make and query.")
     List<Rate> samples = List.of(Rate.parse("10%"), Rate.parse("1%"), Rate.parse("0.1%"));
+
+    @Option(
+            names = "--site-samples",
+            split = ",",
+            paramLabel = "RATE",
+            description = "Samples by site to make too. They are listed and checked row by row.")
+    List<Rate> siteSamples = List.of();
 
     @Option(
             names = "--cover",
@@ -112,9 +120,21 @@ public final class Plan {
         }
     }
 
+    /** Smallest first, so that each is stored apart and not as a filter on a larger one. */
+    List<SampleName> allSamples() {
+        return Stream.concat(
+                        samples.stream().sorted().map(rate -> new SampleName(rate, false)),
+                        siteSamples.stream().sorted().map(rate -> new SampleName(rate, true)))
+                .toList();
+    }
+
     Coverage coverage() {
-        Rate largest = Collections.max(samples);
-        return new Coverage(percent(cover != null && cover.compareTo(largest) > 0 ? cover : largest), coverOneIn);
+        Rate largest =
+                Collections.max(allSamples().stream().map(SampleName::rate).toList());
+        return new Coverage(
+                percent(cover != null && cover.compareTo(largest) > 0 ? cover : largest),
+                !siteSamples.isEmpty(),
+                coverOneIn);
     }
 
     static String percent(Rate rate) {

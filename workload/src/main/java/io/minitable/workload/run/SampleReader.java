@@ -73,18 +73,21 @@ final class SampleReader implements AutoCloseable {
     }
 
     /** The table's ready samples that the history covers. */
-    List<Rate> readyRates() throws SQLException {
+    List<SampleName> readySamples() throws SQLException {
         Rate covered = Rate.parse(plan.coverage().percent() + "%");
-        List<Rate> rates = new ArrayList<>();
+        List<SampleName> samples = new ArrayList<>();
         try (Statement statement = connection.createStatement();
                 ResultSet rows = statement.executeQuery(
-                        "SELECT rate FROM minitable.samples WHERE state = 'ready' AND table_name = '" + plan.table
-                                + "'")) {
+                        "SELECT rate, sampled_by IS NOT NULL FROM minitable.samples WHERE state = 'ready' AND table_name = '"
+                                + plan.table + "'")) {
             while (rows.next()) {
-                rates.add(Rate.parse(rows.getString(1)));
+                samples.add(new SampleName(Rate.parse(rows.getString(1)), rows.getBoolean(2)));
             }
         }
-        return rates.stream().filter(rate -> rate.compareTo(covered) <= 0).toList();
+        return samples.stream()
+                .filter(sample -> sample.rate().compareTo(covered) <= 0
+                        && (!sample.bySite() || plan.coverage().sites()))
+                .toList();
     }
 
     Event.Estimate estimate(Panel panel, @Nullable Rate rate) throws SQLException {
@@ -99,22 +102,22 @@ final class SampleReader implements AutoCloseable {
         return new Event.Estimate(stamp, panel, groups);
     }
 
-    Event.Listing list(Rate rate, Keys keys) throws SQLException {
+    Event.Listing list(SampleName sample, Keys keys) throws SQLException {
         String sql = """
                 SELECT url, _commit_ts, version, host, lang, mime, status, bytes, fetched_at
-                FROM %s TABLESAMPLE BERNOULLI (%s) WHERE url >= '%s'""".formatted(plan.table, Plan.percent(rate), keys.from())
+                FROM %s %s WHERE url >= '%s'""".formatted(plan.table, sample.clause(), keys.from())
                 + (keys.to().isEmpty() ? "" : " AND url < '" + keys.to() + "'");
         List<Event.Seen> rows = new ArrayList<>();
-        return new Event.Listing(read(sql, rate, rows, SampleReader::seen), keys, rows);
+        return new Event.Listing(read(sql, sample.rate(), rows, SampleReader::seen), sample.bySite(), keys, rows);
     }
 
     /** Lists the same keys in each sample, at one watermark. */
-    List<Event.Listing> listTogether(List<Rate> rates, Keys keys) throws SQLException {
+    List<Event.Listing> listTogether(List<SampleName> samples, Keys keys) throws SQLException {
         List<Event.Listing> listings = new ArrayList<>();
         execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
         try {
-            for (Rate rate : rates) {
-                listings.add(list(rate, keys));
+            for (SampleName sample : samples) {
+                listings.add(list(sample, keys));
                 pinned = true;
             }
         } finally {

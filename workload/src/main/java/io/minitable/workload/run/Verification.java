@@ -5,7 +5,6 @@ import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.core.Rate;
 import io.minitable.workload.crawl.Crawl;
 import io.minitable.workload.history.Event;
 import io.minitable.workload.history.Event.Keys;
@@ -45,7 +44,7 @@ final class Verification {
                 Recorder recorder = new Recorder(historyDir, plan.coverage());
                 SampleReader reader = new SampleReader(target, plan, "off", Duration.ofMinutes(5))) {
             Table table = client.table(plan.table);
-            List<Rate> rates = reader.readyRates();
+            List<SampleName> samples = reader.readySamples();
             for (Keys keys : ranges) {
                 long start = Recorder.nowMicros();
                 List<Event.Seen> seen;
@@ -57,8 +56,8 @@ final class Verification {
                 recorder.record(new Event.SourceRead(keys, seen, start, Recorder.nowMicros()));
                 reader.requireWatermark(
                         seen.stream().mapToLong(Event.Seen::timestamp).max().orElse(1));
-                for (Rate rate : rates) {
-                    recorder.record(reader.list(rate, keys));
+                for (SampleName sample : samples) {
+                    recorder.record(reader.list(sample, keys));
                 }
             }
         }

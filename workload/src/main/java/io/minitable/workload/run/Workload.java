@@ -2,7 +2,6 @@ package io.minitable.workload.run;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.workload.crawl.Crawl;
 import io.minitable.workload.history.Event.Estimate;
@@ -48,12 +47,11 @@ public final class Workload implements Phases {
             statement.execute("CREATE TABLE %s (%s) WITH (tablet_splits = '{%s}', shard_splits = '{%s}')"
                     .formatted(
                             plan.table,
-                            Crawl.COLUMNS,
+                            Crawl.COLUMNS + (plan.siteSamples.isEmpty() ? "" : ", " + Crawl.SITE_COLUMN),
                             String.join(",", crawl.splitKeys(plan.tablets)),
                             String.join(",", crawl.splitKeys(plan.shards))));
-            // Smallest first, so that each is stored apart and not as a filter on a larger one.
-            for (Rate rate : plan.samples.stream().sorted().toList()) {
-                statement.execute("CALL minitable.create_sample('%s', '%s')".formatted(plan.table, rate));
+            for (SampleName sample : plan.allSamples()) {
+                statement.execute(sample.creation(plan.table));
             }
         }
         awaitFreshSamples();
@@ -83,9 +81,9 @@ public final class Workload implements Phases {
         Instant deadline = Instant.now().plus(SETUP_TIMEOUT);
         while (true) {
             try (SampleReader reader = new SampleReader(target, plan, "off", SETUP_TIMEOUT)) {
-                for (Rate rate : plan.samples) {
-                    if (reader.list(rate, new Keys("~", "")).stamp().ageMillis() >= 2_000) {
-                        throw new SQLException("the " + rate + " sample does not catch up", "72000");
+                for (SampleName sample : plan.allSamples()) {
+                    if (reader.list(sample, new Keys("~", "")).stamp().ageMillis() >= 2_000) {
+                        throw new SQLException("the " + sample.rate() + " sample does not catch up", "72000");
                     }
                 }
                 return;

@@ -21,7 +21,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +59,7 @@ class CheckerTest {
             listing(stamp("25", 2, 3), DELETED_ROW),
             new Event.SourceRead(Keys.ALL, List.of(KEPT_SECOND, UNSAMPLED_ROW), 6 * SECOND, 6 * SECOND + 1)));
 
-    private Coverage coverage = new Coverage("100", 1);
+    private Coverage coverage = new Coverage("100", true, 1);
 
     private static String firstKey(LongPredicate signedHash) {
         int number = 0;
@@ -84,7 +87,7 @@ class CheckerTest {
     }
 
     private static Event listing(Stamp stamp, Seen... rows) {
-        return new Event.Listing(stamp, Keys.ALL, List.of(rows));
+        return new Event.Listing(stamp, false, Keys.ALL, List.of(rows));
     }
 
     private static Event estimate(Panel.Measure measure, double value) {
@@ -144,6 +147,26 @@ class CheckerTest {
     @Test
     void aRowFromOutsideTheSampleFails() throws IOException {
         assertFaults(List.of(Fault.EXTRA_ROW), listing(stamp("50", 5, 7), KEPT_SECOND, UNSAMPLED_ROW));
+    }
+
+    /** Two of the pages are of a site in the lower half of the hashes, and one is of a site in the upper half. */
+    @ParameterizedTest
+    @CsvSource({"2,", "1, MISSING_ROW", "3, EXTRA_ROW"})
+    void aSampleBySiteHasAllThePagesOfItsSitesAndNoOthers(int listed, Fault fault) throws IOException {
+        Map<Boolean, List<String>> sites = IntStream.range(0, 20)
+                .mapToObj(number -> "x" + number)
+                .collect(Collectors.partitioningBy(site -> Coverage.hash(site) >= 0));
+        List<Seen> pages = Stream.of(
+                        sites.get(true).getFirst() + "/a",
+                        sites.get(true).getFirst() + "/b/c",
+                        sites.get(false).getFirst() + "/a")
+                .map(key -> new Seen(key, 7, page(1)))
+                .toList();
+        pages.forEach(row -> events.add(put(row)));
+
+        assertFaults(
+                Stream.ofNullable(fault).toList(),
+                new Event.Listing(stamp("50", 7, 8), true, new Keys("x", ""), pages.subList(0, listed)));
     }
 
     @Test
@@ -315,7 +338,7 @@ class CheckerTest {
     @CsvSource({"100, 5, 2,", "100, 5, 1, WRONG_ESTIMATE", "50, 5, 1,", "50, 1, 1, WATERMARK_WENT_BACK"})
     void anAutomaticReadOfTheSourceIsCheckedAsFarAsTheHistoryHasItsKeys(
             String covered, long timestamp, double count, Fault fault) throws IOException {
-        coverage = new Coverage(covered, 1);
+        coverage = new Coverage(covered, false, 1);
         Panel panel = new Panel(Panel.Dimension.LANG, Panel.Measure.COUNT, null, null, 200, null, null, null, null, 0);
 
         assertFaults(
