@@ -4,6 +4,7 @@ import io.minitable.core.SqlState;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Expression.Grouping;
 import io.minitable.sql.syntax.Expression.Row;
@@ -149,7 +150,16 @@ final class Grouper {
                         aggregate, each -> each instanceof Variable variable && inputColumns.contains(variable))) {
             throw Failures.outerAggregate();
         }
-        return aggregate;
+        Scalar fraction = PercentileTables.fractionOf(aggregate).orElse(null);
+        if (fraction == null) {
+            return aggregate;
+        }
+        // Rewriting it fails unless it has one value in each group.
+        Set<Variable> used = Trees.variables(rewrite(fraction));
+        if (sets.size() > 1 && !sets.stream().allMatch(set -> set.containsAll(used))) {
+            throw Errors.unsupported("a percentile whose fraction some grouping set leaves out");
+        }
+        return PercentileTables.withFraction(aggregate, fraction);
     }
 
     /** A column whose table's primary key is grouped by has one value in each group, so it can be one more key. */
@@ -194,7 +204,8 @@ final class Grouper {
                     .map(call -> takesRowsAsTheyCome(call) ? orderedBy(call, place.variable()) : call)
                     .toList();
         }
-        return new Relation.Aggregation(rows, keys.lifted(), sets.size() == 1 ? List.of() : sets, calls);
+        return new PercentileTables(context.variables())
+                .apply(new Relation.Aggregation(rows, keys.lifted(), sets.size() == 1 ? List.of() : sets, calls));
     }
 
     /** PostgreSQL feeds an aggregate in the order of a sorted subquery. DuckDB's threads do so only when told. */

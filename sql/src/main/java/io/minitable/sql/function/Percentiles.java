@@ -24,18 +24,30 @@ public final class Percentiles {
     private static final String FRACTION = "CASE WHEN %1$s < 0 OR %1$s > 1 THEN "
             + Template.error("22003", "percentile value is not between 0 and 1") + " ELSE %1$s END";
 
+    private static final String AT_RANK =
+            "list_extract(sorted, CAST(ceil(" + FRACTION + " * len(sorted)) AS BIGINT) + CAST(%1$s = 0 AS BIGINT))";
+
+    private static final String BETWEEN =
+            "invoke(lambda place: invoke(lambda below, above: CASE WHEN place = floor(place) THEN below ELSE below + (place - floor(place)) * (above - below) END,"
+                    + " sorted[CAST(floor(place) AS BIGINT) + 1], sorted[CAST(ceil(place) AS BIGINT) + 1]), " + FRACTION
+                    + " * (len(sorted) - 1))";
+
     private Percentiles() {}
 
     /** Another expression for the aggregate, if it needs one. */
     public static Optional<Scalar> rewritten(Aggregate aggregate) {
         if (aggregate.name().equals("percentile_cont") && aggregate.type().is(PgType.INTERVAL)) {
             return Optional.of(betweenIntervals(aggregate));
+        } else if (aggregate.name().equals("percentile_cont")) {
+            return Optional.of(aggregate)
+                    .filter(_ -> isOfRows(aggregate.arguments().getFirst()))
+                    .map(_ -> fromSortedList(aggregate, BETWEEN));
         } else if (!aggregate.name().equals("percentile_disc")) {
             return Optional.empty();
         }
         List<Double> fractions = constants(aggregate.arguments().getFirst()).toList();
         if (fractions.isEmpty() || !fractions.stream().allMatch(fraction -> fraction > 0 && fraction <= 1)) {
-            return Optional.of(fromSortedList(aggregate));
+            return Optional.of(fromSortedList(aggregate, AT_RANK));
         }
         return fractions.stream().allMatch(Percentiles::ranksAlike)
                 ? Optional.empty()
@@ -91,14 +103,15 @@ public final class Percentiles {
     }
 
     /** Right for any fraction, but several times slower. */
-    private static Scalar fromSortedList(Aggregate aggregate) {
-        String pick = "list_extract({0}, CAST(ceil(" + FRACTION + " * len({0})) AS BIGINT) + CAST(%1$s = 0 AS BIGINT))";
-        Scalar fraction = aggregate.arguments().getFirst();
+    private static Scalar fromSortedList(Aggregate aggregate, String pick) {
+        Scalar fraction = fractionOf(aggregate);
         return new Raw(
-                fraction.type().kind().isArray()
-                        ? "CASE WHEN len({0}) > 0 THEN list_transform({1}, lambda part: " + pick.formatted("part")
-                                + ") END"
-                        : pick.formatted("{1}"),
+                "invoke(lambda sorted, asked: "
+                        + (fraction.type().kind().isArray()
+                                ? "CASE WHEN len(sorted) > 0 THEN list_transform(asked, lambda part: "
+                                        + pick.formatted("part") + ") END"
+                                : pick.formatted("asked"))
+                        + ", {0}, {1})",
                 List.of(sorted(aggregate), fraction),
                 aggregate.type());
     }
@@ -131,8 +144,22 @@ public final class Percentiles {
         String above = "list_extract({0}, CAST(ceil(" + place + ") AS BIGINT) + 1)";
         return new Raw(
                 "(" + above + " - " + below + ") * (" + place + " - floor(" + place + ")) + " + below,
-                List.of(sorted(aggregate), aggregate.arguments().getFirst()),
+                List.of(sorted(aggregate), fractionOf(aggregate)),
                 aggregate.type());
+    }
+
+    private static boolean isOfRows(Scalar fraction) {
+        return Scalars.contains(fraction, part -> part instanceof Scalar.Variable || part instanceof Scalar.Subquery);
+    }
+
+    /** One that is computed from a group's keys is the same in all its rows. Naming their values keeps the aggregate out of any outer query. */
+    private static Scalar fractionOf(Aggregate aggregate) {
+        Scalar fraction = aggregate.arguments().getFirst();
+        return isOfRows(fraction)
+                ? new Raw(
+                        "arg_min({0}, {1} IS NULL)",
+                        List.of(fraction, aggregate.order().getFirst().value()), fraction.type())
+                : fraction;
     }
 
     private static Scalar sorted(Aggregate aggregate) {
