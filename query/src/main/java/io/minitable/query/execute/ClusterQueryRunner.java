@@ -33,6 +33,7 @@ import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.KeySelection;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.nio.file.Path;
@@ -226,7 +227,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         @Override
         public boolean isNarrow() {
             List<Read> reads = new Steps(written, shapeOf(written), context.at(null), true)
-                    .prepare(false).plan(0L).reads().stream()
+                    .prepare(false).within(cheapKeysOf(written, context)).plan(0L).reads().stream()
                             .filter(read -> switch (read) {
                                 case Read.Rows rows ->
                                     sampledIds.contains(rows.table().id());
@@ -257,11 +258,14 @@ public final class ClusterQueryRunner implements QueryRunner {
         /** Whether an exact answer is to have a watermark. */
         private final boolean isDated;
 
+        private final Supplier<KeyLookups> lookups;
+
         Steps(BoundQuery bound, Supplier<QueryShape.Instance> shape, QueryContext context, boolean isDated) {
             this.bound = bound;
             this.context = context;
             this.shape = shape;
             this.isDated = isDated;
+            this.lookups = Suppliers.memoize(() -> lookupsOf(bound));
         }
 
         Answer run() {
@@ -299,13 +303,17 @@ public final class ClusterQueryRunner implements QueryRunner {
         @Override
         public Answer readSource(PreparedQuery query, long allowanceMillis) {
             if (isDated) {
-                return new DatedSourceRead(source, watermarks, cluster.catalog(), bound.relation(), context)
-                        .run((view, pinned) -> engines.start(
-                                        pinned.cancellation(),
-                                        execution -> ofSamples(query, view, allowanceMillis, execution, pinned))
-                                .answer());
+                return new DatedSourceRead(
+                                source, watermarks, cluster.catalog(), bound.relation(), lookups.get(), context)
+                        .run((view, pinned) -> {
+                            PreparedQuery narrow = query.within(lookups.get().keys(pinned));
+                            return engines.start(
+                                            pinned.cancellation(),
+                                            execution -> ofSamples(narrow, view, allowanceMillis, execution, pinned))
+                                    .answer();
+                        });
             }
-            return engines.start(context.cancellation(), execution -> ofSource(query, execution, context));
+            return lookups.get().read(context, (keys, pinned) -> ofSource(query.within(keys), pinned));
         }
 
         @Override
@@ -361,6 +369,25 @@ public final class ClusterQueryRunner implements QueryRunner {
                     ? OptionalLong.of(rows)
                     : OptionalLong.empty();
         });
+    }
+
+    private KeyLookups lookupsOf(BoundQuery bound) {
+        return new KeyLookups(
+                bound,
+                source,
+                (lookup, keys, context) -> ofSource(
+                        PreparedQuery.of(lookup, context.settings(), cluster.catalog(), dimensions(context), false)
+                                .within(keys),
+                        context));
+    }
+
+    /** The keys that an exact query would read, as far as that is known without scanning a table that has a sample. */
+    private Map<Relation.Scan, KeySelection> cheapKeysOf(BoundQuery bound, QueryContext context) {
+        return lookupsOf(bound).keys(table -> !Origins.hasSample(table, cluster.catalog()), context.withoutSnapshot());
+    }
+
+    private Answer ofSource(PreparedQuery query, QueryContext context) {
+        return engines.start(context.cancellation(), execution -> ofSource(query, execution, context));
     }
 
     private Answer ofSource(PreparedQuery query, Execution execution, QueryContext context) {
@@ -488,7 +515,12 @@ public final class ClusterQueryRunner implements QueryRunner {
                 catalog -> PreparedQuery.of(bound, context.settings(), catalog, dimensions(context), false), context);
         Map<Table.Stored, Rate> rates = query.origins().rates();
         if (rates.isEmpty()) {
-            return Explanation.of(query, List.of(), List.of(), new JoinedPlan(query.plan(0L)), cluster.catalog());
+            return Explanation.of(
+                    query,
+                    List.of(),
+                    List.of(),
+                    new JoinedPlan(query.within(cheapKeysOf(bound, context)).plan(0L)),
+                    cluster.catalog());
         }
         WatermarkReading reading = new WatermarkChoice(watermarks, rates, context).current();
         return Explanation.of(

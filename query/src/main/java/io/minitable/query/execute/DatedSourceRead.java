@@ -37,7 +37,7 @@ final class DatedSourceRead {
 
     private final SourceReader source;
     private final WatermarkReader watermarks;
-    private final Relation query;
+    private final KeyLookups lookups;
     private final List<Table.Stored> tables;
     private final List<Long> sampledIds;
     private final QueryContext context;
@@ -45,10 +45,15 @@ final class DatedSourceRead {
     private final Duration patience;
 
     DatedSourceRead(
-            SourceReader source, WatermarkReader watermarks, Catalog catalog, Relation query, QueryContext context) {
+            SourceReader source,
+            WatermarkReader watermarks,
+            Catalog catalog,
+            Relation query,
+            KeyLookups lookups,
+            QueryContext context) {
         this.source = source;
         this.watermarks = watermarks;
-        this.query = query;
+        this.lookups = lookups;
         this.tables = Origins.storedTables(Trees.scans(query));
         this.sampledIds = tables.stream()
                 .filter(table -> Origins.hasSample(table, catalog))
@@ -73,8 +78,7 @@ final class DatedSourceRead {
             }
             return read(block, reader);
         }
-        try (BlockSnapshot own =
-                fixed.isPresent() ? source.pin(query, fixed, context.cancellation()) : pinLateEnough()) {
+        try (BlockSnapshot own = fixed.isPresent() ? lookups.pin(fixed, context) : pinLateEnough()) {
             return read(own, reader);
         }
     }
@@ -84,7 +88,7 @@ final class DatedSourceRead {
         long least = Math.max(settings.minWatermark().orElse(0), context.seen().highest());
         long startNanos = System.nanoTime();
         for (Duration pause = PAUSE; ; pause = Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE)) {
-            BlockSnapshot snapshot = source.pin(query, OptionalLong.empty(), context.cancellation());
+            BlockSnapshot snapshot = lookups.pin(OptionalLong.empty(), context);
             long timestamp = snapshot.timestamp();
             if (timestamp >= least) {
                 return snapshot;

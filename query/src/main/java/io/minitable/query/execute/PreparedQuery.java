@@ -20,6 +20,7 @@ import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.CheckFloatSums;
 import io.minitable.sql.rewrite.CommonUse;
+import io.minitable.sql.rewrite.KeySelection;
 import io.minitable.sql.rewrite.MergeProjections;
 import io.minitable.sql.rewrite.PushFiltersDown;
 import io.minitable.sql.rewrite.SettleCommonTables;
@@ -141,7 +142,7 @@ record PreparedQuery(
             return query;
         }
         Relation shared = new ShareCommonTables(
-                        scan -> Optional.ofNullable(origins.byScan().get(scan)))
+                        scan -> Optional.ofNullable(origins.byScan().get(scan)).filter(Origin.Sample.class::isInstance))
                 .apply(Variant.WHOLE.apply(query));
         return isExact() || Probe.allIn(query).isEmpty()
                 ? shared
@@ -172,17 +173,31 @@ record PreparedQuery(
                 .toList();
     }
 
+    /** The query, reading only these keys of the source. */
+    PreparedQuery within(Map<Scan, KeySelection> keys) {
+        if (keys.isEmpty()) {
+            return this;
+        }
+        Map<Scan, Origin> narrow = new LinkedHashMap<>(origins.byScan());
+        keys.forEach((scan, wanted) -> narrow.replace(scan, new Origin.Source(), new Origin.Source(wanted)));
+        return readingFrom(narrow);
+    }
+
     /** The query for when its summaries have proved too large for memory. */
     PreparedQuery withoutRoom() {
         Map<Scan, Origin> cramped = new LinkedHashMap<>(origins.byScan());
         cramped.replaceAll((_, origin) -> origin instanceof Origin.Sample sample
                 ? new Origin.Sample(sample.rate(), sample.parts(), false)
                 : origin);
+        return readingFrom(cramped);
+    }
+
+    private PreparedQuery readingFrom(Map<Scan, Origin> byScan) {
         return new PreparedQuery(
                 estimates,
                 digits,
                 variables,
-                new Origins(cramped, origins.dimensions()),
+                new Origins(byScan, origins.dimensions()),
                 columns,
                 withFindings,
                 reused == null ? null : reused.withoutPlan(),

@@ -64,6 +64,11 @@ public record QueryContext(
         return new QueryContext(settings, pin, source, seen, requester, cancellation, trace);
     }
 
+    /** For a look at the source as it is now, which must not begin a block's snapshot. */
+    QueryContext withoutSnapshot() {
+        return new QueryContext(ReadSettings.DEFAULTS, null, null, seen, requester, cancellation);
+    }
+
     public QueryContext tracedBy(Trace listener) {
         return new QueryContext(settings, pin, snapshot, seen, requester, cancellation, listener);
     }

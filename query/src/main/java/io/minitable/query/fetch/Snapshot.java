@@ -80,10 +80,6 @@ public final class Snapshot implements AutoCloseable {
                 .toList();
     }
 
-    static int tabletCount(List<Piece> pieces) {
-        return (int) pieces.stream().map(Piece::tablet).distinct().count();
-    }
-
     /** Makes it last until one more {@link #close}. */
     Snapshot share() {
         users.incrementAndGet();

@@ -2,6 +2,7 @@ package io.minitable.query.fetch;
 
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletVersion;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads all that a query needs of the source at one timestamp. A gateway has one. */
 public final class SourceReader {
+    /** Finding the start of a range costs a tablet about as much as reading so many rows. */
+    private static final int ROWS_FOR_A_SEEK = 10;
+
     private final Cluster cluster;
     private final MinitableClient client;
     private final ScanGuard guard;
@@ -220,7 +224,7 @@ public final class SourceReader {
         Keys keys = Keys.of(read).orElse(null);
         if (keys == null || (read instanceof Read.Rows whole && whole.isPoints())) {
             return keys == null || keys.ranges.size() <= maxRows;
-        } else if (keys.ranges.contains(KeyRange.ALL)) {
+        } else if (keys.ranges.contains(KeyRange.ALL) || keys.ranges.size() > maxRows / ROWS_FOR_A_SEEK) {
             return false;
         }
         var listing = new Fragment(
@@ -272,17 +276,37 @@ public final class SourceReader {
             }
             return operator;
         });
-        List<Snapshots.Wanted> wanted = new ArrayList<>();
+        Map<Relation.Scan, KeySelection> keys = new LinkedHashMap<>();
         for (Relation.Scan scan : Trees.scans(filtered)) {
             if (scan.table() instanceof Stored table) {
-                List<KeyRange> ranges = KeySelection.of(
-                                table.schema(), scan.columns(), conditions.getOrDefault(scan, List.of()))
-                        .ranges();
-                wanted.add(
-                        new Snapshots.Wanted(open(client, table), ranges.isEmpty() ? List.of(KeyRange.ALL) : ranges));
+                keys.put(
+                        scan,
+                        KeySelection.of(table.schema(), scan.columns(), conditions.getOrDefault(scan, List.of())));
             }
         }
+        return pin(keys, readAt, cancellation);
+    }
+
+    /** Pins these keys of some scans of stored tables. A table of which none is wanted still has a tablet pinned, for its time. */
+    public BlockSnapshot pin(Map<Relation.Scan, KeySelection> keys, OptionalLong readAt, Cancellation cancellation) {
+        List<Snapshots.Wanted> wanted = new ArrayList<>();
+        keys.forEach((scan, some) -> wanted.add(new Snapshots.Wanted(
+                open(client, (Stored) scan.table()),
+                some.ranges().isEmpty() ? List.of(KeyRange.only(Key.EMPTY)) : some.ranges())));
         return new BlockSnapshot(take(wanted, readAt, cancellation));
+    }
+
+    /** About how many tablets the ranges would fill, going by how often they cross from one into the next. */
+    public int tabletsFilledBy(
+            Stored table, List<KeyRange> ranges, boolean asksControllers, Cancellation cancellation) {
+        if (ranges.isEmpty()) {
+            return 0;
+        }
+        var cuts = new Cuts(open(client, table), ranges, cancellation);
+        if (asksControllers) {
+            cuts.refine(open(client, table), cancellation);
+        }
+        return cuts.pieces(ranges).size() - ranges.size() + 1;
     }
 
     /** What some reads need of the source, pinned as it is now, and from when on it has held those rows. */

@@ -130,7 +130,7 @@ final class SourceRows {
     /** The rows of a snapshot's pieces. */
     Feed fetch(Read.Rows read, List<Snapshot.Piece> pieces, boolean allowLargeScans, Cancellation cancellation) {
         boolean mayScanAll = allowLargeScans || read.isPoints() || read.mustBeSmall() || read.limit() != Long.MAX_VALUE;
-        int tablets = Snapshot.tabletCount(pieces);
+        int tablets = pieces.size() - read.ranges().size() + 1;
         Feed all = read.isPoints()
                 ? new FanOut(lookups(read, pieces), LOOKUPS_AT_ONCE, LOOKUPS_AT_ONCE, cancellation)
                 : new FanOut(scans(read, pieces), 1, SCANS_AT_ONCE, cancellation);

@@ -104,25 +104,44 @@ final class TabletFetcher {
         if (isReduced && !mayStopEarly) {
             return fromAllServers(read, pieces, options.trace(), cancellation);
         }
-        var rowCounts = new AtomicLongArray(pieces.size());
-        List<Function<Cancellation, Feed>> parts = IntStream.range(0, pieces.size())
-                .<Function<Cancellation, Feed>>mapToObj(piece -> stop -> {
+        List<Integer> starts = requestStarts(pieces);
+        var rowCounts = new AtomicLongArray(starts.size());
+        List<Function<Cancellation, Feed>> parts = IntStream.range(0, starts.size() - 1)
+                .<Function<Cancellation, Feed>>mapToObj(part -> stop -> {
                     if (mayStopEarly
-                            && piece > 0
-                            && IntStream.range(0, piece)
+                            && part > 0
+                            && IntStream.range(0, part)
                                             .mapToLong(rowCounts::get)
                                             .sum()
                                     >= read.enough().rows()) {
                         return () -> null;
                     }
-                    guard.check(read.table(), piece - read.ranges().size() + 2, options.allowLargeScans(), stop);
-                    Spools.Spool rows = fetch(read, pieces.get(piece), options.trace(), stop);
-                    rowCounts.set(piece, rows.rowCount());
+                    guard.check(
+                            read.table(),
+                            starts.get(part + 1) - read.ranges().size() + 1,
+                            options.allowLargeScans(),
+                            stop);
+                    Spools.Spool rows = fromTablet(
+                            read, pieces.subList(starts.get(part), starts.get(part + 1)), options.trace(), stop);
+                    rowCounts.set(part, rows.rowCount());
                     return rows;
                 })
                 .toList();
         int width = isReduced ? MAX_TABLETS_AT_ONCE : LISTED_TABLETS_AT_ONCE;
         return new FanOut(parts, mayStopEarly ? 1 : width, width, cancellation);
+    }
+
+    /** Where each request starts, and the last one ends. Neighbours in one tablet share a request. */
+    private static List<Integer> requestStarts(List<Snapshot.Piece> pieces) {
+        List<Integer> starts = new ArrayList<>(List.of(0));
+        for (int piece = 1; piece <= pieces.size(); piece++) {
+            if (piece == pieces.size()
+                    || piece - starts.getLast() == MAX_PIECES_A_REQUEST
+                    || !pieces.get(piece).tablet().equals(pieces.get(piece - 1).tablet())) {
+                starts.add(piece);
+            }
+        }
+        return starts;
     }
 
     private Feed fromAllServers(
@@ -162,7 +181,8 @@ final class TabletFetcher {
             pieces.forEach(piece -> piece.tablet().passOver(server));
             return new FanOut(
                     pieces.stream()
-                            .<Function<Cancellation, Feed>>map(piece -> stop -> fetch(read, piece, trace, stop))
+                            .<Function<Cancellation, Feed>>map(
+                                    piece -> stop -> fromTablet(read, List.of(piece), trace, stop))
                             .toList(),
                     MAX_TABLETS_AT_ONCE,
                     MAX_TABLETS_AT_ONCE,
@@ -178,11 +198,11 @@ final class TabletFetcher {
         return read.enough().which() == Read.Enough.Which.HIGHEST_KEYS ? inKeyOrder.reversed() : inKeyOrder;
     }
 
-    private Spools.Spool fetch(Read.Partial read, Snapshot.Piece piece, Trace trace, Cancellation cancellation) {
-        return piece.tablet()
-                .read(
-                        cancellation,
-                        server -> ask(read, List.of(piece), server, PageSource.PAGE_BYTES, trace, cancellation));
+    private Spools.Spool fromTablet(
+            Read.Partial read, List<Snapshot.Piece> pieces, Trace trace, Cancellation cancellation) {
+        return pieces.getFirst()
+                .tablet()
+                .read(cancellation, server -> ask(read, pieces, server, PageSource.PAGE_BYTES, trace, cancellation));
     }
 
     private Spools.Spool ask(

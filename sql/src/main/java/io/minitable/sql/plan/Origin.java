@@ -1,11 +1,20 @@
 package io.minitable.sql.plan;
 
 import io.minitable.core.Rate;
+import io.minitable.sql.rewrite.KeySelection;
 
 /** Where the rows of a stored table come from. */
 public sealed interface Origin {
-    /** The tablets. */
-    record Source() implements Origin {}
+    /**
+     * The tablets.
+     *
+     * @param wanted the rows of other keys cannot change the query's result, as its joins show
+     */
+    record Source(KeySelection wanted) implements Origin {
+        public Source() {
+            this(KeySelection.ALL);
+        }
+    }
 
     /** The tablets of a table that has no sample, in a query on samples. It is read whole, and must be small. */
     record SmallTable() implements Origin {}

@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the reads of one plan. Each method returns the relation that stands for the read in the final query. */
 final class Reads {
-    /** With more key ranges than this, tablets scan across the gaps instead. */
-    private static final int MAX_TABLET_RANGES = 256;
+    /** A key scan takes a request for each range, where a partial query takes one for each tablet. */
+    private static final int MAX_KEY_SCAN_RANGES = 32;
 
     private final Variables variables;
     private final Function<Scan, Origin> origins;
@@ -67,9 +67,15 @@ final class Reads {
                 : Optional.empty();
     }
 
+    private KeySelection keysOf(Pipeline pipeline) {
+        return origins.apply(pipeline.scan()) instanceof Origin.Source(KeySelection wanted)
+                ? pipeline.keys().within(wanted)
+                : pipeline.keys();
+    }
+
     /** Whether nothing is gained by computing beside the rows, because there are few. */
     boolean hasFewRows(Pipeline pipeline) {
-        KeySelection keys = pipeline.keys();
+        KeySelection keys = keysOf(pipeline);
         return keys.ranges().isEmpty()
                 || switch (origins.apply(pipeline.scan())) {
                     case Origin.SmallTable _ -> true;
@@ -81,7 +87,8 @@ final class Reads {
     /** Whether the pipeline's rows are just ranges of the source, which the client scans in key order. */
     boolean isKeyScan(Pipeline pipeline) {
         return origins.apply(pipeline.scan()) instanceof Origin.Source
-                && pipeline.keys().residual().isEmpty();
+                && pipeline.keys().residual().isEmpty()
+                && (keysOf(pipeline).ranges().size() <= MAX_KEY_SCAN_RANGES || hasFewRows(pipeline));
     }
 
     Relation virtual(Scan scan, Table.Virtual table, Set<Variable> needed) {
@@ -95,7 +102,7 @@ final class Reads {
     Relation rows(Pipeline pipeline, List<Variable> outputs, long limit) {
         boolean isSmall = origins.apply(pipeline.scan()) instanceof Origin.SmallTable;
         KeySelection keys =
-                isSmall ? new KeySelection(List.of(KeyRange.ALL), false, 0, pipeline.conditions()) : pipeline.keys();
+                isSmall ? new KeySelection(List.of(KeyRange.ALL), false, 0, pipeline.conditions()) : keysOf(pipeline);
         List<Binding> bindings = outputs.stream()
                 .map(output -> new Binding(output, pipeline.inline(output)))
                 .toList();
@@ -198,8 +205,8 @@ final class Reads {
             @Nullable Top top,
             Read.Enough enough) {
         Rate rate = origins.apply(pipeline.scan()) instanceof Origin.Sample sample ? sample.rate() : null;
-        KeySelection keys = pipeline.keys();
-        boolean readsOnlyRanges = rate == null && keys.ranges().size() <= MAX_TABLET_RANGES;
+        KeySelection keys = keysOf(pipeline);
+        boolean readsOnlyRanges = rate == null;
         List<Scalar> selectors = selectors(pipeline);
         Fragment fragment = (readsOnlyRanges ? pipeline.withinKeys() : pipeline)
                 .fragment(Stream.concat(outputs.stream(), selectors.stream()).toList(), aggregated, aggregates)

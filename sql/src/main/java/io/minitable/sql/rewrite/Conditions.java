@@ -76,7 +76,7 @@ public final class Conditions {
         return switch (from.kind()) {
             case INT2 -> to.kind() == PgType.INT4 || to.kind() == PgType.INT8;
             case INT4 -> to.kind() == PgType.INT8;
-            case TEXT, VARCHAR -> to.kind() == PgType.TEXT;
+            case TEXT, VARCHAR -> to.kind() == PgType.TEXT || to.kind() == PgType.VARCHAR;
             default -> false;
         };
     }

@@ -12,6 +12,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -19,8 +20,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Finds the conditions that restrict one column of a primary key, and takes those that it can express as keys. */
-record KeyColumn(Variable variable, ColumnType type) {
+/** Finds the conditions that restrict one column of a primary key, and takes those that it can express as keys.
+ *
+ * @param generated the expression of each generated column
+ */
+record KeyColumn(Variable variable, ColumnType type, Map<Variable, Scalar> generated) {
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
+
     /** A LIKE pattern whose only wildcard is a final {@code %}. */
     private static final Pattern PREFIX_PATTERN = Pattern.compile("((?:[^%_\\\\]|\\\\.)*+)(.*)", Pattern.DOTALL);
 
@@ -38,81 +44,151 @@ record KeyColumn(Variable variable, ColumnType type) {
         return Optional.empty();
     }
 
-    private Optional<List<Object>> listedValues(Scalar condition) {
-        if (!(condition instanceof Call(Builtin function, List<Scalar> operands, SqlType _))) {
-            return Optional.empty();
+    /** That an expression equals one of some values. */
+    private record Listed(Scalar operand, List<Object> values) {
+        static Optional<Listed> of(Scalar condition) {
+            if (!(condition instanceof Call(Builtin function, List<Scalar> operands, SqlType _))) {
+                return Optional.empty();
+            } else if (function.isNamed("or")) {
+                List<Listed> each = operands.stream()
+                        .flatMap(operand -> of(operand).stream())
+                        .toList();
+                return each.size() < operands.size()
+                                || each.stream().anyMatch(one -> !one.operand.equals(each.getFirst().operand))
+                        ? Optional.empty()
+                        : Optional.of(new Listed(
+                                each.getFirst().operand,
+                                each.stream()
+                                        .flatMap(one -> one.values.stream())
+                                        .toList()));
+            } else if (function.isNamed("in") && operands.stream().skip(1).allMatch(Constant.class::isInstance)) {
+                return Optional.of(new Listed(
+                        Conditions.unwidened(operands.getFirst()),
+                        operands.stream()
+                                .skip(1)
+                                .flatMap(candidate -> Stream.ofNullable(((Constant) candidate).value()))
+                                .toList()));
+            }
+            return Conditions.comparison(condition)
+                    .filter(equality -> equality.operator().equals("="))
+                    .map(equality ->
+                            new Listed(Conditions.unwidened(equality.operand()), List.of(equality.constant())));
         }
-        if (function.isNamed("or")) {
-            List<Optional<List<Object>>> alternatives =
-                    operands.stream().map(this::listedValues).toList();
-            return alternatives.contains(Optional.<List<Object>>empty())
-                    ? Optional.empty()
-                    : Optional.of(alternatives.stream()
-                            .flatMap(values -> values.orElseThrow().stream())
-                            .toList());
-        }
-        if (function.isNamed("in")
-                && isColumn(operands.getFirst())
-                && operands.stream().skip(1).allMatch(Constant.class::isInstance)) {
-            return Optional.of(operands.stream()
-                    .skip(1)
-                    .flatMap(candidate -> Stream.ofNullable(((Constant) candidate).value()))
-                    .toList());
-        }
-        return comparison(condition)
-                .filter(equality -> equality.operator().equals("="))
-                .map(equality -> List.of(equality.constant()));
     }
 
-    /** For each prefix of the earlier columns, the range that comparisons and text prefixes leave. */
-    List<KeyRange> takeRanges(List<Scalar> conditions, List<List<Object>> prefixes) {
-        List<Function<List<Object>, Optional<KeyRange>>> limits = new ArrayList<>();
+    private Optional<List<Object>> listedValues(Scalar condition) {
+        return Listed.of(condition).filter(listed -> isColumn(listed.operand)).map(Listed::values);
+    }
+
+    /**
+     * The keys that one condition allows.
+     *
+     * @param ranges gives them for some values of the earlier columns, in any order
+     * @param isExact whether it holds for all of them
+     */
+    private record Limit(Function<List<Object>, List<KeyRange>> ranges, boolean isExact) {}
+
+    /** The ranges that the conditions leave of the keys with these values in the earlier columns. */
+    List<KeyRange> takeRanges(List<Scalar> conditions, List<List<Object>> prefixes, int maxForEach) {
+        List<Limit> limits = new ArrayList<>();
         for (Scalar condition : List.copyOf(conditions)) {
-            if (addBound(condition, limits) || addTextPrefix(condition, limits)) {
+            Optional<Limit> limit = limitOf(condition)
+                    .filter(each -> prefixes.size() < 2
+                            || each.ranges.apply(prefixes.getFirst()).size() <= maxForEach);
+            limit.ifPresent(limits::add);
+            if (limit.filter(Limit::isExact).isPresent()) {
                 conditions.remove(condition);
             }
         }
-        List<KeyRange> ranges = new ArrayList<>();
-        for (List<Object> prefix : prefixes) {
-            Optional<KeyRange> range =
-                    Optional.of(prefix.isEmpty() ? KeyRange.ALL : KeyRange.withColumns(Key.of(prefix.toArray())));
-            for (var limit : limits) {
-                range = range.flatMap(wide -> limit.apply(prefix).flatMap(wide::intersection));
-            }
-            range.ifPresent(ranges::add);
+        return prefixes.stream()
+                .flatMap(prefix -> within(limits, prefix).stream())
+                .toList();
+    }
+
+    private static List<KeyRange> within(List<Limit> limits, List<Object> prefix) {
+        List<KeyRange> ranges =
+                List.of(prefix.isEmpty() ? KeyRange.ALL : KeyRange.withColumns(Key.of(prefix.toArray())));
+        for (Limit limit : limits) {
+            ranges = KeyRanges.intersection(ranges, KeyRanges.union(limit.ranges.apply(prefix)));
         }
         return ranges;
     }
 
-    /** Returns whether the limits now say all that the condition does. */
-    private boolean addBound(Scalar condition, List<Function<List<Object>, Optional<KeyRange>>> limits) {
-        var comparison = comparison(condition).filter(each -> !Set.of("=", "<>").contains(each.operator()));
-        Optional<Object> value = comparison.flatMap(each -> storable(each.constant()));
-        value.ifPresent(bound -> limits.add(prefix -> {
-            KeyRange equal = KeyRange.withColumns(keyOf(prefix, bound));
-            return switch (comparison.orElseThrow().operator()) {
-                case ">=" -> KeyRange.between(equal.start(), Key.EMPTY);
-                case ">" -> KeyRange.between(equal.end(), Key.EMPTY);
-                case "<=" -> KeyRange.between(Key.EMPTY, equal.end());
-                default -> KeyRange.between(Key.EMPTY, equal.start());
-            };
-        }));
-        return value.isPresent();
+    private Optional<Limit> limitOf(Scalar condition) {
+        return bound(condition)
+                .or(() -> textPrefix(condition))
+                .or(() -> values(condition))
+                .or(() -> junction(condition));
     }
 
-    private boolean addTextPrefix(Scalar condition, List<Function<List<Object>, Optional<KeyRange>>> limits) {
+    private Optional<Limit> bound(Scalar condition) {
+        var comparison = comparison(condition).filter(each -> !Set.of("=", "<>").contains(each.operator()));
+        return comparison
+                .flatMap(each -> storable(each.constant()))
+                .map(bound -> new Limit(
+                        prefix -> {
+                            KeyRange equal = KeyRange.withColumns(keyOf(prefix, bound));
+                            Optional<KeyRange> range =
+                                    switch (comparison.orElseThrow().operator()) {
+                                        case ">=" -> KeyRange.between(equal.start(), Key.EMPTY);
+                                        case ">" -> KeyRange.between(equal.end(), Key.EMPTY);
+                                        case "<=" -> KeyRange.between(Key.EMPTY, equal.end());
+                                        default -> KeyRange.between(Key.EMPTY, equal.start());
+                                    };
+                            return range.stream().toList();
+                        },
+                        true));
+    }
+
+    private Optional<Limit> textPrefix(Scalar condition) {
         if (!(condition instanceof Call(Builtin function, List<Scalar> operands, SqlType _))
-                || !Set.of("~~", "starts_with", "^@").contains(function.name())
+                || !KeySelection.PREFIX_TESTS.contains(function.name())
                 || operands.size() != 2
                 || !isColumn(operands.getFirst())
                 || !(operands.getLast() instanceof Constant constant && constant.value() instanceof String text)) {
-            return false;
+            return Optional.empty();
         }
         Matcher pattern = PREFIX_PATTERN.matcher(text);
         boolean isPattern = function.isNamed("~~") && pattern.matches();
-        String start = isPattern ? pattern.group(1).replaceAll("(?s)\\\\(.)", "$1") : text;
-        limits.add(prefix -> Optional.of(KeyRange.startingWith(keyOf(prefix, start))));
-        return !isPattern || pattern.group(2).equals("%");
+        String start = isPattern ? ESCAPE.matcher(pattern.group(1)).replaceAll("$1") : text;
+        return Optional.of(new Limit(
+                prefix -> List.of(KeyRange.startingWith(keyOf(prefix, start))),
+                !isPattern || pattern.group(2).equals("%")));
+    }
+
+    /** For values of the column, or of a {@link KeyCut} of it. */
+    private Optional<Limit> values(Scalar condition) {
+        return Listed.of(condition)
+                .flatMap(listed -> cutOf(listed.operand)
+                        .map(cut -> new Limit(
+                                prefix -> listed.values.stream()
+                                        .flatMap(value -> cut.rangesOf(value, last -> keyOf(prefix, last)).stream())
+                                        .toList(),
+                                false)));
+    }
+
+    Optional<KeyCut> cutOf(Scalar operand) {
+        return isColumn(operand)
+                ? Optional.of((value, keyOf) -> storable(value).map(keyOf).map(KeyRange::withColumns).stream()
+                        .toList())
+                : KeyCut.of(Trees.substitute(operand, generated), variable);
+    }
+
+    private Optional<Limit> junction(Scalar condition) {
+        if (!(condition instanceof Call(Builtin function, List<Scalar> operands, SqlType _))
+                || !(function.isNamed("and") || function.isNamed("or"))) {
+            return Optional.empty();
+        }
+        List<Limit> limits =
+                operands.stream().flatMap(operand -> limitOf(operand).stream()).toList();
+        return function.isNamed("and")
+                ? Optional.of(new Limit(prefix -> within(limits, prefix), false))
+                : Optional.of(new Limit(
+                                prefix -> limits.stream()
+                                        .flatMap(limit -> limit.ranges.apply(prefix).stream())
+                                        .toList(),
+                                false))
+                        .filter(_ -> limits.size() == operands.size());
     }
 
     private static Key keyOf(List<Object> prefix, Object last) {

@@ -3,12 +3,15 @@ package io.minitable.sql.rewrite;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The primary keys that conditions on a table allow.
@@ -19,7 +22,12 @@ import java.util.Optional;
  * @param residual the conditions that the rows in the ranges must still pass
  */
 public record KeySelection(List<KeyRange> ranges, boolean isPoints, int fixedColumns, List<Scalar> residual) {
-    private static final int MAX_RANGES = 100_000;
+    public static final int MAX_RANGES = 100_000;
+
+    /** The functions that test how their first argument starts. */
+    public static final Set<String> PREFIX_TESTS = Set.of("~~", "starts_with", "^@");
+
+    public static final KeySelection ALL = new KeySelection(List.of(KeyRange.ALL), false, 0, List.of());
 
     public static KeySelection of(TableSchema schema, List<Variable> columns, List<Scalar> conditions) {
         if (conditions.stream().anyMatch(Conditions::neverHolds)) {
@@ -28,12 +36,18 @@ public record KeySelection(List<KeyRange> ranges, boolean isPoints, int fixedCol
         List<Scalar> residual = new ArrayList<>(conditions);
         List<List<Object>> prefixes = List.of(List.of());
         int fixedColumns = 0;
+        Map<Variable, Scalar> generated = generatedIn(schema, columns);
         for (int position : schema.keyColumns()) {
             var column = new KeyColumn(
-                    columns.get(position), schema.columns().get(position).type());
-            Optional<List<Object>> values = column.takeValues(residual, MAX_RANGES / Math.max(1, prefixes.size()));
+                    columns.get(position), schema.columns().get(position).type(), generated);
+            int maxForEach = MAX_RANGES / Math.max(1, prefixes.size());
+            Optional<List<Object>> values = column.takeValues(residual, maxForEach);
             if (values.isEmpty()) {
-                return new KeySelection(sorted(column.takeRanges(residual, prefixes)), false, fixedColumns, residual);
+                return new KeySelection(
+                        KeyRanges.union(column.takeRanges(residual, prefixes, maxForEach)),
+                        false,
+                        fixedColumns,
+                        residual);
             }
             prefixes = prefixes.stream()
                     .flatMap(prefix -> values.get().stream().map(value -> Trees.append(prefix, value)))
@@ -43,14 +57,42 @@ public record KeySelection(List<KeyRange> ranges, boolean isPoints, int fixedCol
         List<KeyRange> points = prefixes.stream()
                 .map(key -> KeyRange.only(Key.of(key.toArray())))
                 .toList();
-        return new KeySelection(sorted(points), true, fixedColumns, residual);
+        return new KeySelection(KeyRanges.union(points), true, fixedColumns, residual);
     }
 
-    private static List<KeyRange> sorted(List<KeyRange> ranges) {
-        return ranges.stream()
-                .distinct()
-                .sorted(Comparator.comparing(KeyRange::start))
-                .toList();
+    /** The expression of each of a scan's generated columns, over its key columns. */
+    public static Map<Variable, Scalar> generatedIn(TableSchema schema, List<Variable> columns) {
+        Map<Variable, Scalar> expressions = new HashMap<>();
+        for (int position : schema.generatedColumns()) {
+            expressions.put(
+                    columns.get(position),
+                    Trees.replace(
+                            GeneratedColumns.of(schema).expressionAt(position),
+                            part -> part instanceof Variable ofKey
+                                    ? columns.get(schema.keyColumns().get(ofKey.id()))
+                                    : part));
+        }
+        return expressions;
+    }
+
+    /** Whether a test of this expression against a constant would leave fewer keys. */
+    public boolean isNarrowedBy(TableSchema schema, List<Variable> columns, Scalar operand, boolean isEquality) {
+        if (isPoints || ranges.isEmpty()) {
+            return false;
+        }
+        var next = new KeyColumn(
+                columns.get(schema.keyColumns().get(fixedColumns)),
+                schema.keyTypes().get(fixedColumns),
+                generatedIn(schema, columns));
+        return isEquality
+                ? next.cutOf(operand).isPresent()
+                : Conditions.unwidened(operand).equals(next.variable());
+    }
+
+    /** Those of its keys that the other has too. */
+    public KeySelection within(KeySelection other) {
+        return new KeySelection(
+                KeyRanges.intersection(ranges, other.ranges), isPoints || other.isPoints, fixedColumns, residual);
     }
 
     /** The keys themselves, if {@link #isPoints}. */

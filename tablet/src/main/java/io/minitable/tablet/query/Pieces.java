@@ -32,6 +32,9 @@ final class Pieces {
     /** What crosses to the worker in one message. */
     private static final int BATCH_BYTES = 256 << 10;
 
+    /** Small ranges share a piece, and so the messages to the worker. */
+    private static final int MAX_RANGES_A_PIECE = 128;
+
     private final RowLayout layout;
     private final Deque<Range> uncut;
 
@@ -46,6 +49,10 @@ final class Pieces {
 
     /** Keys that lie in one view. */
     record Range(TabletView view, KeyRange keys) {
+        private RowCursor rows() {
+            return view.rows(keys, HashBand.ALL);
+        }
+
         /** Those of the keys that the view has. */
         static Range within(TabletView view, KeyRange keys) {
             return new Range(view, keys.intersection(view.range()).orElseThrow());
@@ -68,28 +75,30 @@ final class Pieces {
         weight = Math.max(weight / 4, bytesForOneSampled());
         long takenSampleBytes = 0;
         long sampleBytes = 0;
+        List<Range> gathered = new ArrayList<>();
         while (!uncut.isEmpty() && weight * takenSampleBytes < wantedBytes) {
             Range range = uncut.element();
             if (sample == null) {
                 sample = range.view.rows(range.keys, Rows.SMALLEST_STRATUM);
             }
             StoredRow row = sample.next();
+            boolean isFull = weight * sampleBytes >= PIECE_BYTES;
             if (row == null) {
                 sample.close();
                 sample = null;
-                pieces.add(piece(uncut.remove(), sampleBytes));
-                takenSampleBytes += sampleBytes;
-                sampleBytes = 0;
-                continue;
-            }
-            if (weight * sampleBytes >= PIECE_BYTES) {
+                gathered.add(uncut.remove());
+            } else if (isFull) {
                 List<KeyRange> halves = uncut.remove().keys.splitAt(row.key());
-                pieces.add(piece(new Range(range.view, halves.getFirst()), sampleBytes));
+                gathered.add(new Range(range.view, halves.getFirst()));
                 uncut.addFirst(new Range(range.view, halves.getLast()));
+            }
+            if (isFull || uncut.isEmpty() || gathered.size() == MAX_RANGES_A_PIECE) {
+                pieces.add(piece(List.copyOf(gathered), sampleBytes));
+                gathered.clear();
                 takenSampleBytes += sampleBytes;
                 sampleBytes = 0;
             }
-            sampleBytes += costBytes(row);
+            sampleBytes += row == null ? 0 : costBytes(row);
         }
         return pieces;
     }
@@ -107,9 +116,10 @@ final class Pieces {
         finishedSampleBytes += sampleBytes;
     }
 
-    private Supplier<Iterator<RowBatch>> piece(Range range, long sampleBytes) {
+    private Supplier<Iterator<RowBatch>> piece(List<Range> ranges, long sampleBytes) {
         return () -> new Iterator<>() {
-            private final RowCursor rows = range.view.rows(range.keys, HashBand.ALL);
+            private final Iterator<Range> unread = ranges.iterator();
+            private RowCursor rows = unread.next().rows();
             private boolean more = true;
             private long readBytes;
 
@@ -125,8 +135,12 @@ final class Pieces {
                     StoredRow row = rows.next();
                     if (row == null) {
                         rows.close();
-                        more = false;
-                        finished(readBytes, sampleBytes);
+                        more = unread.hasNext();
+                        if (more) {
+                            rows = unread.next().rows();
+                        } else {
+                            finished(readBytes, sampleBytes);
+                        }
                     } else {
                         readBytes += costBytes(row);
                         batch.add(row.key(), row.commitTimestamp(), row.value());

@@ -1,0 +1,47 @@
+package io.minitable.sql.generated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.Generation;
+import io.minitable.core.Key;
+import io.minitable.core.TableSchema;
+import io.minitable.sql.bind.Binder;
+import io.minitable.sql.parse.Parser;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Samples store these values and choose rows by their hashes, so no release may compute others. */
+class GeneratedColumnsTest {
+    private static final List<String> KEY_NAMES = List.of("url", "id", "at");
+    private static final Key KEY = Key.of("Bücher.example/a/17", -12_345L, Instant.parse("2024-03-31T22:30:00Z"));
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            text      | split_part(url, '/', 1)                   | Bücher.example   | 3697773859554141737
+            text      | lower(substring(url from '^([^.]+)'))     | bücher           | -2717496781235853751
+            text      | upper(left(url, 2))                       | BÜ               | -1196691221074551166
+            integer   | split_part(url, '/', 3)::int              | 17               | -3736843891476290100
+            bigint    | id / 1000                                 | -12              | 1952096810491211616
+            timestamp | date_trunc('hour', at AT TIME ZONE 'UTC') | 2024-03-31T22:00 | 1073963645728165588
+            date      | (at AT TIME ZONE 'Europe/Berlin')::date   | 2024-04-01       | -8651462679750253372
+            """)
+    void aKeyKeepsItsValueAndThatItsHash(String type, String sql, String value, long hash) {
+        var schema = new TableSchema(
+                List.of(
+                        Column.of("url", ColumnType.TEXT),
+                        Column.of("id", ColumnType.BIGINT),
+                        Column.of("at", ColumnType.TIMESTAMPTZ),
+                        Column.of("part", Binder.columnType(Parser.parseType(type)))
+                                .generatedAs(new Generation(sql, KEY_NAMES))),
+                List.of(0, 1, 2));
+
+        Object part = GeneratedColumns.of(schema).valueAt(3, KEY);
+
+        assertThat(part).hasToString(value);
+        assertThat(Key.of(part).hash()).isEqualTo(hash);
+    }
+}
