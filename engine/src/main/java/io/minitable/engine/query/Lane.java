@@ -33,6 +33,7 @@ public enum Lane {
     HUGE_BUILD(4, 3_000, 2),
     HUGE_REPEAT(8, 10_000, 2);
 
+    private static final int QUERIES_A_SEAT = 6;
     private static final long BRIEF_NANOS = Duration.ofMillis(2).toNanos();
     private static final long SHORT_NANOS = Duration.ofMillis(30).toNanos();
     private static final long LONG_NANOS = 10 * SHORT_NANOS;
@@ -82,10 +83,23 @@ public enum Lane {
                 || this == HUGE_REPEAT;
     }
 
+    /** Whether its queries cost so little that on a gateway they mostly wait for the network and for the slowest shard. */
+    public boolean isCheap() {
+        return this == LIGHT || this == LOOK_UP || this == BRIEF_BUILD;
+    }
+
     /** Makes the queue of this lane. The timer is as for {@link Turns}. */
     public Turns newTurns(int lightSeats, LongSupplier nanoTime, BiConsumer<Duration, Runnable> timer) {
         int seats = Math.ceilDiv(lightSeats, narrowing);
         return new Turns(seats, Duration.ofMillis(seatMillis), 2 * (seats + slow), nanoTime, timer);
+    }
+
+    /** The same for a gateway, where cheap queries hold their seats only while they compute, and so need more room beside those. */
+    public Turns newGatewayTurns(int lightSeats, LongSupplier nanoTime, BiConsumer<Duration, Runnable> timer) {
+        int seats = Math.ceilDiv(lightSeats, narrowing);
+        return isCheap()
+                ? new Turns(seats, Duration.ofMillis(seatMillis), 2 * (seats * QUERIES_A_SEAT + slow), nanoTime, timer)
+                : newTurns(lightSeats, nanoTime, timer);
     }
 
     /** The same for queries that keep one of these cores busy all the time. They get a quarter of them, and hardly any beyond the seats. */

@@ -12,6 +12,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A few <em>seats</em> keep a burst in order, so that it ends sooner on average. A query leaves its seat when it
- *       ends or has run for a while, so nobody waits for the end of a slow one.
+ *       ends or has run for a while, so nobody waits for the end of a slow one, and while it {@linkplain Turn#aside stands aside}.
  *   <li>A user's <em>load</em> is the number of their running queries. It may grow only while it is below the room that all
  *       loads leave. So one user takes half of the room at most, two take a third each, and some is left for a newcomer.
  *   <li>Of the users who may begin a query, the one with the least load goes first. Each user's go in order, except
@@ -109,6 +110,7 @@ public final class Turns {
         private final CompletableFuture<Turn> begun = new CompletableFuture<>();
         private final long askedNanos = nanoTime.getAsLong();
         private long begunNanos;
+        private long seatedNanos;
         private boolean isClosed;
 
         private Turn(User user, Requester requester) {
@@ -119,6 +121,19 @@ public final class Turns {
         /** Completes on the thread that asked, that ended another turn, or that runs the timer's tasks. */
         public CompletableFuture<Turn> begun() {
             return begun;
+        }
+
+        /** Lends its seat out during a wait for other machines. It then sits down again at once, even if that makes one too many. */
+        public <T> T aside(Supplier<T> wait) {
+            if (!standUp(this)) {
+                return wait.get();
+            }
+            try {
+                beginNext();
+                return wait.get();
+            } finally {
+                sitDown(this);
+            }
         }
 
         @Override
@@ -195,6 +210,17 @@ public final class Turns {
         }
     }
 
+    private synchronized boolean standUp(Turn turn) {
+        return seated.remove(turn);
+    }
+
+    private synchronized void sitDown(Turn turn) {
+        if (!turn.isClosed) {
+            turn.seatedNanos = nanoTime.getAsLong();
+            seated.add(turn);
+        }
+    }
+
     private void noteTime(Turn ended) {
         wasQuickBySession.putLast(
                 ended.requester, nanoTime.getAsLong() - ended.begunNanos <= SEAT_TIMES_OF_A_QUICK_QUERY * seatNanos);
@@ -224,10 +250,10 @@ public final class Turns {
             }
             addLoad(turn, 1);
             turn.begunNanos = nanoTime.getAsLong();
-            seated.add(turn);
+            sitDown(turn);
             taken.add(turn);
         }
-        if (waiting > 0 && seated.size() == seats && !isTimerSet) {
+        if (waiting > 0 && seated.size() >= seats && !isTimerSet) {
             isTimerSet = true;
             timer.accept(Duration.ofNanos(Math.max(0, nanosLeft(seated.getFirst()))), this::timeIsUp);
         }
@@ -242,7 +268,7 @@ public final class Turns {
     }
 
     private long nanosLeft(Turn turn) {
-        return turn.begunNanos + seatNanos - nanoTime.getAsLong();
+        return turn.seatedNanos + seatNanos - nanoTime.getAsLong();
     }
 
     private void vacateSeats() {

@@ -143,4 +143,16 @@ class TurnsTest {
         letAnHourPass();
         assertThat(begun(later)).isEqualTo(12);
     }
+
+    @Test
+    void aSeatIsLentOutWhileItsQueryWaitsForOthersAndIsThenTakenBack() {
+        List<Turn> burst = request("ann", 100);
+
+        assertThat(burst.getFirst().aside(() -> begun(burst))).isEqualTo(5);
+
+        burst.get(1).close();
+        assertThat(begun(burst)).isEqualTo(5);
+        burst.getFirst().close();
+        assertThat(begun(burst)).isEqualTo(6);
+    }
 }

@@ -51,7 +51,7 @@ final class Admission {
         int seats = settings.count("gateway.sample_queries_at_once", 8);
         this.waitLimit = settings.duration("gateway.sample_wait_limit", Duration.ofMinutes(5));
         for (Lane lane : Lane.values()) {
-            Turns turns = lane.newTurns(seats, System::nanoTime, Admission::runAfter);
+            Turns turns = lane.newGatewayTurns(seats, System::nanoTime, Admission::runAfter);
             Turns own = lane.newNarrowTurns(
                     Runtime.getRuntime().availableProcessors(), System::nanoTime, Admission::runAfter);
             lanes.put(lane, turns);

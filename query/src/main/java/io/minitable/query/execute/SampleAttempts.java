@@ -143,7 +143,7 @@ final class SampleAttempts implements AutoCloseable {
             chosen = new WatermarkChoice.Chosen(chosen.reading(), Math.max(most, firstWatermark));
         }
         firstWatermark = Math.min(firstWatermark, chosen.watermark());
-        return choice.viewAt(chosen, new ShardWork(terms(), isSuspect));
+        return choice.viewAt(chosen, new ShardWork(terms(), isSuspect, lane.isCheap() ? turn : null));
     }
 
     private Lane chooseLane() {

@@ -29,7 +29,7 @@ record ClusterShards(SampleFetcher fetcher, SampleView view, Cancellation cancel
 
     @Override
     public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards) {
-        return fetcher.ask(read, shards, view, cancellation);
+        return view.work().await(() -> fetcher.ask(read, shards, view, cancellation));
     }
 
     @Override

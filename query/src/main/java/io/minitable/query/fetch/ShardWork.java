@@ -1,15 +1,19 @@
 package io.minitable.query.fetch;
 
 import io.minitable.engine.WorkClock;
+import io.minitable.engine.query.Turns;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The terms on which one attempt at a query asks the shards, and what they have spent on it. It is made on the query's own thread. */
 public final class ShardWork {
     private final Terms terms;
+    private final Turns.@Nullable Turn turn;
     private final AtomicBoolean isSuspect;
     private final long startNanos = System.nanoTime();
     private final long startWorkNanos = WorkClock.nanos();
@@ -28,12 +32,22 @@ public final class ShardWork {
 
     /** {@code isSuspect} is shared by a query's attempts. It is set once a server has been lost while it was scanning for it. */
     public ShardWork(Terms terms, AtomicBoolean isSuspect) {
+        this(terms, isSuspect, null);
+    }
+
+    /** {@code turn} stands aside whenever shards are awaited. */
+    public ShardWork(Terms terms, AtomicBoolean isSuspect, Turns.@Nullable Turn turn) {
+        this.turn = turn;
         this.terms = terms;
         this.isSuspect = isSuspect;
     }
 
     public Terms terms() {
         return terms;
+    }
+
+    <T> T await(Supplier<T> answers) {
+        return turn == null ? answers.get() : turn.aside(answers);
     }
 
     AtomicBoolean isSuspect() {
