@@ -95,12 +95,9 @@ public final class ClusterQueryRunner implements QueryRunner {
                 threads -> environment
                         .newBackgroundWorker("gateway-dear-query", threads)
                         .asExecutor());
-        this.planCache = new PlanCache(
-                settings.orZero()
-                        .bytes("gateway.plan_memory", Runtime.getRuntime().maxMemory() / 16),
-                meters);
+        this.planCache = new PlanCache(environment.memory().setAside(settings, "gateway.plan_memory", 20), meters);
         this.runMeters = QueryRun.Meters.in(meters);
-        PlanRehearsal.beginIfWorthIt(environment, cluster, watermarks);
+        PanelRehearsal.beginIfWorthIt(environment, watermarks, this);
     }
 
     /** The most that one row of a result may take. */

@@ -154,7 +154,12 @@ final class PlanCache {
         if (known == null
                 && seen.getAndSet((hash ^ hash >>> 16) & (SEEN_SLOTS - 1), hash) == hash
                 && key.bytes() <= maxPlanBytes) {
-            plans.put(key, GenericPlan.of(() -> anew.apply(key.shape.relation(), findings), fresh, times));
+            Optional<GenericPlan> generic =
+                    GenericPlan.of(() -> anew.apply(key.shape.relation(), findings), fresh, times);
+            plans.put(key, generic);
+            if (generic.isPresent()) {
+                return generic.get().with(times, informer);
+            }
         }
         return new PreparedQuery(
                 fresh.estimates(), fresh.digits(), fresh.forPlans(), fresh.origins(), fresh.columns(), informer);

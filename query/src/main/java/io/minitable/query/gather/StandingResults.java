@@ -59,11 +59,7 @@ public final class StandingResults {
             Fragment.@Nullable Top top) {}
 
     public StandingResults(MemoryAccount memory, Settings settings, MeterRegistry meters) {
-        this(
-                settings.orZero()
-                        .bytes("gateway.standing_memory", Runtime.getRuntime().maxMemory() / 5),
-                memory,
-                meters);
+        this(memory.setAside(settings, "gateway.standing_memory", 5), memory, meters);
     }
 
     public StandingResults(long maxBytes, MemoryAccount memory, MeterRegistry meters) {

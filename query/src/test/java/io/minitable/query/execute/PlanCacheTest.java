@@ -144,7 +144,12 @@ class PlanCacheTest {
 
     @Test
     void everyPanelOfTheRehearsalIsPlanned() {
-        assertThat(PlanRehearsal.run(1)).isEqualTo(7);
+        assertThat(PanelRehearsal.panelsOf(0))
+                .hasSize(7)
+                .allSatisfy(panel -> assertThat(tables.prepare(panel.replace("FROM t)", "FROM docs)"), "10%")
+                                .plan(0L)
+                                .reads())
+                        .isNotEmpty());
     }
 
     @Test

@@ -2,6 +2,8 @@ package io.minitable.rpc.memory;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.core.Settings;
+import io.minitable.core.SqlState;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -12,7 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A node's account of the bytes that requests, connections and results hold. All uses together may take half of the heap.
+ * A node's account of the bytes that requests, connections and results hold. All uses together may take half of the heap, or less beside large caches.
  * Each has a limit of its own, and can count on a quarter of that whatever the others hold. Any thread may use it.
  */
 public final class MemoryAccount {
@@ -25,6 +27,7 @@ public final class MemoryAccount {
     private final Map<Use, Long> usedBytes = new EnumMap<>(Use.class);
     private final Set<Claim> waiting = new LinkedHashSet<>();
     private long totalBytes;
+    private long cacheBytes;
 
     public MemoryAccount(long heapBytes) {
         this.heapBytes = heapBytes;
@@ -42,6 +45,23 @@ public final class MemoryAccount {
                 .description("Statements that wait for memory")
                 .register(meters);
         return this;
+    }
+
+    /**
+     * The size that a setting gives a cache, which is then set aside for it. So caches and uses together leave an eighth of the heap.
+     *
+     * @param heapShare the heap divided by this is the default
+     */
+    public synchronized long setAside(Settings settings, String setting, int heapShare) {
+        long bytes = settings.orZero().bytes(setting, heapBytes / heapShare);
+        if (bytes > heapBytes / 4 * 3 - cacheBytes) {
+            throw SqlState.CONFIGURATION_ERROR.error(
+                    "%s and the other caches would take over three quarters of the Java heap, which is %d MB"
+                            .formatted(setting, heapBytes >> 20),
+                    "Lower it, or give the node a larger heap with -Xmx.");
+        }
+        cacheBytes += bytes;
+        return bytes;
     }
 
     /** A claim that holds nothing yet. */
@@ -69,7 +89,8 @@ public final class MemoryAccount {
     public synchronized boolean hasRoom(Use use, long moreBytes) {
         long afterBytes = usedBytes(use) + moreBytes;
         return afterBytes <= limitBytes(use)
-                && (totalBytes + moreBytes <= heapBytes / 2 || afterBytes <= limitBytes(use) / ASSURED_SHARE);
+                && (totalBytes + moreBytes <= Math.min(heapBytes / 2, heapBytes / 8 * 7 - cacheBytes)
+                        || afterBytes <= limitBytes(use) / ASSURED_SHARE);
     }
 
     boolean resize(Claim claim, long bytes, boolean mayRefuse) {

@@ -1,7 +1,9 @@
 package io.minitable.rpc.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.core.Settings;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,5 +93,16 @@ class MemoryAccountTest {
 
         kept.close();
         assertThat(spare.tryResize(100 * MB)).isTrue();
+    }
+
+    @Test
+    void largeCachesLeaveLessToTheUsesAndCannotTakeItAll() {
+        assertThat(account.setAside(Settings.defaults(), "first", 2)).isEqualTo(512 * MB);
+        holding(Use.STATEMENTS, 256 * MB);
+
+        assertThat(account.hasRoom(Use.SPARE, 128 * MB)).isTrue();
+        assertThat(account.hasRoom(Use.SPARE, 129 * MB)).isFalse();
+        assertThatThrownBy(() -> account.setAside(Settings.defaults(), "second", 3))
+                .hasMessageContaining("second and the other caches");
     }
 }

@@ -55,7 +55,11 @@ final class QueryEngines implements AutoCloseable {
         this.pool = new ScanPool(scanThreads, background.apply(scanThreads));
         // A table that doubles takes thrice its size for a moment, which the count does not see.
         this.executor = new ScanExecutor(
-                pool, heapBytes / 5, settings.orZero().bytes("sample.reuse_memory", heapBytes / 6), folder);
+                pool,
+                heapBytes / 5,
+                settings.orZero()
+                        .bytes("sample.reuse_memory", Runtime.getRuntime().maxMemory() / 4),
+                folder);
         Gauge.builder("minitable.sample.query.bytes", executor, ScanExecutor::workBytes)
                 .description("Memory of the groups and lists of running queries")
                 .register(meters);

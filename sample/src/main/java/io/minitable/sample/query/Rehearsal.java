@@ -10,9 +10,11 @@ import io.minitable.core.TableSchema;
 import io.minitable.engine.RowBatches;
 import io.minitable.engine.query.Requester;
 import io.minitable.protocol.StoredRow;
+import io.minitable.protocol.Subscription;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.PlanFunction;
@@ -56,6 +58,8 @@ final class Rehearsal {
     private static final int LAST_BLOCK_ROWS = 4 * BLOCK_ROWS;
 
     private static final int ROWS_A_DEATH = 50;
+    private static final Subscription SUBSCRIPTION =
+            Subscription.newBuilder().setMaxGroups(Integer.MAX_VALUE).build();
 
     private static final TableSchema SCHEMA = TableSchema.of(
             List.of(
@@ -110,7 +114,7 @@ final class Rehearsal {
                             ScanExecutor.Query query =
                                     engines.executor().open(view, session.deriver(), Requester.UNKNOWN, () -> {})) {
                         drain(query.run(panel));
-                        drain(query.runWithReuse(panel, 0));
+                        drain(query.runWithReuse(Fragments.decode(Fragments.encode(panel)), 0, SUBSCRIPTION));
                     }
                 }
             }
