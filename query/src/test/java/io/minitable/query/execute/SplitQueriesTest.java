@@ -116,6 +116,10 @@ class SplitQueriesTest extends OnCrawlTables {
                 SELECT ok, string_agg(DISTINCT lang, ',' ORDER BY lang DESC), array_agg(DISTINCT lang), array_agg(DISTINCT lang) FILTER (WHERE lang > 'e'), count(DISTINCT host) FROM docs # GROUP BY ok
                 SELECT count(DISTINCT host) > 0, count(DISTINCT lang) > 0 FROM docs # WHERE random() < 2
                 SELECT lang, url FROM (SELECT *, row_number() OVER (PARTITION BY lang, bytes % 2 ORDER BY score DESC, url) n FROM docs #) t WHERE n <= 3
+                SELECT lang, url, n FROM (SELECT *, rank() OVER (PARTITION BY lang ORDER BY bytes / 100 DESC) n FROM docs #) t WHERE n <= 3
+                SELECT url, n FROM (SELECT *, dense_rank() OVER (PARTITION BY ok ORDER BY bytes % 30, lang) n FROM docs #) t WHERE n < 9
+                SELECT url FROM (SELECT *, rank() OVER (ORDER BY ok DESC) n FROM docs #) t WHERE n = 1
+                SELECT ok, percentile_cont(0.3) WITHIN GROUP (ORDER BY timestamptz '2026-01-02 17:30:01' - fetched), percentile_cont(0.6) WITHIN GROUP (ORDER BY extract(epoch FROM now() - fetched) / 3600 DESC), percentile_disc(0.9) WITHIN GROUP (ORDER BY extract(epoch FROM now() - fetched)::int / 7) FROM docs # GROUP BY ok
                 SELECT part, place, count(*), count(DISTINCT lang) FROM docs #, unnest(string_to_array(host, '1')) WITH ORDINALITY t(part, place) WHERE ok AND place < 3 GROUP BY 1, 2
                 SELECT part, sum(bytes) FROM (SELECT unnest(string_to_array(url, '/')) part, bytes FROM docs #) t WHERE bytes > 0 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
                 SELECT bytes % 700, max(fetched) FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
@@ -173,6 +177,7 @@ class SplitQueriesTest extends OnCrawlTables {
             SELECT count(part) FROM docs, unnest(string_to_array(url, '/')) part | 3 | 3
             SELECT sum(x) FROM (SELECT bytes x FROM docs UNION ALL SELECT -1 FROM docs WHERE ok) u | 3 | 6
             SELECT * FROM (SELECT host, rank() OVER (ORDER BY count(*) DESC) r FROM docs GROUP BY 1) t WHERE r = 1 | 1 | 130
+            SELECT * FROM (SELECT url, rank() OVER (PARTITION BY lang ORDER BY score) r FROM docs) t WHERE r = 1 | 1 | 108
             """)
     void shardsSendNoMoreThanIsNeeded(String sql, int shards, int maxRows) {
         tables.run(sql, "50%", shards);

@@ -1,4 +1,6 @@
 package io.minitable.sql.digits;
+import java.util.stream.Stream;
+import io.minitable.sql.tree.Table;
 
 import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.CompareKeys;
@@ -153,6 +155,16 @@ record Keys(RecipeSource source, Variables variables, Demand demand) {
         return construct;
     }
 
+    /** The {@code n} of a stored {@code char(n)} column. All its values are padded alike, so a group's key tells its value. */
+    private Optional<Integer> paddedWidth(Scalar value) {
+        return Trees.scans(source.rows()).stream()
+                .filter(scan -> value.type().is(PgType.BPCHAR) && scan.columns().contains(value))
+                .flatMap(scan -> scan.table() instanceof Table.Stored table
+                        ? Stream.of(table.schema().columns().get(scan.columns().indexOf(value)).type().precision())
+                        : Stream.empty())
+                .findFirst();
+    }
+
     /** The groups, over the source's rows. */
     Relation grouped(Aggregation groups) {
         List<Binding> keys = new ArrayList<>();
@@ -164,8 +176,13 @@ record Keys(RecipeSource source, Variables variables, Demand demand) {
             keys.add(key == null ? written : variables.bind("key", key.compared));
             if (key != null) {
                 Variable replacement = keys.getLast().variable();
-                aggregates.add(variables.bind("member", Scalars.aggregate("min", key.text)));
                 renamed.put(written.variable(), replacement);
+                Optional<Integer> width = paddedWidth(written.value());
+                if (width.isPresent()) {
+                    restored.put(written.variable(), key.restore.apply(Scalars.call("rpad", replacement, Scalars.integer(width.get()), Scalar.Constant.text(" "))));
+                    continue;
+                }
+                aggregates.add(variables.bind("member", Scalars.aggregate("min", key.text)));
                 // A grouping set that leaves the key out has rows, and yet no value of it.
                 restored.put(
                         written.variable(),

@@ -1,4 +1,5 @@
 package io.minitable.sql.plan;
+import io.minitable.sql.fragment.Fragment;
 
 import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.rewrite.Merge;
@@ -27,6 +28,18 @@ public sealed interface Gathering {
         @Override
         public String purpose() {
             return "find the leading groups, and fetch only those";
+        }
+    }
+
+    /**
+     * Only the rows with the first ranks of each partition are used.
+     *
+     * @param top of the fragment's results. Its count is the last rank
+     */
+    record Ranks(Fragment.Top top, boolean isDense) implements Gathering {
+        @Override
+        public String purpose() {
+            return "fetch the first rows, and more if those may be tied";
         }
     }
 

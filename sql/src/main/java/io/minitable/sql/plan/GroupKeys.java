@@ -29,7 +29,12 @@ public final class GroupKeys {
 
     /** A floating numeric is grouped by all its bits but compared by 15 digits, so no condition can name its groups. */
     static boolean canIdentify(SqlType key) {
-        return PLAIN.contains(key.kind()) || (Numbers.isNumber(key) && !key.isFloatingNumeric());
+        return canTellApart(key) && !key.isFloatingNumeric();
+    }
+
+    /** Whether {@link #of} makes equal keys of just the values that sort as equal. */
+    static boolean canTellApart(SqlType key) {
+        return PLAIN.contains(key.kind()) || Numbers.isNumber(key);
     }
 
     /** Whether Java can group the rows of the result, and can ask for some groups again. */

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * </pre>
  */
 record LimitBeforeWindows(Reads reads) {
-    private static final Set<String> RANKS = Set.of("row_number", "rank", "dense_rank");
+    static final Set<String> RANKS = Set.of("row_number", "rank", "dense_rank");
 
     Relation apply(Relation operator) {
         return operator instanceof Limit limit

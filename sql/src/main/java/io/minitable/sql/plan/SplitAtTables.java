@@ -1,4 +1,6 @@
 package io.minitable.sql.plan;
+import io.minitable.sql.fragment.Fragment;
+import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.Scalars;
@@ -160,7 +162,7 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder) {
                 sort.keys()));
     }
 
-    /** Has servers send only their first rows of each group, if a filter on the rows' numbers keeps no others. */
+    /** Has servers send only their first rows of each group, if a filter on the rows' numbers or ranks keeps no others. */
     private Optional<Relation> firstOfEach(Filter filter, Set<Variable> needed) {
         if (filter.input() instanceof Project project
                 && project.input() instanceof Windowing
@@ -172,7 +174,7 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder) {
         if (!(filter.input() instanceof Windowing windowing)
                 || windowing.windows().size() != 1
                 || !(windowing.windows().getFirst() instanceof Binding(Variable place, Window window))
-                || !window.function().name().equals("row_number")) {
+                || !LimitBeforeWindows.RANKS.contains(window.function().name())) {
             return Optional.empty();
         }
         long count = CutGroups.lastPlace(filter, place);
@@ -188,8 +190,28 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder) {
                         window.order(),
                         count,
                         Read.Enough.ALL))
-                .map(rows -> Trees.mapSubqueries(
+                .map(rows -> withTies(rows, window)).map(rows -> Trees.mapSubqueries(
                         new Filter(new Windowing(rows, windowing.windows()), filter.condition()), this::apply));
+    }
+
+    /** A rank also keeps the rows that tie with the last one, so its read leaves the top to rounds, where there can be any. */
+    private Relation withTies(Relation rows, Window window) {
+        String function = window.function().name();
+        if (function.equals("row_number")) {
+            return rows;
+        }
+        Read.Partial cut = Trees.operators(rows).stream()
+                .flatMap(operator -> reads.partialOf(operator).stream())
+                .findFirst()
+                .orElseThrow();
+        Fragment.Top top = requireNonNull(cut.fragment().top());
+        Read.Partial all = cut.with(cut.fragment().withTop(null));
+        boolean hasRounds = cut.rate() != null
+                && top.count() <= Integer.MAX_VALUE
+                && cut.fragment().scalars().stream().allMatch(Trees::isMovable)
+                && window.children().stream().map(Scalar::type).allMatch(GroupKeys::canTellApart);
+        reads.replace(hasRounds ? all.with(new Gathering.Ranks(top, function.equals("dense_rank"))) : all);
+        return rows;
     }
 
     private static Read.Enough enough(Pipeline pipeline, Sort sort, long count) {

@@ -75,23 +75,31 @@ final class Summaries {
         Scalar value = aggregate.order().getFirst().value();
         Function<Kind, Scalar> found = kind -> {
             Scalar number = merged(quantile(aggregate, kind), merges);
-            return kind != Kind.WEIGHT && WholeUnits.canCount(value)
-                    ? WholeUnits.valueOf(number, value.type())
-                    : number;
+            return kind == Kind.WEIGHT ? number : valueOf(number, value);
         };
         Kind kind = switch (aggregate.name()) {
             case "percentile_disc" -> Kind.DISCRETE;
             case "percentile_cont" -> Kind.CONTINUOUS;
             default -> aggregate.side() == Side.LOW ? Kind.LOW_BOUND : Kind.HIGH_BOUND;
         };
-        if (!value.type().is(PgType.INTERVAL)) {
-            return Numbers.stored(found.apply(kind), aggregate.type());
-        } else if (kind != Kind.CONTINUOUS) {
-            return found.apply(kind);
+        boolean isInterval = value.type().is(PgType.INTERVAL);
+        if (kind != Kind.CONTINUOUS || (!isInterval && Age.of(value).isEmpty())) {
+            return isInterval ? found.apply(kind) : Numbers.stored(found.apply(kind), aggregate.type());
         }
-        // Days and hours are interpolated apart, as in PostgreSQL.
+        // The values are interpolated and not their units: days and hours apart, as in PostgreSQL.
         Scalar span = Scalars.call("-", found.apply(Kind.AFTER), found.apply(Kind.BEFORE));
         return Scalars.call("+", Scalars.call("*", span, found.apply(Kind.WEIGHT)), found.apply(Kind.BEFORE));
+    }
+
+    /** What shards count for a percentile. */
+    private static Scalar unitsOf(Scalar value) {
+        return Age.of(value).map(Age::units).orElseGet(() -> WholeUnits.canCount(value) ? WholeUnits.of(value) : value);
+    }
+
+    private static Scalar valueOf(Scalar units, Scalar value) {
+        return Age.of(value)
+                .map(age -> age.valueOf(units))
+                .orElseGet(() -> WholeUnits.canCount(value) ? WholeUnits.valueOf(units, value.type()) : units);
     }
 
     private Scalar merged(Summary summary, Aggregates merges) {
@@ -122,7 +130,7 @@ final class Summaries {
 
     private Summary quantile(Aggregate percentile, Kind kind) {
         SortKey order = percentile.order().getFirst();
-        Scalar value = WholeUnits.canCount(order.value()) ? WholeUnits.of(order.value()) : order.value();
+        Scalar value = unitsOf(order.value());
         SqlType type = kind != Kind.WEIGHT && value.type().isInteger() ? SqlType.BIGINT : SqlType.DOUBLE;
         if (value instanceof Cast cast
                 && cast.type().is(PgType.FLOAT8)

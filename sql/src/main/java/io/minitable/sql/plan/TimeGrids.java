@@ -86,7 +86,7 @@ final class TimeGrids {
                 time.type(), Scalars.call("date_bin", interval(grid.stepMicros), as(SqlType.TIMESTAMP, time), origin));
     }
 
-    private static Scalar as(SqlType type, Scalar time) {
+    static Scalar as(SqlType type, Scalar time) {
         return time.type().kind() == type.kind() ? time : new Cast(time, type);
     }
 
