@@ -1,4 +1,5 @@
 package io.minitable.query.execute;
+import io.minitable.vector.scan.ShapeCache;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * DuckDB. Any thread may use it.
  */
 final class Dataflows {
-    private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
+    
     private static final long NANOS_BETWEEN_CHECKS = 20_000_000;
 
     /** About what a dataflow takes to build for each row of its kept groups, and so how long one that is in use is worth waiting for. */
@@ -55,7 +56,7 @@ final class Dataflows {
     private static Cache<Object, Slot> newCache(long maxBytes) {
         return CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
-                .expireAfterAccess(IDLE_LIMIT)
+                .expireAfterAccess(ShapeCache.IDLE_LIMIT)
                 .maximumWeight(maxBytes)
                 .<Object, Slot>weigher((_, slot) -> Ints.saturatedCast(SLOT_BYTES + slot.sizeBytes))
                 .build();

@@ -28,7 +28,7 @@ final class GroupCache {
         this.indexes = new TimeIndexes(maxBytes / 4);
         this.wideCodes = new WideCodes(maxBytes / 8);
         this.maxBytes = maxBytes - maxBytes / 4 - maxBytes / 8;
-        this.results = new ShapeCache<>(this.maxBytes);
+        this.results = new ShapeCache<>(this.maxBytes, this.maxBytes / 5 * 2);
     }
 
     TimeIndexes indexes() {
@@ -44,6 +44,13 @@ final class GroupCache {
     Kept<?> peek(Shape shape, @Nullable Leaders leaders, ShardView view) {
         ShapeCache<Kept<?>>.Entry entry = results.find(new Scope(leaders, view), shape);
         return entry == null ? null : entry.value();
+    }
+
+    /** The results that are of the same rows as a view. */
+    List<ShapeCache<Kept<?>>.Entry> entriesOf(ShardView view) {
+        var wanted = new Scope(null, view);
+        return results.entriesOf(scope -> scope instanceof Scope(var _, KeyRange keys, long lastHash, List<Long> bands)
+                && wanted.equals(new Scope(null, keys, lastHash, bands)));
     }
 
     boolean hasRoomFor(Kept<?> kept) {

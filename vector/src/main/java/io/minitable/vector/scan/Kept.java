@@ -65,6 +65,10 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
         }
     }
 
+    boolean tryLock() {
+        return lock.tryLock();
+    }
+
     void unlock() {
         lock.unlock();
     }
@@ -88,6 +92,24 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
         result = latest;
         return latest;
     }
+
+    /** Call it with the lock. */
+    boolean isOlderThan(long timestamp) {
+        return hasResult() && requireNonNull(mark).scope().at() < timestamp;
+    }
+
+    /** Brings the result to a view with the parameters that it has. One that would have to be built is dropped. */
+    void keepUp(Scan scan, ShardView view) {
+        try {
+            trim(refreshed(scan, shape, view));
+            mark = view.mark();
+        } catch (Rescan | Unsupported | MinitableException _) {
+            result = null;
+        }
+    }
+
+    /** Drops what only a running query needs. */
+    void trim(T kept) {}
 
     private T refreshed(Scan scan, Shape wanted, ShardView view) {
         T kept = result;

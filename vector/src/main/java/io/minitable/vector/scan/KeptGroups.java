@@ -133,6 +133,11 @@ final class KeptGroups extends Kept<Groups> {
     }
 
     @Override
+    void trim(Groups groups) {
+        groups.trim();
+    }
+
+    @Override
     long sizeBytes(Groups groups) {
         return groups.sizeBytes() + groups.poolBytes();
     }

@@ -1,4 +1,5 @@
 package io.minitable.vector.scan;
+import io.minitable.engine.WorkClock;
 
 import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.AtomicLongMap;
@@ -57,6 +58,27 @@ public final class ScanExecutor {
     /** {@code checkpoint} is called between units of work, on any thread, and throws to stop the query. */
     public Query open(ShardView view, Deriver deriver, Requester requester, Runnable checkpoint) {
         return new Query(view, deriver, requester, checkpoint);
+    }
+
+    /** Brings the kept results that are older than a timestamp to a view of the same keys, as long as each is worth that. */
+    public void refreshIdle(ShardView view, long olderThan, Deriver deriver, Runnable checkpoint) {
+        for (ShapeCache<Kept<?>>.Entry entry : cache.entriesOf(view)) {
+            checkpoint.run();
+            Kept<?> kept = entry.value();
+            if (!entry.isWorthUpkeep() || !kept.tryLock()) {
+                continue;
+            }
+            try (Query query = open(view, deriver, Requester.UNKNOWN, checkpoint)) {
+                if (kept.isOlderThan(olderThan)) {
+                    long startNanos = WorkClock.nanos();
+                    long startBytes = kept.sizeBytes();
+                    kept.keepUp(query.scan, view);
+                    entry.weighUpkeep(kept.sizeBytes() - startBytes, WorkClock.nanos() - startNanos);
+                }
+            } finally {
+                kept.unlock();
+            }
+        }
     }
 
     /** About how many rows a fragment would read, which is none if it can start from a kept result. */

@@ -1,4 +1,5 @@
 package io.minitable.vector.scan;
+import java.util.function.Predicate;
 
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.fragment.Shape;
@@ -18,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Entries differ a million times in size, and hardly in what they save. So those go first that save least for each byte.
  */
 public final class ShapeCache<V> {
-    static final Duration IDLE_LIMIT = Duration.ofMinutes(15);
+    /** Above the 15 minutes that are a common refresh of dashboards. */
+    public static final Duration IDLE_LIMIT = Duration.ofMinutes(17);
+    /** Most shapes never come a second time. */
+    private static final Duration FIRST_IDLE_LIMIT = Duration.ofMinutes(6);
 
     /** The windows that one form is kept for: the last hour, the last day, each with every side of a join, and so on. */
     private static final int MAX_WINDOWS = 256;
@@ -30,6 +34,7 @@ public final class ShapeCache<V> {
     private static final long ROUND_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final long maxBytes;
+    private final long roundBytes;
     private final Map<Key, List<Entry>> entries = new HashMap<>();
 
     /** A shape holds on to the sides of its joins, and many hold the same. This has how many entries count each batch of them. */
@@ -52,6 +57,11 @@ public final class ShapeCache<V> {
         private long buildNanos;
         private long usedNanos;
         private long countedNanos;
+        /** Between its last two uses, or a minute if that is more. */
+        private long periodNanos = MINUTE_NANOS;
+        /** Spent on keeping it up since its last use. */
+        private long upkeepNanos;
+
         private int uses;
         private boolean dropped;
 
@@ -76,11 +86,36 @@ public final class ShapeCache<V> {
             synchronized (ShapeCache.this) {
                 long now = System.nanoTime();
                 if (uses == 0 || now - countedNanos > ROUND_NANOS) {
-                    uses++;
+                    periodNanos = uses == 0 ? MINUTE_NANOS : Math.max(MINUTE_NANOS, now - usedNanos); uses++;
                     countedNanos = now;
                 }
                 usedNanos = now;
+                upkeepNanos = 0;
                 buildNanos = Math.max(buildNanos, spentNanos);
+                resize(valueBytes, now);
+            }
+        }
+
+        /** Whether keeping it up while nobody asks has so far cost less than it is likely to save. */
+        boolean isWorthUpkeep() {
+            synchronized (ShapeCache.this) {
+                return !isIdle(System.nanoTime()) && upkeepNanos <= buildNanos / (uses > 1 ? 1 : 8);
+            }
+        }
+
+        /** As {@link #weigh}, for work that no query has asked for. */
+        void weighUpkeep(long moreBytes, long spentNanos) {
+            synchronized (ShapeCache.this) {
+                upkeepNanos += spentNanos;
+                resize(sizeBytes - ENTRY_BYTES + moreBytes, System.nanoTime());
+            }
+        }
+
+        private boolean isIdle(long now) {
+            return now - usedNanos >= (uses > 1 ? IDLE_LIMIT : FIRST_IDLE_LIMIT).toNanos();
+        }
+
+        private void resize(long valueBytes, long now) {
                 usedBytes += dropped ? 0 : ENTRY_BYTES + valueBytes - sizeBytes;
                 sizeBytes = ENTRY_BYTES + valueBytes;
                 if (!dropped) {
@@ -93,10 +128,7 @@ public final class ShapeCache<V> {
                 }
                 // A side's shares grow as its other holders go, so one pass may not be enough.
                 while (sizeBytes() > maxBytes || now - trimmedNanos > MINUTE_NANOS) {
-                    trim(now);
-                }
-            }
-        }
+                    trim(now); } }
 
         private void hold(List<RowBatch> batches) {
             for (RowBatch batch : batches) {
@@ -120,15 +152,15 @@ public final class ShapeCache<V> {
             return bytes;
         }
 
-        /** Dashboards repeat about once a minute, so one that has been idle for several is likely closed. */
+        /** What it saves in a while, for each byte. A dashboard that has missed several refreshes is likely closed. */
         private double worth(long now) {
-            double idleMinutes = Math.max(1, (double) (now - usedNanos) / MINUTE_NANOS);
-            return Math.min(uses, 4) * (double) buildNanos / weight() / Math.pow(idleMinutes, 4);
+            double periods = Math.max(1, (double) (now - usedNanos) / periodNanos);
+            return Math.min(uses, 4) * (double) buildNanos / periodNanos / weight() / Math.pow(periods, 4);
         }
     }
 
-    public ShapeCache(long maxBytes) {
-        this.maxBytes = maxBytes;
+    /** Up to {@code roundBytes} go first to the entries that were just used, whatever their worth, since their queries may have more rounds. */
+public ShapeCache(long maxBytes, long roundBytes) { this.maxBytes = maxBytes; this.roundBytes = roundBytes;
     }
 
     /**
@@ -164,6 +196,13 @@ public final class ShapeCache<V> {
         }
     }
 
+    synchronized List<Entry> entriesOf(Predicate<Object> scopes) {
+        return entries.entrySet().stream()
+                .filter(form -> scopes.test(form.getKey().scope))
+                .flatMap(form -> form.getValue().stream())
+                .toList();
+    }
+
     private synchronized List<Entry> windows(Key key) {
         return List.copyOf(entries.getOrDefault(key, List.of()));
     }
@@ -172,7 +211,7 @@ public final class ShapeCache<V> {
         return shape.nearest(windows, entry -> entry.shape);
     }
 
-    /** Leaves a tenth of the room free. Up to half goes first to the entries whose queries may have more rounds. */
+    /** Leaves a tenth of the room free.  */
     private void trim(long now) {
         trimmedNanos = now;
         List<Entry> best = entries.values().stream()
@@ -182,15 +221,15 @@ public final class ShapeCache<V> {
                 .toList();
         long room = sizeBytes() > maxBytes ? maxBytes - maxBytes / 10 : maxBytes;
         List<Entry> rest = new ArrayList<>();
-        for (Entry entry : best) {
-            if (now - entry.usedNanos < ROUND_NANOS && room - entry.weight() > maxBytes / 2) {
+        long roomOfOthers = room - roundBytes;
+        for (Entry entry : best) { if (now - entry.usedNanos < ROUND_NANOS && room - entry.weight() > roomOfOthers) {
                 room -= entry.weight();
             } else {
                 rest.add(entry);
             }
         }
         for (Entry entry : rest) {
-            if (entry.weight() <= room && now - entry.usedNanos < IDLE_LIMIT.toNanos()) {
+            if (entry.weight() <= room && !entry.isIdle(now)) {
                 room -= entry.weight();
             } else {
                 drop(entry);
