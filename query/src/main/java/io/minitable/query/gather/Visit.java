@@ -1,4 +1,6 @@
 package io.minitable.query.gather;
+import com.google.protobuf.ByteString;
+import java.util.stream.Stream;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.KeyRange;
@@ -55,7 +57,13 @@ final class Visit implements AutoCloseable {
     private final long arrivalNanos = System.nanoTime();
     private final long startNanos;
     private final long startBytes;
-    private boolean isLargeBuild;
+    /** Of the keys and totals that are being merged. */
+private long answerBytes;
+
+/** Of the counted values that have been read, and that the result does not count yet. */
+private long pairBytes;
+
+private boolean isLargeBuild;
 
     Visit(StandingResults owner, ShapeCache<StandingResult>.Entry entry, Read.Partial read, Shards shards) {
         this.owner = owner;
@@ -175,9 +183,8 @@ final class Visit implements AutoCloseable {
     private void merge(Replies replies, Copy copy, Fragment fragment) {
         boolean isMerged = false;
         try {
-            for (int shard = 0; shard < copy.parts.size(); shard++) {
-                apply(replies.of(shard), shard, copy.groups, fragment);
-            }
+            List<GroupChanges> answers = IntStream.range(0, copy.parts.size()).mapToObj(shard -> changesOf(replies.of(shard), fragment)).toList();
+            copy.groups.apply(answers, this::makeRoom);
             if (copy.groups.hasChanges() && copy.loan.hasReaders()) {
                 long bytes = copy.groups.page().sizeBytes();
                 makeRoom(bytes);
@@ -187,8 +194,7 @@ final class Visit implements AutoCloseable {
             }
             copy.groups.settle(shards::check);
             isMerged = true;
-        } finally {
-            if (!isMerged) {
+        } finally { answerBytes = 0; pairBytes = 0; if (!isMerged) {
                 result.forgetGroups();
             }
         }
@@ -197,7 +203,7 @@ final class Visit implements AutoCloseable {
                 : new Fetch(read.table(), fragment, shards.watermark(), System.nanoTime());
     }
 
-    private void apply(Reply reply, int shard, MergedGroups groups, Fragment fragment) {
+    private GroupChanges changesOf(Reply reply, Fragment fragment) { var all = GroupChanges.newBuilder();
         owner.count(reply.isRows() ? Outcome.ROWS : reply.isWhole() ? Outcome.WHOLE : Outcome.CHANGES, 1);
         RowsAsChanges rows = reply.isRows() ? new RowsAsChanges(fragment) : null;
         for (Feed.Chunk chunk = reply.chunks().next();
@@ -205,8 +211,13 @@ final class Visit implements AutoCloseable {
                 chunk = reply.chunks().next()) {
             GroupChanges changes =
                     rows == null ? ((Feed.Chunk.Encoded) chunk).batch().getChanges() : rows.next(chunk.rows());
-            groups.apply(shard, changes, this::makeRoom);
+            all.mergeFrom(changes);
+            // A page's strings are copied into a dictionary.
+            answerBytes += 2 * Stream.concat(changes.getKeysList().stream(), changes.getTotalsList().stream()).mapToLong(ByteString::size).sum();
+            pairBytes += changes.getPairsList().stream().mapToLong(ByteString::size).sum();
+            makeRoom(pairBytes);
         }
+        return all.build();
     }
 
     /** What the result has grown by is spare memory until the cache counts it. */

@@ -130,6 +130,10 @@ public final class PageCodec {
         return run(lengths, lengths.length).concat(UnsafeByteOperations.unsafeWrap(bytes));
     }
 
+    public static int rowCount(ByteString encoded) {
+        return encoded.substring(0, Integer.BYTES).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).getInt();
+    }
+
     /**
      * Reads a page.
      *

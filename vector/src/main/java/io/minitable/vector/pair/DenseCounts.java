@@ -58,19 +58,31 @@ final class DenseCounts {
 
     /** Adds the counts of another, whose first place is {@code start} here. Eight small counts are added at once. */
     void addAll(DenseCounts other, int start) {
-        for (int from = 0; from < other.length; from += Long.BYTES) {
-            int to = Math.min(other.length, from + Long.BYTES);
-            if (to - from == Long.BYTES && other.carries[from / STRETCH].length == 0) {
-                long theirs = (long) WORDS.get(other.lows, from);
-                long ours = (long) WORDS.get(lows, start + from);
-                if (((ours | theirs) & ~LOW_SEVEN_BITS) == 0) {
-                    WORDS.set(lows, start + from, ours + theirs);
-                    continue;
+        byte[] ours = lows;
+        byte[] theirs = other.lows;
+        int whole = other.length & -Long.BYTES;
+        for (int from = 0; from < whole; from += Long.BYTES) {
+            long more = (long) WORDS.get(theirs, from);
+            long before = (long) WORDS.get(ours, start + from);
+            if (((before | more) & ~LOW_SEVEN_BITS) == 0 || before == 0) {
+                WORDS.set(ours, start + from, before + more);
+            } else {
+                addLows(theirs, from, from + Long.BYTES, start);
+            }
+        }
+        addLows(theirs, whole, other.length, start);
+        for (int stretch = 0; stretch < other.carries.length; stretch++) {
+            for (int i = 0; i < other.carries[stretch].length; i++) {
+                if (other.carries[stretch][i] != 0) {
+                    carry(start + stretch * STRETCH + i, other.carries[stretch][i]);
                 }
             }
-            for (int place = from; place < to; place++) {
-                add(start + place, other.get(place));
-            }
+        }
+    }
+
+    private void addLows(byte[] more, int from, int to, int start) {
+        for (int place = from; place < to; place++) {
+            add(start + place, Byte.toUnsignedInt(more[place]));
         }
     }
 

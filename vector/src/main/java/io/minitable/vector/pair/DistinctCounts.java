@@ -1,4 +1,5 @@
 package io.minitable.vector.pair;
+import io.minitable.vector.parallel.Workers;
 
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;

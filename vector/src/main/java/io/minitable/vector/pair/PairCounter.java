@@ -1,4 +1,5 @@
 package io.minitable.vector.pair;
+import io.minitable.vector.parallel.Workers;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,8 @@ public final class PairCounter {
     /** By a pair's hash, the place in {@link #numbers} where it may have been listed last. */
     private final char[] recent = new char[1 << RECENT_BITS];
 
-    private int listLimit = FIRST_PAIRS;
+    private boolean hasRemovals;
+private int listLimit = FIRST_PAIRS;
     private long pileLimit = 8L * MOST_PAIRS;
 
     /** With a widener, the codes are wide. Values may then still come as numbers, for which it gives the codes. */
@@ -34,7 +36,7 @@ public final class PairCounter {
 
     /** Counts some rows, once each or minus once. All owners are below {@code ownerCount}. */
     public void add(int[] owners, long[] values, int size, int sign, int ownerCount) {
-        numbers.makeRoom(size);
+        hasRemovals |= sign < 0; numbers.makeRoom(size);
         for (int i = 0; i < size; i++) {
             if (!runs.add(owners[i], values[i], sign)) {
                 list(owners[i], values[i], sign);
@@ -63,7 +65,7 @@ public final class PairCounter {
 
     /** Likewise for rows whose wide codes are known.  */
     public void addWide(int[] owners, long[] codes, long[] secondHalves, int size, int sign) {
-        PairList list = wideCodes;
+        hasRemovals |= sign < 0; PairList list = wideCodes;
         list.makeRoom(size);
         for (int i = 0; i < size; i++) {
             list.set(list.size + i, owners[i], codes[i], secondHalves[i], sign);
@@ -78,7 +80,7 @@ public final class PairCounter {
     private void spill(PairList full) {
         pack(full, pile::add);
         if (pile.pairCount() > pileLimit) {
-            if (pile.isRepetitive()) {
+            if (pile.shrinksTo(0.5)) {
                 pile = PairPile.of(widener != null, pile.summed(Workers.ALONE));
             }
             pileLimit = Math.max(pileLimit, 3 * pile.pairCount());
@@ -100,12 +102,12 @@ public final class PairCounter {
 
     /** Takes over another thread's pairs, whose owners have the numbers here that {@code into} gives. */
     public void merge(PairCounter other, int[] into) {
-        other.packLists();
+        hasRemovals |= other.hasRemovals; other.packLists();
         pile.addAll(other.pile, into);
         runs.merge(other.runs, into);
     }
 
-    /** Each pair once, with its count. If this fails, it can be called again. */
+    /** The pairs with their counts. They are added up unless they are many, all positive and seldom repeated. If this fails, it can be called again. */
     public List<PairPage> summed(Workers workers) {
         packLists();
         for (RunReader reader : workers.run(runs.pieces(), RunReader::new)) {
@@ -113,7 +115,7 @@ public final class PairCounter {
             pack(reader.list, pile::add);
         }
         runs = new Runs();
-        return pile.summed(workers);
+        return hasRemovals || pile.pairCount() < 8L * MOST_PAIRS || pile.shrinksTo(0.7) ? pile.summed(workers) : pile.pages().toList();
     }
 
     private final class RunReader implements Consumer<Runs.Piece> {

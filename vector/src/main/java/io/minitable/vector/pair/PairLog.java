@@ -1,4 +1,5 @@
 package io.minitable.vector.pair;
+import io.minitable.vector.parallel.Workers;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -68,8 +69,7 @@ public final class PairLog {
 
     /** Each pair once. */
     public PairPile summed() {
-        PairPile all = PairPile.of(isWide, after(0));
-        return steps.size() < 2 ? all : PairPile.of(isWide, all.summed(Workers.ALONE));
+        return PairPile.of(isWide, PairPile.of(isWide, after(0)).summed(Workers.ALONE));
     }
 
     private static List<PairPage> pagesOf(List<PairPile> some) {

@@ -116,13 +116,26 @@ public final class PairPage {
                 + describe(header, pairs.secondHalves, pairs.isWide ? size : 0);
         byte[] out = Arrays.copyOf(header.array(), HEADER_BYTES + Math.multiplyExact(size, pairBytes) + Long.BYTES);
         var page = new PairPage(ByteBuffer.wrap(out));
+        int ownerAt = page.owner.offset;
+        int countAt = page.count.offset;
+        int codeAt = page.code.offset;
+        int secondHalfAt = page.secondHalf.offset;
+        long leastPartition = page.partition.least;
+        long leastCount = page.count.least;
+        long leastCode = page.code.least;
+        long leastSecondHalf = page.secondHalf.least;
+        int[] owners = pairs.owners;
+        long[] counts = pairs.counts;
+        long[] codes = pairs.codes;
+        long[] secondHalves = pairs.secondHalves;
+        
         for (int i = 0, at = 0; i < size; i++, at += pairBytes) {
             int pair = order[i];
-            LONGS.set(out, at + page.partition.offset, partitions[pair] - page.partition.least);
-            LONGS.set(out, at + page.owner.offset, (long) pairs.owners[pair]);
-            LONGS.set(out, at + page.count.offset, pairs.counts[pair] - page.count.least);
-            LONGS.set(out, at + page.code.offset, pairs.codes[pair] - page.code.least);
-            LONGS.set(out, at + page.secondHalf.offset, pairs.secondHalves[pair] - page.secondHalf.least);
+            LONGS.set(out, at + HEADER_BYTES, partitions[pair] - leastPartition);
+            LONGS.set(out, at + ownerAt, (long) owners[pair]);
+            LONGS.set(out, at + countAt, counts[pair] - leastCount);
+            LONGS.set(out, at + codeAt, codes[pair] - leastCode);
+            LONGS.set(out, at + secondHalfAt, secondHalves[pair] - leastSecondHalf);
         }
         return page;
     }

@@ -1,4 +1,5 @@
 package io.minitable.vector.pair;
+import io.minitable.vector.parallel.Workers;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -132,10 +133,10 @@ public final class PairPile {
                 .toList();
     }
 
-    /** Whether, to judge by one span, {@link #summed} would leave half of the pairs at most. */
-    boolean isRepetitive() {
+    /** Whether, to judge by one span, {@link #summed} would leave at most this share of the pairs. */
+boolean shrinksTo(double share) {
         var first = new Part(Span.covering(pairCount).getFirst());
-        return 2L * new Summer().sum(first).size <= first.size;
+        return new Summer().sum(first).size <= share * (double) first.size;
     }
 
     private final class Summer implements Consumer<Span> {

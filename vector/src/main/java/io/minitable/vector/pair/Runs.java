@@ -126,15 +126,15 @@ final class Runs {
         first -= !old.isEmpty() && first == old.first ? 0 : Math.min(margin, Math.abs(first));
         last += !old.isEmpty() && last == old.last() ? 0 : margin;
         var run = new Run(first, new DenseCounts((int) (last - first + 1)));
-        run.add(old);
-        if (owner >= runs.length) {
+        run.add(old); set(owner, run); return true; }
+
+private void set(int owner, Run run) { sizeBytes += run.counts.length() - runOf(owner).counts.length(); if (owner >= runs.length) {
             int before = runs.length;
             runs = Arrays.copyOf(runs, Math.min(2 * owner + 1, MAX_OWNERS));
             Arrays.fill(runs, before, runs.length, Run.NONE);
         }
         runs[owner] = run;
-        sizeBytes += run.counts.length() - old.counts.length();
-        return true;
+        
     }
 
     /** Takes in another thread's, whose owners have the numbers here that {@code into} gives. */
@@ -145,7 +145,9 @@ final class Runs {
                 continue;
             }
             long places = 2L * (run.counts.length() + runOf(into[owner]).counts.length());
-            if (cover(into[owner], run.first, run.last(), places, 64)) {
+            if (runOf(into[owner]).isEmpty() && into[owner] < MAX_OWNERS) {
+                set(into[owner], run);
+            } else if (cover(into[owner], run.first, run.last(), places, 64)) {
                 runOf(into[owner]).add(run);
             } else {
                 cut(into[owner], run, strays);

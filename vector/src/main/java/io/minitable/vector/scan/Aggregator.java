@@ -1,4 +1,5 @@
 package io.minitable.vector.scan;
+import io.minitable.vector.parallel.Workers;
 
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.tree.Scalar;
@@ -94,7 +95,7 @@ final class Aggregator implements Sink {
     }
 
     void merge(Aggregator other) {
-        groups.merge(other.groups);
+        groups.merge(List.of(other.groups), Workers.ALONE);
     }
 
     /** The rows from now on are taken out of the groups. */

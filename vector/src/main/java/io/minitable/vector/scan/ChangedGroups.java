@@ -1,4 +1,6 @@
 package io.minitable.vector.scan;
+import java.util.function.Function;
+import io.minitable.vector.parallel.Workers;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
@@ -44,7 +46,7 @@ final class ChangedGroups {
         List<Variable> results = fragment.results();
         for (int i = 0; i < fragment.aggregates().size(); i++) {
             if (fragment.aggregates().get(i).function() == PartialAggregate.Function.VALUE_COUNTS) {
-                logs.add(groups.tallies(i).log(scan));
+                logs.add(groups.tallies(i).log(scan.workersFor(0)));
             } else {
                 totals.add(results.get(fragment.outputs().size() + i));
             }
@@ -73,7 +75,7 @@ final class ChangedGroups {
             inPages(isWhole ? unknown : groups.stamps().changedSince(known.getStamp()), this::writeTotals);
             for (int i = 0; i < logs.size(); i++) {
                 for (PairPage page : logs.get(i).after(isWhole ? 0 : known.getLogLengths(i))) {
-                    add(GroupChanges.newBuilder().addPairs(page.encoded()).addPairStates(i), 0);
+                    pieces.add(piece(GroupChanges.newBuilder().addPairs(page.encoded()).addPairStates(i), 0));
                 }
             }
         } finally {
@@ -83,32 +85,32 @@ final class ChangedGroups {
         return Iterators.consumingIterator(pieces.iterator());
     }
 
-    private static void inPages(int[] numbers, Consumer<int[]> writer) {
+    private void inPages(int[] numbers, Function<int[], List<RowBatch>> writer) {
+        List<int[]> pages = new ArrayList<>();
         for (int from = 0; from < numbers.length; from += PAGE_ROWS) {
-            writer.accept(Arrays.copyOfRange(numbers, from, Math.min(numbers.length, from + PAGE_ROWS)));
+            pages.add(Arrays.copyOfRange(numbers, from, Math.min(numbers.length, from + PAGE_ROWS)));
         }
+        (pages.size() > 1 ? scan.workersFor(numbers.length) : Workers.ALONE).map(pages, writer).forEach(pieces::addAll);
     }
 
     /** Also those of groups without rows, which may get some again. */
-    private void writeKeys(int[] numbers) {
+    private List<RowBatch> writeKeys(int[] numbers) {
         List<Variable> keys = fragment.results().subList(0, fragment.outputs().size());
         var page = new Page(
                 numbers.length, columns(groups.source(numbers, scan.memory()), keys, Bitmaps.all(numbers.length)));
-        PageCodec.encode(page).forEach(bytes -> add(GroupChanges.newBuilder().addKeys(bytes), 0));
+        return PageCodec.encode(page).stream().map(bytes -> piece(GroupChanges.newBuilder().addKeys(bytes), 0)).toList();
     }
 
-    private void writeTotals(int[] numbers) {
+    private List<RowBatch> writeTotals(int[] numbers) {
         Frame frame = groups.frame(numbers, scan.memory());
         long[] live = frame.detach();
         List<Column> columns = new ArrayList<>();
         columns.add(integers(numbers.length, i -> numbers[i]));
         columns.add(integers(numbers.length, i -> Bitmaps.get(live, i) ? 1 : 0));
         columns.addAll(columns(frame.source(), totals, live));
-        int uncounted = numbers.length;
+        List<RowBatch> written = new ArrayList<>();
         for (ByteString bytes : PageCodec.encode(new Page(numbers.length, columns))) {
-            add(GroupChanges.newBuilder().addTotals(bytes), uncounted);
-            uncounted = 0;
-        }
+            written.add(piece(GroupChanges.newBuilder().addTotals(bytes), written.isEmpty() ? numbers.length : 0)); } return written;
     }
 
     private static List<Column> columns(Source source, List<Variable> results, long[] rows) {
@@ -125,11 +127,11 @@ final class ChangedGroups {
         return Column.ofNumbers(SqlType.BIGINT, count, numbers, null);
     }
 
-    private void add(GroupChanges.Builder changes, int rowCount) {
+    private RowBatch piece(GroupChanges.Builder changes, int rowCount) {
 
         RowBatch piece =
                 RowBatch.newBuilder().setChanges(changes).setRowCount(rowCount).build();
         scan.charge(piece.getSerializedSize());
-        pieces.add(piece);
+        return piece;
     }
 }

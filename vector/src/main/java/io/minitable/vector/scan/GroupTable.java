@@ -1,4 +1,9 @@
 package io.minitable.vector.scan;
+import java.util.ArrayList;
+import com.google.common.primitives.Ints;
+import java.util.List;
+import java.util.function.Supplier;
+import io.minitable.vector.parallel.Workers;
 
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
@@ -11,6 +16,7 @@ final class GroupTable {
     private static final long NULL_BITS = 0xFFFF_FFFFL;
     private static final int MAX_WORDS = 1 << 30;
     private static final int CACHED_GROUPS = 1 << 14;
+private static final int MIN_BULK_ROWS = 1 << 16;
 
     /** Its own, as filling a table in the order of another with the same hash would take quadratic time. */
     private final long seed = ThreadLocalRandom.current().nextLong();
@@ -19,7 +25,7 @@ final class GroupTable {
     private final int stride;
     private long[] tuples;
 
-    /** Open addressing. A slot has the high half of a hash and a group plus one, or is 0. At most half are taken. */
+    /** Open addressing. A slot has the high half of a hash and a group plus one, or is 0. At most half are taken. There are none from a {@link BulkNumbering} until the next search. */
     private long[] slots = new long[16];
 
     private int size;
@@ -50,32 +56,34 @@ final class GroupTable {
 
     /** Writes one key of some tuples, whose last words start as 0. */
     void write(Vector key, int position, boolean isFloat, long[] into) {
-        for (int i = 0; i < key.count; i++) {
+        write(key, position, isFloat, into, 0);
+    }
+
+    /** Likewise from a later tuple on. */
+    void write(Vector key, int position, boolean isFloat, long[] into, int first) {
+        for (int i = 0, at = first * stride; i < key.count; i++, at += stride) {
             long value = key.values[i];
             if (key.hasNulls && key.isNull(i)) {
                 value = 0;
-                into[i * stride + keyCount] |= 1L << position;
+                into[at + keyCount] |= 1L << position;
             } else if (isFloat) {
                 if (value == Long.MIN_VALUE) {
                     metNegativeZero = true;
-                    into[i * stride + keyCount] |= 1L << (MAX_KEYS + position);
+                    into[at + keyCount] |= 1L << (MAX_KEYS + position);
                 }
                 value = Double.doubleToLongBits(Double.longBitsToDouble(value) + 0.0);
             }
-            into[i * stride + position] = value;
+            into[at + position] = value;
         }
     }
 
     /** The group of each of the first {@code count} tuples, which is added if it is new. */
     void findAll(long[] sought, int count, int[] groups) {
-        // With the hashes made first, the processor can wait for several slots at once.
-        for (int i = 0; i < count; i++) {
-            long hash = seed ^ (sought[i * stride + keyCount] & NULL_BITS);
-            for (int key = 0; key < keyCount; key++) {
-                hash = mix(hash + sought[i * stride + key]);
-            }
-            groups[i] = (int) (hash >>> Integer.SIZE);
+        if (slots.length == 0) {
+            index();
         }
+        // With the hashes made first, the processor can wait for several slots at once.
+        hash(sought, count, keyCount, seed, groups);
         if (size > CACHED_GROUPS) {
             fetch(groups, count);
         }
@@ -84,13 +92,50 @@ final class GroupTable {
         }
     }
 
-    /** Reads what the look-ups will, in loops whose loads do not wait for each other. */
-    private void fetch(int[] hashes, int count) {
+    static void hash(long[] tuples, int count, int keyCount, long seed, int[] hashes) {
+        for (int i = 0, at = 0; i < count; i++, at += keyCount + 1) {
+            long hash = seed ^ (tuples[at + keyCount] & NULL_BITS);
+            for (int key = 0; key < keyCount; key++) {
+                hash = mix(hash + tuples[at + key]);
+            }
+            hashes[i] = (int) (hash >>> Integer.SIZE);
+        }
+    }
+
+    /** Makes the slots, which a query that is asked only once never needs. */
+    private void index() {
+        slots = new long[4 * Integer.highestOneBit(size + size / 16 + 4)];
+        int[] hashes = new int[Selection.BATCH_ROWS];
+        for (int from = 0; from < size; from += hashes.length) {
+            int count = Math.min(hashes.length, size - from);
+            hash(Arrays.copyOfRange(tuples, from * stride, (from + count) * stride), count, keyCount, seed, hashes);
+            fetchSlots(hashes, count);
+            for (int i = 0; i < count; i++) {
+                place(((long) hashes[i] << Integer.SIZE) | (from + i + 1));
+            }
+        }
+    }
+
+    private void place(long entry) {
+        int mask = slots.length - 1;
+        int slot = (int) (entry >>> Integer.SIZE) & mask;
+        while (slots[slot] != 0) {
+            slot = (slot + 1) & mask;
+        }
+        slots[slot] = entry;
+    }
+
+    private void fetchSlots(int[] hashes, int count) {
         long[] table = slots;
         long sum = 0;
         for (int i = 0; i < count; i++) {
             sum += table[hashes[i] & (table.length - 1)];
         }
+        fetched += sum;
+    }
+
+    /** Reads what the look-ups will, in loops whose loads do not wait for each other. */
+    private void fetch(int[] hashes, int count) { fetchSlots(hashes, count); long[] table = slots; long sum = 0;
         for (int i = 0; i < count; i++) {
             sum += tuples[Math.max(0, (int) table[hashes[i] & (table.length - 1)] - 1) * stride];
         }
@@ -126,10 +171,7 @@ final class GroupTable {
 
     private int add(long[] sought, int at, int hash, int slot) {
         if ((size + 1) * stride > tuples.length) {
-            if (tuples.length > MAX_WORDS / 4) {
-                throw MemoryBudget.exhausted();
-            }
-            tuples = Arrays.copyOf(tuples, tuples.length * 2);
+            tuples = Arrays.copyOf(tuples, roomFor(2L * size, stride));
         }
         System.arraycopy(sought, at, tuples, size * stride, stride);
         slots[slot] = (long) hash << Integer.SIZE | ++size;
@@ -142,28 +184,97 @@ final class GroupTable {
     private void doubleSlots() {
         long[] old = slots;
         slots = new long[old.length * 2];
-        int mask = slots.length - 1;
         for (long entry : old) {
             if (entry != 0) {
-                int slot = (int) (entry >>> Integer.SIZE) & mask;
-                while (slots[slot] != 0) {
-                    slot = (slot + 1) & mask;
-                }
-                slots[slot] = entry;
+                place(entry);
             }
         }
     }
 
-    /** Adds the groups of another table, and gives the number here of each. */
-    int[] addAll(GroupTable other) {
-        int[] groups = new int[other.size];
-        int[] some = new int[Math.min(other.size, Selection.BATCH_ROWS)];
-        for (int from = 0; from < other.size; from += some.length) {
-            int count = Math.min(some.length, other.size - from);
-            findAll(Arrays.copyOfRange(other.tuples, from * stride, (from + count) * stride), count, some);
+    /** The length of an array for so many tuples. */
+    static int roomFor(long count, int stride) {
+        if (count * stride > MAX_WORDS / 2) {
+            throw MemoryBudget.exhausted();
+        }
+        return (int) (count * stride);
+    }
+
+    /** Forgets its tuples, and keeps its arrays. It must have keys. */
+    void clear() {
+        Arrays.fill(slots, 0);
+        size = 0;
+    }
+
+    /**
+     * The groups of the tuples of some chunks, which have so many rows in all. New ones are added.
+     *
+     * @param chunks each gives its tuples in an array of just their length, on any thread
+     */
+    List<int[]> findAll(List<Supplier<long[]>> chunks, long rowCount, Workers workers) {
+        List<int[]> groups = new ArrayList<>();
+        for (long left = rowCount; groups.size() < chunks.size(); left -= groups.getLast().length) {
+            if (size > CACHED_GROUPS / 4 && size + left >= MIN_BULK_ROWS && 2 * left >= size) {
+                groups.addAll(findInBulk(chunks.subList(groups.size(), chunks.size()), left, workers));
+            } else {
+                groups.add(findAll(chunks.get(groups.size()).get()));
+            }
+        }
+        return groups;
+    }
+
+    private List<int[]> findInBulk(List<Supplier<long[]>> chunks, long rowCount, Workers workers) {
+        List<Supplier<long[]>> all = new ArrayList<>(chunks());
+        all.addAll(chunks);
+        slots = new long[0];
+        var bulk = new BulkNumbering(keyCount, all, size + rowCount, workers);
+        tuples = bulk.tuples();
+        size = bulk.size();
+        return bulk.numbers().subList(all.size() - chunks.size(), all.size());
+    }
+
+    private int[] findAll(long[] chunk) {
+        int[] groups = new int[chunk.length / stride];
+        int[] some = new int[Math.min(groups.length, Selection.BATCH_ROWS)];
+        for (int from = 0; from < groups.length; from += some.length) {
+            int count = Math.min(some.length, groups.length - from);
+            findAll(from == 0 ? chunk : Arrays.copyOfRange(chunk, from * stride, (from + count) * stride), count, some);
             System.arraycopy(some, 0, groups, from, count);
         }
-        metNegativeZero |= other.metNegativeZero;
+        return groups;
+    }
+
+    private List<Supplier<long[]>> chunks() {
+        List<Supplier<long[]>> chunks = new ArrayList<>();
+        for (int from = 0; from < size; from += BulkNumbering.CHUNK_ROWS) {
+            int start = from * stride;
+            int end = Math.min(size, from + BulkNumbering.CHUNK_ROWS) * stride;
+            chunks.add(() -> Arrays.copyOfRange(tuples, start, end));
+        }
+        return chunks;
+    }
+
+    /** Adds the groups of another table, and gives the number here of each. */
+    int[] addAll(GroupTable other) {
+        return addAll(List.of(other), Workers.ALONE).getFirst();
+    }
+
+    /** Likewise for several. They lose their slots, to make room. */
+    List<int[]> addAll(List<GroupTable> others, Workers workers) {
+        List<Supplier<long[]>> chunks = new ArrayList<>();
+        for (GroupTable other : others) {
+            chunks.addAll(other.chunks());
+            other.slots = new long[0];
+            metNegativeZero |= other.metNegativeZero;
+        }
+        List<int[]> found =
+                findAll(chunks, others.stream().mapToLong(GroupTable::size).sum(), workers);
+        List<int[]> groups = new ArrayList<>();
+        int first = 0;
+        for (GroupTable other : others) {
+            int end = first + Math.ceilDiv(other.size, BulkNumbering.CHUNK_ROWS);
+            groups.add(Ints.concat(found.subList(first, end).toArray(int[][]::new)));
+            first = end;
+        }
         return groups;
     }
 

@@ -1,4 +1,6 @@
 package io.minitable.vector.scan;
+import com.google.common.collect.Lists;
+import io.minitable.vector.parallel.Workers;
 
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.PartialAggregate;
@@ -131,13 +133,19 @@ final class Groups {
         }
     }
 
-    void merge(Groups other) {
+    /** Takes in the groups of other threads. */
+    void merge(List<Groups> others, Workers workers) {
         stamps.disown();
-        int[] into = table.addAll(other.table);
-        makeRoom();
-        for (int i = 0; i < accumulators.size(); i++) {
-            accumulators.get(i).merge(other.accumulators.get(i), into);
-        }
+        List<int[]> into = table.addAll(Lists.transform(others, other -> other.table), workers);
+        capacity = Math.max(capacity, table.size() + table.size() / 16 + 1);
+        workers.runAll(IntStream.range(0, accumulators.size())
+                .<Runnable>mapToObj(number -> () -> {
+                    state(number).grow(capacity);
+                    for (int i = 0; i < others.size(); i++) {
+                        state(number).merge(others.get(i).state(number), into.get(i));
+                    }
+                })
+                .toList());
     }
 
     /** Notes the groups that rows are removed from. */

@@ -1,4 +1,9 @@
 package io.minitable.vector.scan;
+import java.util.ArrayList;
+import com.google.common.primitives.Ints;
+import java.util.function.Supplier;
+import io.minitable.vector.page.Page;
+import io.minitable.vector.parallel.SpareCores;
 
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
@@ -44,26 +49,42 @@ public final class KeyTable {
 
     /** The number of each row's tuple, which is added if it is new. */
     public int[] numbersOf(List<Column> keys, int rowCount) {
-        int[] numbers = new int[rowCount];
-        int[] found = new int[Math.min(rowCount, Selection.BATCH_ROWS)];
-        long[] tuples = new long[found.length * table.stride()];
+        return numbersOf(List.of(new Page(rowCount, keys)));
+    }
+
+    /** Likewise for the rows of some pages, one after another. Many are numbered on the spare cores. */
+    public int[] numbersOf(List<Page> pages) {
+        List<Supplier<long[]>> chunks = new ArrayList<>();
+        int rowCount = 0;
+        for (Page page : pages) {
+            rowCount = Math.addExact(rowCount, page.rowCount());
+            for (int from = 0; from < page.rowCount(); from += BulkNumbering.CHUNK_ROWS) {
+                int first = from;
+                int count = Math.min(BulkNumbering.CHUNK_ROWS, page.rowCount() - from);
+                chunks.add(() -> tuplesOf(page.columns(), first, count));
+            }
+        }
+        return types.isEmpty()
+                ? new int[rowCount]
+                : Ints.concat(table.findAll(chunks, rowCount, SpareCores.forRows(rowCount)).toArray(int[][]::new));
+    }
+
+    private long[] tuplesOf(List<Column> keys, int first, int rowCount) {
+        long[] tuples = new long[rowCount * table.stride()];
         var vector = new Vector();
-        for (int from = 0; from < rowCount && !keys.isEmpty(); from += found.length) {
-            int count = Math.min(found.length, rowCount - from);
-            Arrays.fill(tuples, 0);
+        for (int done = 0; done < rowCount; done += Selection.BATCH_ROWS) {
+            int count = Math.min(Selection.BATCH_ROWS, rowCount - done);
             for (int key = 0; key < positions.length; key++) {
                 Column column = keys.get(key);
-                load(vector, column, column.values(), from, count);
-                table.write(vector, positions[key], Encoding.of(types.get(key)) == Encoding.FLOAT, tuples);
+                load(vector, column, column.values(), first + done, count);
+                table.write(vector, positions[key], Encoding.of(types.get(key)) == Encoding.FLOAT, tuples, done);
                 if (Limits.isWide(types.get(key))) {
-                    load(vector, column, column.highs(), from, count);
-                    table.write(vector, positions[key] + 1, false, tuples);
+                    load(vector, column, column.highs(), first + done, count);
+                    table.write(vector, positions[key] + 1, false, tuples, done);
                 }
             }
-            table.findAll(tuples, count, found);
-            System.arraycopy(found, 0, numbers, from, count);
         }
-        return numbers;
+        return tuples;
     }
 
     private static void load(Vector vector, Column column, long @Nullable [] numbers, int from, int count) {

@@ -1,4 +1,5 @@
 package io.minitable.vector.scan;
+import com.google.common.collect.Lists;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,7 +18,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
-import io.minitable.vector.pair.Workers;
+import io.minitable.vector.parallel.Workers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,10 +34,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The parallel passes of one query over blocks, within its share of memory. */
-final class Scan implements Workers {
+final class Scan  {
     private static final Duration GRACE = Duration.ofSeconds(1);
 
-    private final ScanPool pool;
+    private static final long NANOS_FOR_A_GROUP = 30;
+
+private final ScanPool pool;
     private final TimeIndexes indexes;
     private final Room room;
     private final LongAdder spentNanos = new LongAdder();
@@ -94,8 +97,17 @@ final class Scan implements Workers {
         pool.run(requester, units, worker, () -> worker);
     }
 
-    @Override
-    public <U, W extends Consumer<U>> List<W> run(List<U> units, Supplier<W> maker) {
+    /** The threads for work on so many groups or pairs. A unit of it can be most of the work, so helpers come before the first has ended. */
+    Workers workersFor(long rowCount) {
+        return new Workers() {
+            @Override
+            public <U, W extends Consumer<U>> List<W> run(List<U> units, Supplier<W> maker) {
+                return spread(units, maker, rowCount * NANOS_FOR_A_GROUP);
+            }
+        };
+    }
+
+    private <U, W extends Consumer<U>> List<W> spread(List<U> units, Supplier<W> maker, long expectedNanos) {
         Queue<W> made = new ConcurrentLinkedQueue<>();
         Supplier<Consumer<U>> watched = () -> {
             W worker = maker.get();
@@ -107,7 +119,7 @@ final class Scan implements Workers {
                 spentNanos.add(System.nanoTime() - startNanos);
             };
         };
-        pool.run(requester, units, watched.get(), watched);
+        pool.run(requester, units, watched.get(), watched, expectedNanos);
         return List.copyOf(made);
     }
 
@@ -288,16 +300,14 @@ final class Scan implements Workers {
         List<StringPool> pools = StringPool.forResultsOf(fragment);
         var limit = new GroupLimit(outsiders == null ? room.groupBytes : Long.MAX_VALUE);
         try {
-            return run(
-                            fragment,
-                            largestFirst(view.slices()),
+            return runAndMerge(fragment, largestFirst(view.slices()),
                             (compiler, rows) -> new Aggregator(
                                             compiler,
                                             new Groups(layout, pools, wideCodes).without(outsiders),
                                             layout,
                                             rows)
                                     .within(limit),
-                            Aggregator::merge)
+                            (largest, others) -> largest.groups().merge(Lists.transform(others, Aggregator::groups), workersFor(others.stream().mapToLong(other -> other.groups().size()).sum())))
                     .groups();
         } catch (MinitableException failure) {
             boolean countsValues = fragment.aggregates().stream()
@@ -308,6 +318,13 @@ final class Scan implements Workers {
 
     /** Puts the rows that pass a fragment's filter and steps into sinks, in parallel, and merges those into one. */
     <S extends Sink> S run(Fragment fragment, List<Slice> slices, Sinks<S> sinks, BiConsumer<S, S> merger) {
+        return runAndMerge(fragment, slices, sinks, (largest, others) -> others.forEach(other -> {
+            checkpoint.run();
+            merger.accept(largest, other);
+        }));
+    }
+
+    private <S extends Sink> S runAndMerge(Fragment fragment, List<Slice> slices, Sinks<S> sinks, BiConsumer<S, List<S>> merger) {
         List<Slice> units = notRuledOut(fragment, slices);
         long rows = maxRows(units);
         Window window = Window.of(fragment.filter());
@@ -322,11 +339,9 @@ final class Scan implements Workers {
         List<Worker<S>> all = new ArrayList<>(pool.run(requester, units, workers.get(), workers));
         all.sort(Comparator.comparingLong(Worker::sizeBytes));
         Worker<S> largest = all.removeLast();
-        while (!all.isEmpty()) {
-            checkpoint.run();
-            Worker<S> other = all.removeLast();
-            merger.accept(largest.sink, other.sink);
-            memory.add(-other.accountedBytes);
+        if (!all.isEmpty()) {
+            merger.accept(largest.sink, all.stream().map(Worker::sink).toList());
+            all.forEach(other -> memory.add(-other.accountedBytes));
             largest.account();
         }
         return largest.sink;

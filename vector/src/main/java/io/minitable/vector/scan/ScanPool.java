@@ -57,7 +57,12 @@ public final class ScanPool implements AutoCloseable {
      * @param more makes a helper's worker
      */
     <U, W extends Consumer<U>> List<W> run(Requester requester, List<U> units, W first, Supplier<W> more) {
-        return new Job<>(shares.new Share(requester), units, more).run(first);
+        return run(requester, units, first, more, 0);
+    }
+
+    /** Likewise, and calls helpers at once if the time that the work is expected to take repays them. */
+    <U, W extends Consumer<U>> List<W> run(Requester requester, List<U> units, W first, Supplier<W> more, long expectedNanos) {
+        return new Job<>(shares.new Share(requester), units, more).run(first, expectedNanos);
     }
 
     @Override
@@ -84,11 +89,12 @@ public final class ScanPool implements AutoCloseable {
             this.more = more;
         }
 
-        List<W> run(W first) {
+        List<W> run(W first, long expectedNanos) {
             workers.add(first);
             long startNanos = System.nanoTime();
             try {
-                for (int done = 1; step(first); done++) {
+                if (expectedNanos > helperNanos) { var _ = callHelpers(expectedNanos); }
+for (int done = 1; step(first); done++) {
                     long leftNanos = (System.nanoTime() - startNanos) / done * (units.size() - next.get());
                     if (leftNanos > helperNanos && (callHelpers(leftNanos) || share.isLong())) {
                         share.execute(() -> help(first));

@@ -7,7 +7,7 @@ import io.minitable.vector.pair.PairCounter;
 import io.minitable.vector.pair.PairList;
 import io.minitable.vector.pair.PairLog;
 import io.minitable.vector.pair.PairPile;
-import io.minitable.vector.pair.Workers;
+import io.minitable.vector.parallel.Workers;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 

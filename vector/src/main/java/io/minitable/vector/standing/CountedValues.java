@@ -1,4 +1,5 @@
 package io.minitable.vector.standing;
+import io.minitable.vector.parallel.SpareCores;
 
 import io.minitable.vector.pair.DistinctCounts;
 import io.minitable.vector.pair.PairPile;
@@ -23,7 +24,7 @@ sealed interface CountedValues permits CountedValues.Distinct, RankedValues {
 
         @Override
         public void add(PairPile changes, Runnable checkpoint) {
-            counts.add(changes, SpareCores.SHARED, checkpoint);
+            counts.add(changes, SpareCores.forRows(changes.pairCount()), checkpoint);
         }
 
         @Override

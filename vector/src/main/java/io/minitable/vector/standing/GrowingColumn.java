@@ -33,7 +33,7 @@ final class GrowingColumn {
 
     /** The length to give an array that is too short for so many elements. */
     static int grown(int length, int needed) {
-        return Math.max(needed, length + length / 4);
+        return Math.max(needed + needed / 32, length + length / 4);
     }
 
     void makeRoom(int rowCount) {
@@ -77,6 +77,17 @@ final class GrowingColumn {
             setNull(row);
         } else {
             set(row, source.values()[sourceRow], sourceHighs == null ? 0 : sourceHighs[sourceRow]);
+        }
+    }
+
+    /** Likewise for all its rows, to a row here and the following ones. */
+    void setAll(int first, Column source) {
+        if (nulls == null && highs == null && source.nulls() == null && source.highs() == null) {
+            System.arraycopy(source.values(), 0, values, first, source.rowCount());
+            return;
+        }
+        for (int row = 0; row < source.rowCount(); row++) {
+            set(first + row, source, row);
         }
     }
 

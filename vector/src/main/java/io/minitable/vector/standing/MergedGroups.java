@@ -1,4 +1,8 @@
 package io.minitable.vector.standing;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import io.minitable.vector.parallel.Workers;
+import io.minitable.vector.parallel.SpareCores;
 
 import static java.util.Objects.requireNonNull;
 
@@ -86,85 +90,92 @@ public final class MergedGroups {
     }
 
     /**
-     * Takes in the next part of a shard's answer.
+     * Takes in each shard's answer.
      *
      * @param room is told now and then how many more bytes than {@link #sizeBytes} are needed. It may throw
      */
-    public void apply(int shard, GroupChanges changes, LongConsumer room) {
-        if (changes.getIsWhole()) {
-            for (int group = 0; group < shards[shard].groupCount(); group++) {
-                changedRows.set(shards[shard].rowOf(group));
+    public void apply(List<GroupChanges> answers, LongConsumer room) {
+        long newGroups = 0;
+        for (int shard = 0; shard < shards.length; shard++) {
+            if (answers.get(shard).getIsWhole()) {
+                for (int group = 0; group < shards[shard].groupCount(); group++) {
+                    changedRows.set(shards[shard].rowOf(group));
+                }
+                shards[shard] = new ShardCopy(totals);
             }
-            shards[shard] = new ShardCopy(totals);
+            newGroups += answers.get(shard).getKeysList().stream().mapToLong(PageCodec::rowCount).sum();
         }
-        ShardCopy copy = shards[shard];
-        if (changes.hasVersion()) {
-            room.accept((long) Long.BYTES
-                    * (totals.size() + 1)
-                    * Math.max(0, changes.getVersion().getGroupCount() - copy.groupCount()));
-            copy.moveTo(changes.getVersion());
+        room.accept(newGroups * Long.BYTES * (3L * keys.size() + totals.size() + 4));
+        if (newGroups > 0) {
+            addKeys(answers, SpareCores.forRows(newGroups), room);
         }
-
-        Column number = Column.ofNumbers(SqlType.BIGINT, 0, new long[0], null);
-        for (ByteString page : changes.getKeysList()) {
-            addKeys(shard, PageCodec.decode(page, key -> keys.get(key).view(0)));
-            room.accept(0);
-        }
-        for (ByteString page : changes.getTotalsList()) {
-            copy.replace(
-                    PageCodec.decode(
-                            page, i -> i < 2 ? number : totals.get(i - 2).view(0)),
-                    changedRows);
-            room.accept(0);
-        }
-        for (int i = 0; i < changes.getPairsCount(); i++) {
-            copy.notePairs();
-            requireNonNull(summaries).add(changes.getPairStates(i), PairPage.decode(changes.getPairs(i)), copy);
+        SpareCores.forRows(newGroups)
+                .map(IntStream.range(0, shards.length).boxed().toList(), shard -> shards[shard].apply(answers.get(shard)))
+                .forEach(changedRows::or);
+        for (int shard = 0; shard < shards.length; shard++) {
+            GroupChanges changes = answers.get(shard);
+            for (int i = 0; i < changes.getPairsCount(); i++) {
+                requireNonNull(summaries).add(changes.getPairStates(i), PairPage.decode(changes.getPairs(i)), shards[shard]);
+            }
         }
         room.accept(0);
     }
 
-    private void addKeys(int shard, Page page) {
-        List<Column> identity = page.columns();
-        if (!mergesShards) {
-            long[] same = new long[page.rowCount()];
-            Arrays.fill(same, shard);
-            identity = Trees.append(identity, Column.ofNumbers(SqlType.BIGINT, same.length, same, null));
+    private record SentKeys(int shard, ByteString page) {}
+
+    private void addKeys(List<GroupChanges> answers, Workers workers, LongConsumer room) {
+        List<SentKeys> sent = new ArrayList<>();
+        for (int shard = 0; shard < shards.length; shard++) {
+            for (ByteString page : answers.get(shard).getKeysList()) {
+                sent.add(new SentKeys(shard, page));
+            }
         }
-        int[] rows = rowsByKey.numbersOf(identity, page.rowCount());
+        List<Page> pages = workers.map(sent, this::identities);
+        int[] rows = rowsByKey.numbersOf(pages);
+        int first = rowCount;
+        room.accept((rowsByKey.size() - first) * (Long.BYTES * (keys.size() + totals.size() + 1L) + (long) Integer.BYTES * shards.length) + (long) rows.length * Long.BYTES * (keys.size() + totals.size() + 1));
+        changedAt = Longs.ensureCapacity(changedAt, rowsByKey.size(), changedAt.length / 4);
+        Iterables.concat(keys, totals).forEach(column -> column.makeRoom(rowsByKey.size()));
+        for (int page = 0, from = 0; page < pages.size(); page++) {
+            int[] theirRows = Arrays.copyOfRange(rows, from, from + pages.get(page).rowCount());
+            addRows(pages.get(page), theirRows);
+            shards[sent.get(page).shard].addGroups(theirRows, answers.get(sent.get(page).shard).getVersion().getGroupCount(), rowsByKey.size());
+            from += theirRows.length;
+        }
+        changedRows.set(first, rowCount);
+        if (summaries != null) {
+            int[] added = IntStream.range(first, rowCount).toArray();
+            summaries.addRows(
+                    new Page(added.length, keys.stream().map(key -> key.view(rowCount).take(added, added.length)).toList()),
+                    mergesShards, room);
+        }
+    }
+
+    /** What tells the groups of a page apart from all others. */
+    private Page identities(SentKeys sent) {
+        Page page = PageCodec.decode(sent.page, key -> keys.get(key).view(0));
+        if (mergesShards) {
+            return page;
+        }
+        long[] same = new long[page.rowCount()];
+        Arrays.fill(same, sent.shard);
+        return new Page(same.length, Trees.append(page.columns(), Column.ofNumbers(SqlType.BIGINT, same.length, same, null)));
+    }
+
+    /** Writes the keys of those of a page's rows that are new. */
+    private void addRows(Page page, int[] rows) {
         int[] firsts = new int[rows.length];
         int added = 0;
         for (int i = 0; i < rows.length; i++) {
-            if (rows[i] == rowCount + added) {
-                firsts[added++] = i;
-            }
+            firsts[added] = i;
+            added += (rowCount + added - 1 - rows[i]) >>> 31;
         }
-        int count = added;
-        addRows(new Page(
-                count,
-                page.columns().stream().map(key -> key.take(firsts, count)).toList()));
-        shards[shard].addGroups(rows, rows.length, rowCount);
-    }
-
-    private void addRows(Page added) {
-        int first = rowCount;
-        rowCount += added.rowCount();
-        changedRows.set(first, rowCount);
-        changedAt = Longs.ensureCapacity(changedAt, rowCount, changedAt.length / 4);
-        totals.forEach(total -> total.makeRoom(rowCount));
         for (int position = 0; position < keys.size(); position++) {
-            GrowingColumn key = keys.get(position);
-            Column sent = added.columns().get(position);
-            boolean isFloat = Encoding.of(sent.type()) == Encoding.FLOAT;
-            key.makeRoom(rowCount);
-            for (int i = 0; i < added.rowCount(); i++) {
-                key.set(first + i, sent, i);
-                hasNegativeZero |= isFloat && sent.values()[i] == Long.MIN_VALUE;
-            }
+            Column sent = page.columns().get(position).take(firsts, added);
+            keys.get(position).setAll(rowCount, sent);
+            hasNegativeZero |= Encoding.of(sent.type()) == Encoding.FLOAT && Longs.contains(sent.values(), Long.MIN_VALUE);
         }
-        if (summaries != null) {
-            summaries.addRows(added, mergesShards);
-        }
+        rowCount += added;
     }
 
     /** Whether {@link #settle} would write into the arrays of earlier pages. */
@@ -188,37 +199,38 @@ public final class MergedGroups {
         }
         version++;
         int[] all = Bitmaps.rows(changedRows.toLongArray());
-        for (int from = 0; from < all.length; from += BATCH_ROWS) {
-            checkpoint.run();
-            merge(Arrays.copyOfRange(all, from, Math.min(all.length, from + BATCH_ROWS)));
-        }
+        List<Runnable> columns = new ArrayList<>(List.of(() -> stamp(all)));
+        IntStream.range(0, totals.size()).forEach(position -> columns.add(() -> merge(position, all, checkpoint)));
+        SpareCores.forRows(all.length).runAll(columns);
         if (summaries != null) {
             summaries.settle(all, row -> changedAt[row] = version, checkpoint);
         }
         changedRows.clear();
     }
 
-    private void merge(int[] rows) {
-        List<TotalMerger> mergers = aggregates.stream()
-                .map(aggregate -> new TotalMerger(aggregate, rows.length))
-                .toList();
-        int[] groups = new int[rows.length];
-        boolean[] hasRows = new boolean[rows.length];
-        for (ShardCopy shard : shards) {
-            for (int i = 0; i < rows.length; i++) {
-                groups[i] = shard.groupOf(rows[i]);
-                hasRows[i] |= groups[i] >= 0;
+    private void merge(int position, int[] all, Runnable checkpoint) {
+        for (int from = 0; from < all.length; from += BATCH_ROWS) {
+            checkpoint.run();
+            int[] rows = Arrays.copyOfRange(all, from, Math.min(all.length, from + BATCH_ROWS));
+            int[] groups = new int[rows.length];
+            var merger = new TotalMerger(aggregates.get(position), rows.length);
+            for (ShardCopy shard : shards) {
+                if (shard.groupsOf(rows, groups)) {
+                    merger.add(shard.total(position), groups);
+                }
             }
-            for (int position = 0; shard.groupCount() > 0 && position < mergers.size(); position++) {
-                mergers.get(position).add(shard.total(position), groups);
+            merger.writeTo(totals.get(position), rows);
+        }
+    }
+
+    private void stamp(int[] rows) {
+        for (int row : rows) {
+            int signs = -1;
+            for (ShardCopy shard : shards) {
+                signs &= shard.groupOf(row);
             }
-        }
-        for (int position = 0; position < mergers.size(); position++) {
-            mergers.get(position).writeTo(totals.get(position), rows);
-        }
-        for (int i = 0; i < rows.length; i++) {
-            live.set(rows[i], hasRows[i]);
-            changedAt[rows[i]] = version;
+            live.set(row, signs >= 0);
+            changedAt[row] = version;
         }
     }
 

@@ -1,4 +1,5 @@
 package io.minitable.vector.standing;
+import java.util.stream.IntStream;
 
 import com.google.common.primitives.Ints;
 import io.minitable.vector.page.Page;
@@ -68,6 +69,16 @@ final class Scopes {
 
     int firstRow(int scope) {
         return byKey == null ? scope : firstRows[scope] - 1;
+    }
+
+    int[] rowsOf(int[] some) {
+        IntStream.Builder rows = IntStream.builder();
+        for (int scope : some) {
+            for (int row = firstRow(scope); row >= 0; row = nextRow(row)) {
+                rows.add(row);
+            }
+        }
+        return rows.build().toArray();
     }
 
     /** The next row of the same scope, or -1. */

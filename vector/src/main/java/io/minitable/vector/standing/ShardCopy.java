@@ -1,4 +1,8 @@
 package io.minitable.vector.standing;
+import com.google.protobuf.ByteString;
+import io.minitable.protocol.GroupChanges;
+import io.minitable.vector.page.PageCodec;
+import io.minitable.sql.type.SqlType;
 
 import com.google.common.primitives.Ints;
 import io.minitable.protocol.GroupsVersion;
@@ -31,12 +35,6 @@ final class ShardCopy {
         return version;
     }
 
-    /** Announces the version that the next changes lead to. */
-    void moveTo(GroupsVersion next) {
-        version = next;
-        makeRoom(next.getGroupCount());
-    }
-
     private void makeRoom(int groups) {
         rows = groups > rows.length ? Arrays.copyOf(rows, GrowingColumn.grown(rows.length, groups)) : rows;
         totals.forEach(column -> column.makeRoom(groups));
@@ -55,16 +53,37 @@ final class ShardCopy {
         return row < liveGroups.length ? liveGroups[row] - 1 : -1;
     }
 
-    /** Gives the next groups their rows, of which there are now so many. */
-    void addGroups(int[] theirRows, int count, int rowCount) {
-        makeRoom(groupCount + count);
-        System.arraycopy(theirRows, 0, rows, groupCount, count);
-        groupCount += count;
+    /** Writes the group of each of some rows, and says whether it has any of them. */
+    boolean groupsOf(int[] wanted, int[] groups) {
+        int signs = -1;
+        for (int i = 0; i < wanted.length; i++) {
+            groups[i] = groupOf(wanted[i]);
+            signs &= groups[i];
+        }
+        return signs >= 0;
+    }
+
+    /** Gives the next groups their rows, on its way to so many groups among so many rows. */
+    void addGroups(int[] theirRows, int expectedGroups, int rowCount) {
+        makeRoom(Math.max(expectedGroups, groupCount + theirRows.length));
+        System.arraycopy(theirRows, 0, rows, groupCount, theirRows.length);
+        groupCount += theirRows.length;
         liveGroups = Ints.ensureCapacity(liveGroups, rowCount, liveGroups.length / 4);
     }
 
-    /** Takes in a page of {@code GroupChanges.totals}. */
-    void replace(Page page, BitSet changedRows) {
+    /** Takes in the totals of an answer whose new groups have their rows, and gives the rows that they change. */
+    BitSet apply(GroupChanges changes) {
+        version = changes.getVersion();
+        hasPairs |= changes.getPairsCount() > 0;
+        var changedRows = new BitSet();
+        Column number = Column.ofNumbers(SqlType.BIGINT, 0, new long[0], null);
+        for (ByteString page : changes.getTotalsList()) {
+            replace(PageCodec.decode(page, i -> i < 2 ? number : totals.get(i - 2).view(0)), changedRows);
+        }
+        return changedRows;
+    }
+
+    private void replace(Page page, BitSet changedRows) {
         long[] groups = page.columns().get(0).values();
         long[] hasRows = page.columns().get(1).values();
         for (int i = 0; i < page.rowCount(); i++) {
@@ -72,12 +91,11 @@ final class ShardCopy {
             liveGroups[row] = (int) (hasRows[i] * (groups[i] + 1));
             changedRows.set(row);
         }
-        for (int position = 0; position < totals.size(); position++) {
+        boolean isUnbroken = groups.length > 0 && groups[groups.length - 1] - groups[0] == groups.length - 1;
+for (int position = 0; position < totals.size(); position++) {
             GrowingColumn total = totals.get(position);
             Column sent = page.columns().get(2 + position);
-            for (int i = 0; i < page.rowCount(); i++) {
-                total.set((int) groups[i], sent, i);
-            }
+            if (isUnbroken) { total.setAll((int) groups[0], sent); } else { for (int i = 0; i < page.rowCount(); i++) { total.set((int) groups[i], sent, i); } }
         }
     }
 
@@ -85,11 +103,7 @@ final class ShardCopy {
         return totals.get(position).view(groupCount);
     }
 
-    /** Notes a page of {@code GroupChanges.pairs}, which are merged with no copy. */
-    void notePairs() {
-        hasPairs = true;
-    }
-
+    /** Whether it has sent any counted values, which are merged with no copy. */
     boolean hasPairs() {
         return hasPairs;
     }

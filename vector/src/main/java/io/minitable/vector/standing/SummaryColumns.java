@@ -1,4 +1,6 @@
 package io.minitable.vector.standing;
+import java.util.function.LongConsumer;
+import io.minitable.vector.parallel.SpareCores;
 
 import com.google.common.collect.Maps;
 import io.minitable.sql.estimate.Probe;
@@ -23,6 +25,7 @@ import java.util.stream.IntStream;
 /** The merged states of a read, and a column for each of its summaries in each subset of the sample. */
 public final class SummaryColumns {
     private static final int CHECKPOINT_SCOPES = 1024;
+private static final int BATCH_ROWS = 4096;
 
     private final Gathering.Summarized wanted;
     private final Scopes scopes;
@@ -73,7 +76,7 @@ public final class SummaryColumns {
         return columns;
     }
 
-    void addRows(Page keys, boolean areUnique) {
+    void addRows(Page keys, boolean areUnique, LongConsumer room) { room.accept((long) keys.rowCount() * (Long.BYTES + Integer.BYTES) * columns.size());
         scopes.addRows(keys, areUnique);
         states.forEach(state -> state.makeRoom(scopes.count()));
         columns.forEach(column -> column.makeRoom(scopes.rowCount()));
@@ -104,39 +107,48 @@ public final class SummaryColumns {
             changed.set(scopes.scopeOf(row));
         }
         int[] all = Bitmaps.rows(changed.toLongArray());
-        for (int from = 0; from < all.length && isResolved; from += CHECKPOINT_SCOPES) {
-            checkpoint.run();
-            int[] batch = Arrays.copyOfRange(all, from, Math.min(all.length, from + CHECKPOINT_SCOPES));
-            for (int column = 0; column < columns.size(); column++) {
-                write(
-                        wanted.summaries().get(column / subsets.length),
-                        column % subsets.length,
-                        batch,
-                        columns.get(column));
+        int[] rows = changedRows.length == scopes.rowCount() ? changedRows : scopes.rowsOf(all);
+        List<Runnable> batches = new ArrayList<>();
+        for (int from = 0; from < rows.length; from += BATCH_ROWS) {
+            int first = from;
+            batches.add(() -> {
+                checkpoint.run();
+                writeDistinctCounts(Arrays.copyOfRange(rows, first, Math.min(rows.length, first + BATCH_ROWS)));
+            });
+        }
+        SpareCores.forRows(rows.length).runAll(batches);
+        for (int column = 0; column < columns.size(); column++) {
+            if (wanted.summaries().get(column / subsets.length) instanceof Summary.Quantile quantile) {
+                write(quantile, column % subsets.length, all, columns.get(column), checkpoint);
             }
-            for (int scope : batch) {
-                for (int row = scopes.firstRow(scope); row >= 0; row = scopes.nextRow(row)) {
-                    written.accept(row);
+        }
+        Arrays.stream(rows).forEach(written);
+    }
+
+    /** Every row of a scope has its summaries, so that a variant has them exactly when it has the group. Threads may write different rows, as no count is NULL. */
+    private void writeDistinctCounts(int[] rows) {
+        int[] owners = Arrays.stream(rows).map(scopes::scopeOf).toArray();
+        for (int position = 0; position < columns.size(); position++) {
+            if (wanted.summaries().get(position / subsets.length) instanceof Summary.Distinct(int state, int times)) {
+                DistinctCounts counts = ((CountedValues.Distinct) states.get(state)).counts();
+                GrowingColumn column = columns.get(position);
+                int subset = position % subsets.length;
+                for (int i = 0; i < rows.length; i++) {
+                    column.set(rows[i], counts.valuesSeen(owners[i], subset, times), 0);
                 }
             }
         }
     }
 
-    /** Every row of a scope has its summaries, so that a variant has them exactly when it has the group. */
-    private void write(Summary summary, int subset, int[] batch, GrowingColumn column) {
-        CountedValues state = states.get(summary.state());
+    private void write(Summary.Quantile quantile, int subset, int[] changed, GrowingColumn column, Runnable checkpoint) {
+        var state = (RankedValues) states.get(quantile.state());
         double share = wanted.subsets().get(subset).share();
-        for (int scope : batch) {
-            int first = scopes.firstRow(scope);
-            if (summary instanceof Summary.Distinct distinct) {
-                column.set(
-                        first,
-                        ((CountedValues.Distinct) state).counts().valuesSeen(scope, subset, distinct.times()),
-                        0);
-            } else {
-                isResolved &= ((RankedValues) state)
-                        .write((Summary.Quantile) summary, scope, subsets[subset], share, column, first);
+        for (int i = 0; i < changed.length && isResolved; i++) {
+            if (i % CHECKPOINT_SCOPES == 0) {
+                checkpoint.run();
             }
+            int first = scopes.firstRow(changed[i]);
+            isResolved = state.write(quantile, changed[i], subsets[subset], share, column, first);
             for (int row = scopes.nextRow(first); row >= 0; row = scopes.nextRow(row)) {
                 column.set(row, column.view(scopes.rowCount()), first);
             }

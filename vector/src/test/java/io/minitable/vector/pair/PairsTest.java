@@ -1,4 +1,5 @@
 package io.minitable.vector.pair;
+import io.minitable.vector.parallel.Workers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,8 +1,7 @@
-package io.minitable.vector.standing;
+package io.minitable.vector.parallel;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.minitable.vector.pair.Workers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -12,8 +11,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Helps a gateway's large merges with virtual threads. All queries together get as many helpers as leave one core to the others. */
-final class SpareCores implements Workers {
-    static final SpareCores SHARED = new SpareCores();
+public final class SpareCores implements Workers {
+    private static final SpareCores SHARED = new SpareCores();
+    /** Fewer are done in about the time that helpers take to start. */
+    private static final int MIN_ROWS = 1 << 15;
 
     private static final int MAX_HELPERS = 7;
 
@@ -21,11 +22,16 @@ final class SpareCores implements Workers {
 
     private SpareCores() {}
 
+    /** The threads for work on so many rows. */
+    public static Workers forRows(long rowCount) {
+        return rowCount < MIN_ROWS ? ALONE : SHARED;
+    }
+
     @Override
     public <U, W extends Consumer<U>> List<W> run(List<U> units, Supplier<W> maker) {
         var job = new Job<>(new ConcurrentLinkedQueue<>(units), maker);
         List<Thread> helpers = new ArrayList<>();
-        while (helpers.size() < Math.min(MAX_HELPERS, units.size() / 4) && free.tryAcquire()) {
+        while (helpers.size() < Math.min(MAX_HELPERS, units.size() - 1) && free.tryAcquire()) {
             helpers.add(Thread.startVirtualThread(() -> {
                 job.work();
                 free.release();
@@ -52,9 +58,8 @@ final class SpareCores implements Workers {
         @SuppressWarnings("ThreadPriorityCheck")
         void work() {
             try {
-                W worker = maker.get();
-                workers.add(worker);
-                for (U unit = units.poll(); unit != null; unit = units.poll()) {
+                W worker = null;
+for (U unit = units.poll(); unit != null; unit = units.poll()) { if (worker == null) { worker = maker.get(); workers.add(worker); }
                     worker.accept(unit);
                     Thread.yield();
                 }
