@@ -47,7 +47,11 @@ final class IdleResults {
     }
 
     void note(ReadGate.Read read) {
-        reads.add(read.at(0));
+        reads.add(at(0, read));
+    }
+
+    private static ReadGate.Read at(long watermark, ReadGate.Read read) {
+        return new ReadGate.Read(read.tableId(), read.keys(), read.rate(), watermark, read.columnCount());
     }
 
     /** The function gives a table's latest watermark. */
@@ -71,7 +75,7 @@ final class IdleResults {
         if (watermark.isEmpty()) {
             return Futures.done();
         }
-        ReadGate.Read read = noted.at(watermark.getAsLong());
+        ReadGate.Read read = at(watermark.getAsLong(), noted);
         return gate.pin(read, Duration.ofSeconds(1))
                 .thenCompose(pin -> worker.run(() -> refresh(read, pin)))
                 .exceptionallyCompose(failure -> {
@@ -82,9 +86,10 @@ final class IdleResults {
     }
 
     private void refresh(ReadGate.Read read, PinnedRead pin) {
-        try (pin;
+        var scope = new ShardView.Scope(read.keys(), read.rate().lastHash(), read.watermark());
+try (pin;
                 ShardSession session = engines.session();
-                ShardView view = ((ColumnShard) pin.store()).view(ShardQuery.scopeOf(read), pin.bandIds(), session::cancel)) {
+                ShardView view = ((ColumnShard) pin.store()).view(scope, pin.bandIds(), session::cancel)) {
             pin.verify();
             engines.executor()
                     .refreshIdle(

@@ -1,4 +1,6 @@
 package io.minitable.sample.query;
+import java.util.function.LongFunction;
+import java.util.OptionalLong;
 
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Rate;
@@ -31,7 +33,8 @@ public final class QueryService implements AutoCloseable {
     private final QueryEngines engines;
     private final QueryHost<ShardSession> host;
     private final BroadcastCache broadcasts;
-    private final Counter refreshes;
+    private final IdleResults idleResults;
+private final Counter refreshes;
     private final Counter scans;
 
     private QueryService(Environment environment, ReadGate gate, Path folder, IntFunction<Executor> background) {
@@ -43,7 +46,8 @@ public final class QueryService implements AutoCloseable {
         this.broadcasts = new BroadcastCache(environment
                 .settings()
                 .bytes("sample.join_memory", Runtime.getRuntime().maxMemory() / 4));
-        this.refreshes = answeredBy("refresh");
+        this.idleResults = new IdleResults(environment, gate, engines);
+this.refreshes = answeredBy("refresh");
         this.scans = answeredBy("scan");
     }
 
@@ -78,6 +82,11 @@ public final class QueryService implements AutoCloseable {
         host.abandonStuckWhile(diskHangs);
     }
 
+    /** From now on, refreshes the kept results that a fold would leave behind, to their tables' latest watermarks. */
+    public void refreshIdleResults(LongFunction<OptionalLong> watermarks) {
+        idleResults.start(watermarks);
+    }
+
     /** Has the executor compiled before queries come, which takes a core for a few seconds. */
     public CompletableFuture<Void> rehearse(int rounds) {
         return environment.newWorker("sample-rehearsal", 1).run(() -> Rehearsal.run(engines, rounds));
@@ -109,7 +118,8 @@ public final class QueryService implements AutoCloseable {
                 new Sample(Messages.sampling(request.getBy()), Rate.parse(request.getRate())),
                 request.getWatermark(),
                 request.getColumnCount());
-        return gate.pin(read, Duration.ofMillis(request.getWaitMillis()))
+        idleResults.note(read);
+return gate.pin(read, Duration.ofMillis(request.getWaitMillis()))
                 .thenApply(pin -> new ShardQuery(
                         engines,
                         request,

@@ -1,4 +1,6 @@
 package io.minitable.sample.replica;
+import java.util.function.LongFunction;
+import java.util.OptionalLong;
 
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Role;
@@ -18,6 +20,7 @@ public final class SampleServer implements Role {
     private final DiskWatch disk;
     private volatile boolean healthy;
     private volatile boolean maySetMoreAside = true;
+private LongFunction<OptionalLong> watermarks = _ -> OptionalLong.empty();
 
     private SampleServer(Environment environment, Replicas replicas, DiskWatch disk) {
         this.disk = disk;
@@ -55,6 +58,7 @@ public final class SampleServer implements Role {
             check.start(replicas);
             server.admission.start();
             reporter.start();
+server.watermarks = reporter::watermark;
             folds.start();
             intake.start();
             audits.start();
@@ -66,6 +70,11 @@ public final class SampleServer implements Role {
             });
         });
         return server;
+    }
+
+    /** The latest that the controllers have told it. Call it on the loop. */
+    public OptionalLong watermark(long tableId) {
+        return watermarks.apply(tableId);
     }
 
     public ReadGate gate() {

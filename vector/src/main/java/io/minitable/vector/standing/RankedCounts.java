@@ -11,11 +11,12 @@ import java.util.function.LongConsumer;
 /**
  * Counts of codes in each hash part, which are put in order only as far as the ranks that are asked for need it, as in database
  * cracking. The codes' range is cut into <i>pieces</i>, each with its totals and an unordered list of changes. A change is appended to its
- * piece. Looking for a rank cuts its piece in two, as quickselect does, until that is small enough to sort. The cuts stay, so the next look
+ * piece. Looking for a rank cuts its piece at a few random codes, as quickselect does at one, until that is small enough to sort. The cuts stay, so the next look
  * near that rank is short, and most codes are never sorted at all.
  */
 final class RankedCounts {
     private static final int SMALL_PIECE = 64;
+private static final int WAYS = 8;
     private static final int PART_BITS = 2;
     private static final int PART_MASK = (1 << PART_BITS) - 1;
 
@@ -46,19 +47,24 @@ final class RankedCounts {
             growth.accept(OVERHEAD_BYTES);
         }
 
+        Piece(int room) {
+            this();
+            resize(room);
+            limit = 2 * room + SMALL_PIECE;
+        }
+
         void append(long code, long change) {
             if (size == codes.length) {
-                take(this, 0, size + size / 2 + 2);
+                resize(size + (limit == Integer.MAX_VALUE ? size : size / 4) + 2);
             }
             codes[size] = code;
             changes[size++] = change;
         }
 
-        /** Gives it new arrays, with a range of the places of another or of its own. */
-        void take(Piece source, int from, int to) {
-            growth.accept(2L * Long.BYTES * (to - from - codes.length));
-            codes = Arrays.copyOfRange(source.codes, from, to);
-            changes = Arrays.copyOfRange(source.changes, from, to);
+        void resize(int room) {
+            growth.accept(2L * Long.BYTES * (room - codes.length));
+            codes = Arrays.copyOf(codes, room);
+            changes = Arrays.copyOf(changes, room);
         }
 
         /** Leaves one positive count for each code and part, in the order of the codes. */
@@ -85,24 +91,8 @@ final class RankedCounts {
             isSorted = true;
             limit = 2 * size + SMALL_PIECE;
             if (codes.length > 2 * limit) {
-                take(this, 0, size);
+                resize(size);
             }
-        }
-
-        /** Moves the changes of the codes below a pivot to the front, with no branch, and says how many they are. */
-        int partition(long pivot) {
-            int below = 0;
-            for (int i = 0; i < size; i++) {
-                long code = codes[i];
-                long change = changes[i];
-                codes[i] = codes[below];
-                changes[i] = changes[below];
-                codes[below] = code;
-                changes[below] = change;
-                below -= Math.min(0, Integer.signum(Long.compare(code, pivot)));
-            }
-            isSorted = false;
-            return below;
         }
     }
 
@@ -136,9 +126,7 @@ final class RankedCounts {
         piece.totals[part] += more;
         piece.isSorted = false;
         if (more < 0 && index > 0 && sum(piece.totals, (1 << partCount) - 1) == 0) {
-            pieces.remove(index);
-            System.arraycopy(bounds, index + 1, bounds, index, pieces.size() - index);
-            growth.accept(-OVERHEAD_BYTES - 2L * Long.BYTES * piece.codes.length);
+            remove(index);
         } else if (piece.size >= piece.limit) {
             piece.sort();
         }
@@ -183,30 +171,57 @@ final class RankedCounts {
         return piece.codes[place];
     }
 
-    /** A pivot that has nothing below it is mostly a code that repeats, and then adding up shrinks the piece. */
+    /** Cuts a piece at some of its codes. If that parts nothing, they are mostly a code that repeats, and then adding up shrinks it. */
     private void cut(int index) {
-        Piece lower = pieces.get(index);
-        long pivot = lower.codes[ThreadLocalRandom.current().nextInt(lower.size)];
-        int below = lower.partition(pivot);
-        if (below == 0) {
-            lower.sort();
+        Piece whole = pieces.get(index);
+        long[] pivots = new long[whole.size > WAYS * SMALL_PIECE ? WAYS : WAYS / 2];
+        Arrays.setAll(pivots, _ -> whole.codes[ThreadLocalRandom.current().nextInt(whole.size)]);
+        pivots[0] = bounds[index];
+        Arrays.sort(pivots);
+        byte[] ways = new byte[whole.size];
+        int[] sizes = new int[pivots.length];
+        for (int i = 0; i < ways.length; i++) {
+            ways[i] = (byte) wayOf(whole.codes[i], pivots);
+            sizes[ways[i]]++;
+        }
+        if (sizes[ways[0]] == whole.size) {
+            whole.sort();
             return;
         }
-        var upper = new Piece();
-        upper.take(lower, below, lower.size);
-        lower.take(lower, 0, below);
-        for (Piece half : List.of(lower, upper)) {
-            half.size = half.codes.length;
-            half.limit = 2 * half.size + SMALL_PIECE;
+        var parts = new Piece[pivots.length];
+        Arrays.setAll(parts, way -> sizes[way] == 0 ? whole : new Piece(sizes[way]));
+        for (int i = 0; i < ways.length; i++) {
+            Piece part = parts[ways[i]];
+            part.append(whole.codes[i], whole.changes[i]);
+            part.totals[partOf(whole.changes[i])] += whole.changes[i] >> PART_BITS;
         }
-        for (long change : upper.changes) {
-            upper.totals[partOf(change)] += change >> PART_BITS;
+        remove(index);
+        for (int way = pivots.length - 1; way >= 0; way--) {
+            if (sizes[way] > 0) {
+                bounds = Longs.ensureCapacity(bounds, pieces.size() + 1, pieces.size());
+                System.arraycopy(bounds, index, bounds, index + 1, pieces.size() - index);
+                bounds[index] = pivots[way];
+                pieces.add(index, parts[way]);
+            }
         }
-        Arrays.setAll(lower.totals, part -> lower.totals[part] - upper.totals[part]);
-        bounds = Longs.ensureCapacity(bounds, pieces.size() + 1, pieces.size());
-        System.arraycopy(bounds, index + 1, bounds, index + 2, pieces.size() - index - 1);
-        bounds[index + 1] = pivot;
-        pieces.add(index + 1, upper);
+        bounds[index] = pivots[0];
+    }
+
+    /** The last pivot that is not above the code, found with no branch. Their number is a power of two. */
+    private static int wayOf(long code, long[] pivots) {
+        int way = 0;
+        for (int step = pivots.length / 2; step > 0; step /= 2) {
+            long pivot = pivots[way + step];
+            long difference = code - pivot;
+            long isBelow = (difference ^ ((code ^ pivot) & (difference ^ code))) >> 63;
+            way += step & ~(int) isBelow;
+        }
+        return way;
+    }
+
+    private void remove(int index) {
+        growth.accept(-OVERHEAD_BYTES - 2L * Long.BYTES * pieces.remove(index).codes.length);
+        System.arraycopy(bounds, index + 1, bounds, index, pieces.size() - index);
     }
 
     /** Gives each code with its count, once for each part that has it. */
