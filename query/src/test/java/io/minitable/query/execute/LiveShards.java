@@ -1,4 +1,5 @@
 package io.minitable.query.execute;
+import java.util.Map;
 
 import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -43,7 +44,10 @@ final class LiveShards implements Shards, AutoCloseable {
     private final List<KeyRange> parts = new ArrayList<>();
     private final Set<KeyRange> onSecondServer = new HashSet<>();
 
-    LiveTable table;
+    /** By name, in place of {@link #table}. */
+private Map<String, LiveTable> named = Map.of();
+
+LiveTable table;
     long watermark;
 
     /** Run between a shard's units of work, between the gateway's, and before the gateway gets its replies. Each may throw. */
@@ -84,7 +88,9 @@ final class LiveShards implements Shards, AutoCloseable {
         restart(1);
     }
 
-    /** Loses the kept groups, as an eviction does. */
+    void load(Map<String, LiveTable> tables) { named = tables; load(tables.values().iterator().next()); }
+
+/** Loses the kept groups, as an eviction does. */
     void restart(int server) {
         servers[server] = newServer();
     }
@@ -159,7 +165,7 @@ final class LiveShards implements Shards, AutoCloseable {
 
     private List<RowBatch> run(
             Read.Partial read, KeyRange keys, Runnable checkpoint, Function<ScanExecutor.Query, Results> start) {
-        ShardView view = table.view(keys, read.rate(), watermark);
+        ShardView view = named.getOrDefault(read.table().name(), table).view(keys, read.rate(), watermark);
         try (QueryDeriver deriver = derivations.open();
                 ScanExecutor.Query query = servers[onSecondServer.contains(keys) ? 1 : 0].open(
                         view, deriver, Requester.UNKNOWN, checkpoint)) {

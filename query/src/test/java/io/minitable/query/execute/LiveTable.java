@@ -1,4 +1,8 @@
 package io.minitable.query.execute;
+import com.google.protobuf.ByteString;
+import java.util.function.Function;
+import java.util.Iterator;
+import java.util.function.LongFunction;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -55,7 +59,9 @@ final class LiveTable {
     private static final AtomicLong ORIGINS = new AtomicLong();
 
     private final long origin = ORIGINS.incrementAndGet();
-    private final ShardColumns columns = new ShardColumns(SCHEMA, Memory.HEAP, SqlState.UNAVAILABLE::error);
+    private final TableSchema schema;
+private final ShardColumns columns;
+private final LongFunction<List<Object>> rowOfId;
     private final List<BandBlocks.Entry> blocks = new ArrayList<>();
     private final Map<Long, Place> places = new HashMap<>();
     private final RandomGenerator random;
@@ -68,6 +74,18 @@ final class LiveTable {
     private record Place(int block, int row, List<Object> values) {}
 
     LiveTable(int ids, RandomGenerator random) {
+        this(SCHEMA, ids, table -> table::row, random);
+    }
+
+    /** Any other table. A row that is written again has the same values. */
+    LiveTable(TableSchema schema, List<List<Object>> rows, RandomGenerator random) {
+        this(schema, rows.size(), _ -> id -> rows.get((int) id), random);
+    }
+
+    private LiveTable(TableSchema schema, int ids, Function<LiveTable, LongFunction<List<Object>>> rows, RandomGenerator random) {
+        this.schema = schema;
+        this.columns = new ShardColumns(schema, Memory.HEAP, SqlState.UNAVAILABLE::error);
+        this.rowOfId = rows.apply(this);
         this.ids = ids;
         this.random = random;
         write(LongStream.range(0, ids), PRESENT);
@@ -108,7 +126,7 @@ final class LiveTable {
     private void write(LongStream changed, double share) {
         now++;
         List<StoredRow> rows = new ArrayList<>();
-        Map<Object, List<Object>> byId = new HashMap<>();
+        Map<ByteString, Map.Entry<Long, List<Object>>> byKey = new HashMap<>();
         changed.forEach(id -> {
             Place old = places.remove(id);
             if (old != null) {
@@ -118,21 +136,21 @@ final class LiveTable {
                         new BandBlocks.Entry(entry.block(), entry.visibility().withDeath(old.row, now)));
             }
             if (random.nextDouble() < share) {
-                List<Object> row = row(id);
-                byId.put(id, row);
+                List<Object> row = rowOfId.apply(id); byKey.put(schema.keyOf(row).toByteString(), Map.entry(id, row));
                 rows.add(StoredRow.newBuilder()
-                        .setKey(SCHEMA.keyOf(row).toByteString())
-                        .setValue(SCHEMA.encode(row))
+                        .setKey(schema.keyOf(row).toByteString())
+                        .setValue(schema.encode(row))
                         .setCommitTimestamp(now)
                         .build());
             }
         });
-        RowEncoder.encode(columns, Sampling.ROWS, RowEncoder.sorted(rows), written -> {
+        Iterator<StoredRow> inOrder = RowEncoder.sorted(rows).iterator();
+RowEncoder.encode(columns, Sampling.ROWS, RowEncoder.sorted(rows), written -> {
             Block block = written.toBlock(Arena.ofAuto());
-            var keys = block.values(0);
-            IntStream.range(0, block.rowCount())
-                    .forEach(row ->
-                            places.put((Long) keys.get(row), new Place(blocks.size(), row, byId.get(keys.get(row)))));
+            for (int row = 0; row < block.rowCount(); row++) {
+                var entry = byKey.get(inOrder.next().getKey());
+                places.put(entry.getKey(), new Place(blocks.size(), row, entry.getValue()));
+            }
             blocks.add(new BandBlocks.Entry(block, Visibility.of(Bitmaps.all(block.rowCount()))));
         });
     }

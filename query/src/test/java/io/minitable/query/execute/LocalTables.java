@@ -1,4 +1,6 @@
 package io.minitable.query.execute;
+import io.minitable.sql.fragment.ConstantFolder;
+import java.util.function.BiConsumer;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -82,6 +84,7 @@ final class LocalTables implements AutoCloseable {
     private final EngineWorkers workers;
     private final MemoryAccount memory = new MemoryAccount(Runtime.getRuntime().maxMemory());
     private final Spools spools;
+private final ConstantFolder constants = new ConstantFolder();
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
     private final Dataflows dataflows = new Dataflows(Runtime.getRuntime().maxMemory() / 8, meters);
     private final Map<String, Stored> tables = new LinkedHashMap<>();
@@ -166,6 +169,15 @@ final class LocalTables implements AutoCloseable {
     /** The kinds of samples that were chosen last, such as {@code host rows}. */
     String samplesRead() {
         return samplesRead;
+    }
+
+    /** The read as a gateway sends it, with its constant parts computed. */
+    Read.Partial folded(Read.Partial read) {
+        return read.with(constants.fold(read.fragment(), query -> runLocally(new Plan(List.of(), query)).getFirst()));
+    }
+
+    void forEachTable(BiConsumer<Table.Stored, List<List<@Nullable Object>>> reader) {
+        tables.values().forEach(stored -> reader.accept(stored.table, stored.rows.values().stream().map(row -> row.subList(0, row.size() - 1)).toList()));
     }
 
     /** How many rows the reads of the last query brought to the gateway, without those of its surveys. */

@@ -1,4 +1,6 @@
 package io.minitable.query.execute;
+import java.util.ArrayList;
+import java.util.Collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -71,7 +73,7 @@ class StandingResultsTest {
         }
 
         Feed fetch(Read.Partial read) {
-            return rounds.fetch(read, Long.MAX_VALUE);
+            return rounds.fetch(tables.folded(read), Long.MAX_VALUE);
         }
 
         Feed fetch(String sql) {
@@ -174,6 +176,32 @@ class StandingResultsTest {
                 .isPositive();
     }
 
+    /** A step may need a new round, as when a leader is overtaken. So the best of three counts. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRepeatOfAnyPanelReadsAndSendsInProportionToTheChanges(int seed) {
+        int changes = 10;
+        var random = new SplittableRandom(seed);
+        load(10_000, random);
+        var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
+        for (String panel : Stream.generate(new RandomPanels(random)::panel).limit(5).toList()) {
+            List<Long> costs = new ArrayList<>();
+            for (int step = 0; step < 4; step++) {
+                churn(changes);
+                long cost = 0;
+                for (Read read : tables.prepare(RandomPanels.at(panel, 10L * step), "60%").plan(1L).reads()) {
+                    shards.resetCounts();
+                    gateway.fetch((Read.Partial) read).close();
+                    // The least or greatest age changes in every group.
+                    long sent = panel.matches(".*m(in|ax)\\(timestamptz '\\{now.*") ? 0 : shards.rowsSent.get();
+                    cost = Math.max(cost, Math.max(shards.rowsRead.get(), sent));
+                }
+                costs.add(cost);
+            }
+            assertThat(Collections.min(costs.subList(1, 4))).as(panel).isLessThanOrEqualTo(4 * changes);
+        }
+    }
+
     private static void disturb(RandomGenerator random) {
         switch (random.nextInt(30)) {
             case 0 -> shards.split(random.nextDouble());
@@ -215,7 +243,8 @@ class StandingResultsTest {
                 "SELECT visitor, count(*), sum(cost) FROM clicks WHERE # GROUP BY 1",
                 "SELECT n, count(*) FROM (SELECT bytes, kind, count(*) n FROM clicks WHERE # GROUP BY 1, 2) t GROUP BY 1",
                 "SELECT kind, count(DISTINCT visitor), count(DISTINCT host) FROM clicks WHERE # GROUP BY 1",
-                "SELECT ok, percentile_cont(0.9) WITHIN GROUP (ORDER BY score) FROM clicks WHERE # GROUP BY 1"
+                "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY timestamptz '{now}' - at) FROM clicks WHERE #",
+"SELECT ok, percentile_cont(0.9) WITHIN GROUP (ORDER BY score) FROM clicks WHERE # GROUP BY 1"
             })
     void aRepeatReadsAndSendsInProportionToTheChanges(String panel) {
         int changes = 20;

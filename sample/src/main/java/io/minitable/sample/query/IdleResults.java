@@ -51,7 +51,7 @@ final class IdleResults {
     }
 
     private static ReadGate.Read at(long watermark, ReadGate.Read read) {
-        return new ReadGate.Read(read.tableId(), read.keys(), read.rate(), watermark, read.columnCount());
+        return new ReadGate.Read(read.tableId(), read.keys(), read.sample(), watermark, read.columnCount());
     }
 
     /** The function gives a table's latest watermark. */
@@ -86,7 +86,7 @@ final class IdleResults {
     }
 
     private void refresh(ReadGate.Read read, PinnedRead pin) {
-        var scope = new ShardView.Scope(read.keys(), read.rate().lastHash(), read.watermark());
+        var scope = new ShardView.Scope(read.keys(), read.sample().rate().lastHash(), read.watermark());
 try (pin;
                 ShardSession session = engines.session();
                 ShardView view = ((ColumnShard) pin.store()).view(scope, pin.bandIds(), session::cancel)) {

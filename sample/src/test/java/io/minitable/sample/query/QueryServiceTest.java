@@ -1,4 +1,5 @@
 package io.minitable.sample.query;
+import java.util.OptionalLong;
 
 import static io.minitable.rpc.methods.QueryMethods.SAMPLE_PAGING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -85,7 +86,7 @@ class QueryServiceTest {
 
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
-        var settings = new Settings(Map.of("sample.memory", "96MB", "sample.query_threads", "2"));
+        var settings = new Settings(Map.of("sample.memory", "96MB", "sample.query_threads", "2", "sample.retention", "60ms"));
         process = ProcessEnvironment.start(
                 NodeRef.getDefaultInstance(), settings, new SimpleMeterRegistry(), (_, cause) -> halts.add(cause));
         int port;
@@ -191,6 +192,23 @@ class QueryServiceTest {
         source.write(10);
         store.append(0, source.changes(KeyRange.ALL, HashBand.ALL, from, source.now()));
         QueryPage page = Futures.await(ask(++lastQueryId, COUNT, 0));
+        assertThat(RowBatches.rows(page.getRows()).getFirst()).containsExactly(rowCount());
+    }
+
+    @Test
+    void aResultThatNobodyAsksForOutlastsAFold() {
+        writeAndCount();
+        long from = source.now();
+        source.write(10);
+        store.append(0, source.changes(KeyRange.ALL, HashBand.ALL, from, source.now()));
+        long later = source.now() + 1_000_000;
+        var rounds = new AtomicInteger();
+        service.refreshIdleResults(_ -> rounds.getAndIncrement() == 0 ? OptionalLong.of(later) : OptionalLong.empty());
+        await().atMost(PATIENCE).until(() -> rounds.get() > 1);
+        store.fold(0, later);
+
+        QueryPage page = Futures.await(ask(request(1, COUNT).setWatermark(later)));
+        assertThat(page.getRefreshed()).isTrue();
         assertThat(RowBatches.rows(page.getRows()).getFirst()).containsExactly(rowCount());
     }
 

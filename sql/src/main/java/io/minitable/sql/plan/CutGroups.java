@@ -131,6 +131,10 @@ record CutGroups(Reads reads) {
             return;
         }
         Fragment fragment = merged.read.fragment();
+        // A shard's executor has a day and 24 hours as two groups, and would leave their top to DuckDB.
+        if (merged.read.rate() != null && fragment.outputs().stream().anyMatch(key -> key.type().is(PgType.INTERVAL) && !WholeUnits.canCount(key))) {
+            return;
+        }
         Iterator<Scalar> values = merged.values.iterator();
         List<SortKey> ofResults = SortKey.mapAll(order, _ -> fragment.results().get(keys.indexOf(values.next())));
         reads.replace(merged.read.with(fragment.withTop(new Top(List.of(), ofResults, count))));

@@ -1,5 +1,4 @@
 package io.minitable.vector.pair;
-import io.minitable.vector.parallel.Workers;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +23,7 @@ public final class PairCounter {
     /** By a pair's hash, the place in {@link #numbers} where it may have been listed last. */
     private final char[] recent = new char[1 << RECENT_BITS];
 
-    private boolean hasRemovals;
-private int listLimit = FIRST_PAIRS;
+    private int listLimit = FIRST_PAIRS;
     private long pileLimit = 8L * MOST_PAIRS;
 
     /** With a widener, the codes are wide. Values may then still come as numbers, for which it gives the codes. */
@@ -36,7 +34,7 @@ private int listLimit = FIRST_PAIRS;
 
     /** Counts some rows, once each or minus once. All owners are below {@code ownerCount}. */
     public void add(int[] owners, long[] values, int size, int sign, int ownerCount) {
-        hasRemovals |= sign < 0; numbers.makeRoom(size);
+        numbers.makeRoom(size);
         for (int i = 0; i < size; i++) {
             if (!runs.add(owners[i], values[i], sign)) {
                 list(owners[i], values[i], sign);
@@ -65,7 +63,7 @@ private int listLimit = FIRST_PAIRS;
 
     /** Likewise for rows whose wide codes are known.  */
     public void addWide(int[] owners, long[] codes, long[] secondHalves, int size, int sign) {
-        hasRemovals |= sign < 0; PairList list = wideCodes;
+        PairList list = wideCodes;
         list.makeRoom(size);
         for (int i = 0; i < size; i++) {
             list.set(list.size + i, owners[i], codes[i], secondHalves[i], sign);
@@ -80,7 +78,7 @@ private int listLimit = FIRST_PAIRS;
     private void spill(PairList full) {
         pack(full, pile::add);
         if (pile.pairCount() > pileLimit) {
-            if (pile.shrinksTo(0.5)) {
+            if (pile.isRepetitive()) {
                 pile = PairPile.of(widener != null, pile.summed(Workers.ALONE));
             }
             pileLimit = Math.max(pileLimit, 3 * pile.pairCount());
@@ -102,12 +100,12 @@ private int listLimit = FIRST_PAIRS;
 
     /** Takes over another thread's pairs, whose owners have the numbers here that {@code into} gives. */
     public void merge(PairCounter other, int[] into) {
-        hasRemovals |= other.hasRemovals; other.packLists();
+        other.packLists();
         pile.addAll(other.pile, into);
         runs.merge(other.runs, into);
     }
 
-    /** The pairs with their counts. They are added up unless they are many, all positive and seldom repeated. If this fails, it can be called again. */
+    /** Each pair once, with its count. If this fails, it can be called again. */
     public List<PairPage> summed(Workers workers) {
         packLists();
         for (RunReader reader : workers.run(runs.pieces(), RunReader::new)) {
@@ -115,7 +113,7 @@ private int listLimit = FIRST_PAIRS;
             pack(reader.list, pile::add);
         }
         runs = new Runs();
-        return hasRemovals || pile.pairCount() < 8L * MOST_PAIRS || pile.shrinksTo(0.7) ? pile.summed(workers) : pile.pages().toList();
+        return pile.summed(workers);
     }
 
     private final class RunReader implements Consumer<Runs.Piece> {

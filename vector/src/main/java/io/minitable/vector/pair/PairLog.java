@@ -69,7 +69,7 @@ public final class PairLog {
 
     /** Each pair once. */
     public PairPile summed() {
-        return PairPile.of(isWide, PairPile.of(isWide, after(0)).summed(Workers.ALONE));
+        PairPile all = PairPile.of(isWide, after(0)); return steps.size() < 2 ? all : PairPile.of(isWide, all.summed(Workers.ALONE));
     }
 
     private static List<PairPage> pagesOf(List<PairPile> some) {

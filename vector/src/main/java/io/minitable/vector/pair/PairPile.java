@@ -133,10 +133,10 @@ public final class PairPile {
                 .toList();
     }
 
-    /** Whether, to judge by one span, {@link #summed} would leave at most this share of the pairs. */
-boolean shrinksTo(double share) {
+    /** Whether, to judge by one span, {@link #summed} would leave half of the pairs at most. */
+boolean isRepetitive() {
         var first = new Part(Span.covering(pairCount).getFirst());
-        return new Summer().sum(first).size <= share * (double) first.size;
+        return 2L * new Summer().sum(first).size <= first.size;
     }
 
     private final class Summer implements Consumer<Span> {
