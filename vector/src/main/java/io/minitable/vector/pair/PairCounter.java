@@ -1,4 +1,5 @@
 package io.minitable.vector.pair;
+import io.minitable.vector.parallel.Workers;
 
 import java.util.ArrayList;
 import java.util.List;
