@@ -1,4 +1,9 @@
 package io.minitable.query.execute;
+import io.minitable.sql.fragment.Broadcast;
+import java.util.List;
+import io.minitable.sql.type.SqlType;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import io.minitable.vector.scan.ShapeCache;
 
 import com.google.common.cache.Cache;
@@ -40,7 +45,10 @@ final class Dataflows {
 
     private final Cache<Object, Slot> large;
 
-    private static final class Slot {
+    /** The rows of dimensions, by the name of their content and by their types. */
+private final Cache<Object, Page> sides;
+
+private static final class Slot {
         private final Semaphore turn = new Semaphore(1, true);
         private Dataflow dataflow = new Dataflow();
         private volatile long sizeBytes;
@@ -48,17 +56,18 @@ final class Dataflows {
 
     Dataflows(long maxBytes, MeterRegistry meters) {
         this.meters = meters;
-        this.small = newCache(maxBytes / 4);
-        this.large = newCache(maxBytes - maxBytes / 4);
+        this.small = newCache(maxBytes / 4, slot -> slot.sizeBytes);
+        this.large = newCache(maxBytes - maxBytes / 4 - maxBytes / 8, slot -> slot.sizeBytes);
+        this.sides = newCache(maxBytes / 8, Page::sizeBytes);
     }
 
     /** It evicts by recency alone. One that admits by frequency keeps the dataflows of ended lineages, and turns their successors away. */
-    private static Cache<Object, Slot> newCache(long maxBytes) {
+    private static <V> Cache<Object, V> newCache(long maxBytes, ToLongFunction<V> bytes) {
         return CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .expireAfterAccess(ShapeCache.IDLE_LIMIT)
                 .maximumWeight(maxBytes)
-                .<Object, Slot>weigher((_, slot) -> Ints.saturatedCast(SLOT_BYTES + slot.sizeBytes))
+                .<Object, V>weigher((_, value) -> Ints.saturatedCast(SLOT_BYTES + bytes.applyAsLong(value)))
                 .build();
     }
 
@@ -107,6 +116,18 @@ final class Dataflows {
                 slot.turn.release();
             }
         }
+    }
+
+    /** A side as a page with a history, by which a dataflow knows that nothing has changed since its last run. */
+    Page pageOf(Broadcast side, List<SqlType> types, Supplier<Page> decoder) {
+        Object key = List.of(side.name(), types);
+        Page known = sides.getIfPresent(key);
+        if (known != null) {
+            return known;
+        }
+        Page page = decoder.get().asConstant();
+        sides.put(key, page);
+        return page;
     }
 
     /** A dataflow that is not kept. */

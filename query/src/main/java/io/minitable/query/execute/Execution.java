@@ -1,4 +1,6 @@
 package io.minitable.query.execute;
+import io.minitable.sql.fragment.Broadcast;
+import java.util.HashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -46,7 +48,8 @@ final class Execution implements AutoCloseable {
     private final Claim rowsAhead;
 
     private final Map<String, MinitableException> failedReads = new LinkedHashMap<>();
-    private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new ArrayDeque<>();
+    private final Map<String, Broadcast> sides = new HashMap<>();
+private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new ArrayDeque<>();
     private @Nullable EngineResult result;
 
     private Dataflows.@Nullable Loan dataflow;
@@ -113,6 +116,11 @@ final class Execution implements AutoCloseable {
 
     void add(String name, Feed feed) {
         inputs.add(name, feed);
+    }
+
+    void add(String name, Broadcast side) {
+        inputs.add(name, Feed.of(side));
+        sides.put(name, side);
     }
 
     /** Starts the last query over the feeds. Its values are still in the engine's forms. */
@@ -211,9 +219,13 @@ final class Execution implements AutoCloseable {
     }
 
     private final class Host implements Dataflow.Host {
+private final Map<String, Page> sidePages = new HashMap<>();
+
+
         @Override
         public List<Page> pagesOf(String read, List<SqlType> types) {
-            return inputs.pages(read, types);
+            Broadcast side = sides.get(read);
+return side == null || panel == null ? inputs.pages(read, types) : List.of(sidePages.computeIfAbsent(read, _ -> dataflows.pageOf(side, types, () -> inputs.pages(read, types).getFirst())));
         }
 
         /** Values that were read by key seldom come again, so they are not worth remembering DuckDB's functions for. */
@@ -298,7 +310,7 @@ final class Execution implements AutoCloseable {
     void closeFeeds() {
         endRun();
         ofOtherHalves.clear();
-        failedReads.clear();
+        failedReads.clear(); sides.clear();
         rowsAhead.close();
         closeResult();
         inputs.close();

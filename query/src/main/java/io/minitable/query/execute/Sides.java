@@ -64,7 +64,7 @@ record Sides(
         plan.sides().forEach(side -> rows.computeIfAbsent(side.name(), _ -> compute(side)));
         plan.sides().stream()
                 .filter(side -> side.onShards() == null)
-                .forEach(side -> execution.add(side.name(), Feed.of(requireNonNull(rows.get(side.name())))));
+                .forEach(side -> execution.add(side.name(), requireNonNull(rows.get(side.name()))));
         try {
             plan.plan()
                     .reads()

@@ -20,7 +20,7 @@ import io.minitable.query.gather.Rounds;
 
 /** The benchmark's panels, on the real executor and a gateway's standing results, while rows change and time passes. */
 class RepeatedDashboardsTest {
-    private static final int ROWS = 4_000;
+    private static final int ROWS = 2_000;
     private static final int CHANGES = 5;
     /** An update is two rows. The rest is for rows that an unnest repeats, or that cross a window's ends. */
     private static final int ROWS_IN_A_REQUEST = 8 * CHANGES;

@@ -120,6 +120,10 @@ class SplitQueriesTest extends OnCrawlTables {
                 SELECT url, n FROM (SELECT *, dense_rank() OVER (PARTITION BY ok ORDER BY bytes % 30, lang) n FROM docs #) t WHERE n < 9
                 SELECT url FROM (SELECT *, rank() OVER (ORDER BY ok DESC) n FROM docs #) t WHERE n = 1
                 SELECT ok, percentile_cont(0.3) WITHIN GROUP (ORDER BY timestamptz '2026-01-02 17:30:01' - fetched), percentile_cont(0.6) WITHIN GROUP (ORDER BY extract(epoch FROM now() - fetched) / 3600 DESC), percentile_disc(0.9) WITHIN GROUP (ORDER BY extract(epoch FROM now() - fetched)::int / 7) FROM docs # GROUP BY ok
+                SELECT part, count(*), count(DISTINCT host), count(DISTINCT bytes % 300) FROM docs #, unnest(string_to_array(bytes || '101', '0', '1')) part WHERE length(part) IS DISTINCT FROM 2 GROUP BY 1
+                SELECT d::date, count(DISTINCT host) FROM generate_series(timestamp '2026-01-01', '2026-01-04', '1 day') d JOIN docs # ON fetched >= d - interval '1 day' AND fetched < d + interval '1 day' GROUP BY 1
+                SELECT code FROM langs WHERE code IN (SELECT lang FROM docs # WHERE ok) AND EXISTS (SELECT FROM docs # WHERE lang = code AND bytes > length(family))
+                SELECT url, date_trunc('hour', now() - fetched), bytes FROM docs # ORDER BY fetched DESC, url LIMIT 4
                 SELECT part, place, count(*), count(DISTINCT lang) FROM docs #, unnest(string_to_array(host, '1')) WITH ORDINALITY t(part, place) WHERE ok AND place < 3 GROUP BY 1, 2
                 SELECT part, sum(bytes) FROM (SELECT unnest(string_to_array(url, '/')) part, bytes FROM docs #) t WHERE bytes > 0 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
                 SELECT bytes % 700, max(fetched) FROM docs # GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
@@ -184,12 +188,26 @@ class SplitQueriesTest extends OnCrawlTables {
         assertThat(tables.rowsShipped()).isLessThanOrEqualTo(maxRows);
     }
 
+    /** With the second key in place of {@code #}, the gateway has to fetch the copies of each row and number them. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            FROM docs, unnest(string_to_array(bytes % 100 || '101', '0', '1')) part GROUP BY # ; part ; upper(part)
+            FROM docs JOIN generate_series(0, 5) i ON bytes % 6 <= i GROUP BY #                ; i    ; abs(i)
+            """)
+    void shardsCountEachCopiedRowOnce(String from, String key, String hiddenKey) {
+        String sql = "SELECT #, count(DISTINCT bytes % 40), count(DISTINCT host) " + from;
+        List<String> expected = Crawl.comparable(sql, tables.run(sql.replace("#", hiddenKey), "50%", 2));
+        assertThat(Crawl.comparable(sql, tables.run(sql.replace("#", key), "50%", 2))).isEqualTo(expected);
+        assertThat(tables.rowsShipped()).isLessThanOrEqualTo(2L * expected.size());
+    }
+
     /** A sample of all the rows needs no runners-up to judge its winners by. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT host, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 1 | 1 | 10
             SELECT * FROM (SELECT host, rank() OVER (ORDER BY count(*) DESC) r FROM docs GROUP BY 1) t WHERE r = 1 | 1 | 10
             SELECT bytes, sum(bytes) FROM docs WHERE bytes > 0 GROUP BY 1 ORDER BY 2 DESC LIMIT 1 | 2 | 1000
+            SELECT code FROM langs WHERE EXISTS (SELECT FROM docs WHERE lang = code) | 1 | 12
             """)
     void andOnlyTheLeadersOfAWholeSample(String sql, int shards, int maxRows) {
         tables.run(sql, "100%", shards);

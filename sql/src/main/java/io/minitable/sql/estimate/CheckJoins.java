@@ -240,8 +240,17 @@ record CheckJoins(Estimator estimator) {
             return RowKey.UNKNOWN;
         }
         // What a lateral side is matched by may have come from the left side itself.
-        List<Scalar> binding = !byLeft && isLateral(join) ? List.of() : conditions;
-        return other.key().isFixedBy(binding, other.relation().columns()) ? key : key.repeated();
+        List<Scalar> binding = !byLeft && isLateral(join) ? List.of() : conditions.stream().map(test -> other.shape().isGroups() ? strict(test) : test).toList(); return other.key().isFixedBy(binding, other.relation().columns()) ? key : key.repeated();
+    }
+
+    /** Only one group has NULL as its key, so {@code IS NOT DISTINCT FROM} finds one at most, as {@code =} does. */
+    private static Scalar strict(Scalar test) {
+        return test instanceof Scalar.Call negation
+                        && negation.name().equals("not")
+                        && negation.arguments().getFirst() instanceof Scalar.Call differs
+                        && differs.name().equals("is distinct from")
+                ? new Scalar.Call("=", differs.arguments(), test.type())
+                : test;
     }
 
     Lineage setOperation(SetOperation operation) {

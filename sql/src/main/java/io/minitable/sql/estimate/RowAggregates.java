@@ -302,11 +302,17 @@ final class RowAggregates {
         List<Scalar> sameness = new ArrayList<>(count.children());
         keys.forEach(key -> sameness.add(key.value()));
         Scalar isFirst = firstCopies.computeIfAbsent(sameness, _ -> {
+            Optional<DistinctCopies> apart = DistinctCopies.of(rows, sameness, scaling);
+            if (apart.isPresent()) {
+                rows = apart.get().rows();
+                return Scalars.and(apart.get().conditions());
+            }
             RepeatedRows.Marked numbered = new RepeatedRows(scaling).numbered(rows, sameness);
             rows = numbered.rows();
             return Reals.compare(numbered.column(), "=", 1);
         });
-        Scalar filter = count.filter() == null ? isFirst : Scalars.and(List.of(count.filter(), isFirst));
+        if (isFirst.equals(Scalar.Constant.TRUE)) { return count; }
+Scalar filter = count.filter() == null ? isFirst : Scalars.and(List.of(count.filter(), isFirst));
         return new Aggregate(count.name(), count.arguments(), true, filter, count.order(), count.side(), count.type());
     }
 

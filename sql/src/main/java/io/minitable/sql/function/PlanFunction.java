@@ -68,6 +68,8 @@ public enum PlanFunction {
     LIMB("CAST(replace(CAST({0} AS VARCHAR), '.', '') AS HUGEINT) // CAST({1} AS HUGEINT) % {2}"),
     /** True. It marks a use of a common table. */
     COMMON_USE("true"),
+    /** Of a call that returns a set, and itself one: whether each element is the first of those that equal it. */
+    FIRST_OF_EQUALS("list_transform([{0}], lambda whole: list_transform(whole, lambda element, place: list_position(whole, element) = place))[1]"),
     /** The array in a stored cell, which servers hold as text. */
     ARRAY_OF_CELL(ArrayFunctions::ofCell),
     /** A text that is equal and sorts as a {@code jsonb} does. */

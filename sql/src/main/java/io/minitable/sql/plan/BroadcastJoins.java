@@ -101,13 +101,13 @@ public final class BroadcastJoins {
         return pushed.orElseGet(() -> Trees.mapChildren(relation, child -> rewrite(child, variants)));
     }
 
-    /** A shard would compare each row with every time of a series, so such a join is better made after the rows are grouped. */
+    /** A shard would compare each row with every time of a series, so such a join is better made after the rows are grouped. Under a distinct count, though, that would leave a group for each value. */
     private Optional<Relation> aggregated(Aggregation groups, List<Variant> variants) {
         Supplier<Optional<Relation>> joinFirst = () -> overPipeline(groups, variants);
         Supplier<Optional<Relation>> groupFirst =
                 () -> AggregateBeforeJoin.apply(groups, this::isSampled, grids, variables);
         return Trees.containsScalar(groups, scalar -> !grids.coarsened(scalar).equals(scalar))
-                        && Trees.scans(groups).size() == 1
+                        && Trees.scans(groups).size() == 1 && groups.aggregates().stream().noneMatch(each -> Summaries.isDistinctCount((Scalar.Aggregate) each.value()))
                 ? groupFirst.get().or(joinFirst)
                 : joinFirst.get().or(groupFirst);
     }

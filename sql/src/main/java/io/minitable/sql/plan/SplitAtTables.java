@@ -1,4 +1,7 @@
 package io.minitable.sql.plan;
+import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.tree.Scalar.SubqueryKind;
+import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.fragment.Fragment;
 import static java.util.Objects.requireNonNull;
 
@@ -38,15 +41,16 @@ import java.util.Set;
  * </pre>
  *
  * @param keepsReadOrder whether the rows of a read come out of the query in their order, so that key order needs no sort
+ * @param isSet whether it makes no difference how often a row occurs, as under {@code IN}, {@code EXISTS} or {@code UNION}
  */
-record SplitAtTables(Reads reads, boolean keepsReadOrder) {
+record SplitAtTables(Reads reads, boolean keepsReadOrder, boolean isSet) {
     static Relation apply(Relation query, Reads reads) {
         boolean mayReorder = Trees.containsScalar(query, Scalar.Subquery.class::isInstance)
                 || Trees.contains(
                         query,
                         operator -> operator instanceof Windowing
                                 || operator.inputs().size() > 1);
-        return new SplitAtTables(reads, !mayReorder).apply(query);
+        return new SplitAtTables(reads, !mayReorder, false).apply(query);
     }
 
     private Relation apply(Relation query) {
@@ -56,7 +60,12 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder) {
     private Relation split(Relation relation, Set<Variable> needed) {
         Optional<Pipeline> whole = Pipeline.of(relation);
         if (whole.isPresent()) {
-            return listing(whole.get(), used(relation, needed), Long.MAX_VALUE);
+            List<Variable> outputs = used(relation, needed);
+            return isSet && repeatsRows(whole.get(), outputs)
+                    ? reads.aggregation(whole.get(), Binding.passThrough(outputs), List.of())
+                    : listing(whole.get(), outputs, Long.MAX_VALUE);
+        } else if (isSet && !treatsRowsAlone(relation)) {
+            return asSet(false).split(relation, needed);
         }
         Optional<Relation> pushed = switch (relation) {
             case Scan scan -> Optional.of(reads.virtual(scan, (Table.Virtual) scan.table(), needed));
@@ -78,6 +87,30 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder) {
         return split;
     }
 
+    private SplitAtTables asSet(boolean ignoresRepeats) {
+        return new SplitAtTables(reads, keepsReadOrder, ignoresRepeats);
+    }
+
+    /** A probe counts the rows that pass it. */
+    private static boolean treatsRowsAlone(Relation operator) {
+        return (operator instanceof Filter || operator instanceof Project)
+                && !Trees.hasScalar(operator, part -> Probe.isMarker(part) || Scalars.isVolatile(part));
+    }
+
+    /** Whether a sample's shards can send each distinct row once, and may gain by it. */
+    private boolean repeatsRows(Pipeline pipeline, List<Variable> outputs) {
+        return !outputs.isEmpty()
+                && !reads.hasFewRows(pipeline)
+                && reads.canSummarize(pipeline, Binding.passThrough(outputs))
+                && outputs.stream().noneMatch(pipeline::isUnique);
+    }
+
+    private Relation withSubqueriesSplit(Relation operator) {
+        return operator.map(input -> input, scalar -> Trees.replace(scalar, part -> part instanceof Subquery subquery
+                ? subquery.withRelation(asSet(subquery.kind() == SubqueryKind.EXISTS || subquery.kind() == SubqueryKind.ANY).apply(subquery.relation()))
+                : part));
+    }
+
     private Relation splitInputs(Relation relation, Set<Variable> needed) {
         Set<Variable> below = Trees.variables(relation.scalars());
         below.addAll(needed);
@@ -91,7 +124,8 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder) {
         if (relation instanceof Relation.With with) {
             below.addAll(with.definition().columns());
         }
-        return Trees.mapSubqueries(relation, this::apply).map(input -> split(input, below), scalar -> scalar);
+        SplitAtTables inner = relation instanceof SetOperation operation ? asSet(!operation.all()) : this;
+return withSubqueriesSplit(relation).map(input -> inner.split(input, below), scalar -> scalar);
     }
 
     /** Drops unused projections, and separates the conditions that can run beside the rows from the others. */
@@ -156,10 +190,17 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder) {
         if (pipeline == null || count == Long.MAX_VALUE || reads.hasFewRows(pipeline)) {
             return Optional.empty();
         }
-        return Optional.of(new Sort(
-                reads.firstRows(
-                        pipeline, used(sort, withKeys), List.of(), sort.keys(), count, enough(pipeline, sort, count)),
-                sort.keys()));
+        List<Binding> columns = used(sort, withKeys).stream()
+                .map(column -> new Binding(column, hasAge(pipeline.inline(column)) ? pipeline.inline(column) : column))
+                .toList();
+        List<Variable> sent = columns.stream().flatMap(column -> Trees.variables(column.value()).stream()).distinct().toList();
+        Relation rows = reads.firstRows(pipeline, sent, List.of(), sort.keys(), count, enough(pipeline, sort, count));
+        return Optional.of(new Sort(sent.equals(Binding.variables(columns)) ? rows : new Project(rows, columns), sort.keys()));
+    }
+
+    /** Such a value changes in every row at each refresh, so a shard could not keep its top rows with it. */
+    private static boolean hasAge(Scalar value) {
+        return Scalars.contains(value, part -> Age.of(part).isPresent());
     }
 
     /** Has servers send only their first rows of each group, if a filter on the rows' numbers or ranks keeps no others. */
@@ -190,8 +231,7 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder) {
                         window.order(),
                         count,
                         Read.Enough.ALL))
-                .map(rows -> withTies(rows, window)).map(rows -> Trees.mapSubqueries(
-                        new Filter(new Windowing(rows, windowing.windows()), filter.condition()), this::apply));
+                .map(rows -> withTies(rows, window)).map(rows -> withSubqueriesSplit(new Filter(new Windowing(rows, windowing.windows()), filter.condition())));
     }
 
     /** A rank also keeps the rows that tie with the last one, so its read leaves the top to rounds, where there can be any. */

@@ -1,4 +1,9 @@
 package io.minitable.vector.derive;
+import java.util.Arrays;
+import java.util.HashSet;
+import io.minitable.vector.block.IntegerColumn;
+import io.minitable.sql.function.PlanFunction;
+import java.util.Set;
 
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fragment.Columns;
@@ -24,7 +29,8 @@ final class Unnesting {
     private final List<Variable> variables;
     private final List<Array> arrays;
 
-    private record Array(Scalar packed, Elements.Key key, Elements elements) {}
+    /** One that has marks yields whether each element is the {@linkplain PlanFunction#FIRST_OF_EQUALS first of its equals}. */
+private record Array(Scalar packed, Elements.Key key, Elements elements, boolean hasMarks) {}
 
     /** For each of some rows, where its elements start and end among the codes. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -35,10 +41,11 @@ final class Unnesting {
         this.variables = Binding.variables(step.arrays());
         this.arrays = step.arrays().stream()
                 .map(array -> {
-                    Scalar packed = ElementLists.packed(array.value());
+                    boolean hasMarks = PlanFunction.FIRST_OF_EQUALS.is(array.value());
+Scalar packed = ElementLists.packed(hasMarks ? array.value().children().getFirst() : array.value());
                     var key = new Elements.Key(deriver.derivationOf(packed).id);
                     return new Array(
-                            packed, key, cache.get(key, Elements.class, () -> new Elements(cache.maxEntryBytes())));
+                            packed, key, cache.get(key, Elements.class, () -> new Elements(cache.maxEntryBytes())), hasMarks);
                 })
                 .toList();
     }
@@ -56,8 +63,7 @@ final class Unnesting {
         }
         for (var repeats = new Repeats(lengths); repeats.hasNext(); ) {
             Repeats.Part part = repeats.next(rows);
-            RepeatedRows.AddedColumns elements = (array, selection, source) ->
-                    typed(texts(array, spans.get(array), part, selection, source), array, selection, source);
+            RepeatedRows.AddedColumns elements = (array, selection, source) -> arrays.get(array).hasMarks ? marks(spans.get(array), part) : typed(texts(array, spans.get(array), part, selection, source), array, selection, source);
             output.accept(new RepeatedRows(input, part, variables, elements), Bitmaps.all(part.count()));
         }
     }
@@ -109,6 +115,19 @@ final class Unnesting {
             column.write(selection.rows, from, count, words);
         }
         return column.finish(texts);
+    }
+
+    /** A part may start in the middle of an array. */
+    private static BlockColumn marks(Spans spans, Repeats.Part part) {
+        long[] marks = new long[part.count()];
+        Set<Integer> seen = new HashSet<>();
+        int first = spans.starts[part.positions()[0]];
+        Arrays.stream(spans.codes, first, first + part.places()[0]).forEach(seen::add);
+        for (int row = 0; row < marks.length; row++) {
+            seen = part.places()[row] == 0 ? new HashSet<>() : seen;
+            marks[row] = seen.add(spans.codes[spans.starts[part.positions()[row]] + part.places()[row]]) ? 1 : 0;
+        }
+        return IntegerColumn.of(marks, null, marks.length);
     }
 
     private BlockColumn typed(BlockColumn texts, int array, Selection selection, DerivedSource source) {

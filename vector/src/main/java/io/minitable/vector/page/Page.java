@@ -25,6 +25,11 @@ public record Page(
         this(rowCount, columns, null, null);
     }
 
+    /** The same rows, which are all live, with a lineage of their own in which they never change. */
+    public Page asConstant() {
+        return new Page(rowCount, columns, null, new History(new Object(), 0, 0, false, new long[0]));
+    }
+
     /** Of values in the forms of SQL or of DuckDB. */
     public static Page of(List<SqlType> types, int expectedRows, Iterator<@Nullable Object[]> rows) {
         List<ColumnAppender> columns = types.stream()

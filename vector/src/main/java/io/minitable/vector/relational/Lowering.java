@@ -173,6 +173,9 @@ final class Lowering {
     }
 
     private View unnest(Relation.Unnest unnest) {
+        if (unnest.scalars().stream().anyMatch(PlanFunction.FIRST_OF_EQUALS::is)) {
+            throw new Unsupported("function");
+        }
         if (unnest.scalars().stream()
                 .anyMatch(set -> ArrayFunctions.stepsOfLongSeries(set).isPresent())) {
             throw new Unsupported("size");

@@ -46,7 +46,7 @@ final class PageNode extends Node {
                                 .map(cell -> ((Constant) cell).value())
                                 .toArray())
                         .iterator());
-        var page = new Page(rows.rowCount(), rows.columns(), null, new History(new Object(), 0, 0, false, new long[0]));
+        Page page = rows.asConstant();
         return new PageNode(flow, () -> page);
     }
 

@@ -1,4 +1,5 @@
 package io.minitable.vector.standing;
+import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
 import io.minitable.vector.parallel.Workers;
@@ -48,7 +49,10 @@ public final class MergedGroups {
     /** If not, the number of the shard is one more key, and the final step merges the shards' rows. */
     private final boolean mergesShards;
 
-    private final KeyTable rowsByKey;
+    /** Intervals are told apart by their codes, which leaves it to the final step to merge a day with 24 hours. */
+private final boolean hasUniqueKeys;
+
+private final KeyTable rowsByKey;
     private final BitSet changedRows = new BitSet();
     private final BitSet live = new BitSet();
     private long[] changedAt = {};
@@ -69,7 +73,8 @@ public final class MergedGroups {
         Arrays.setAll(shards, _ -> new ShardCopy(totals));
         this.summaries = summaries;
         this.mergesShards = shardCount == 1 || aggregates.stream().allMatch(TotalMerger::canMerge);
-        List<SqlType> types = fragment.outputs().stream().map(Scalar::type).toList();
+        List<SqlType> types = fragment.outputs().stream().map(key -> key.type().is(PgType.INTERVAL) ? SqlType.BIGINT : key.type()).toList();
+this.hasUniqueKeys = mergesShards && fragment.outputs().stream().map(Scalar::type).allMatch(KeyTable::canHold);
         this.rowsByKey = new KeyTable(mergesShards ? types : Trees.append(types, SqlType.BIGINT));
     }
 
@@ -245,7 +250,7 @@ public final class MergedGroups {
                 rowCount,
                 columns,
                 live.nextClearBit(0) == rowCount ? null : Arrays.copyOf(live.toLongArray(), Bitmaps.words(rowCount)),
-                new History(lineage, version, keys.size(), mergesShards, changedAt));
+                new History(lineage, version, keys.size(), hasUniqueKeys, changedAt));
     }
 
     /** Whether it is not mostly what has been removed. Which zero a row shows as its key depends on rows that may go. */

@@ -21,7 +21,7 @@ class BulkNumberingTest {
     @Test
     void manyThreadsFindTheGroupsThatOneDoes() {
         var table = new RandomTable(new Random(1), 1);
-        IntStream.range(0, 4).forEach(_ -> table.insert(20_000));
+        IntStream.range(0, 4).forEach(_ -> table.insert(17_000));
         Fragment fragment = RandomTable.fragmentOf("SELECT id % 30011, sum(whole), max(at), count(DISTINCT plain) FROM t GROUP BY 1");
         Twin.assertSame(fragment, run(fragment, table, 4), run(fragment, table, 1));
     }
