@@ -45,7 +45,7 @@ public final class SampleRole {
         SampleServer server = SampleServer.start(environment, cluster, storage);
         QueryService queries = QueryService.start(environment, server.gate(), dataDir.resolve("engine"));
         queries.abandonStuckWhile(server::diskHangs);
-queries.refreshIdleResults(server::watermark);
+        queries.refreshIdleResults(server::watermark);
         rehearseOnceLarge(environment, storage, queries);
         return server;
     }

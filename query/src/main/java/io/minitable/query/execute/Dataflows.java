@@ -1,10 +1,4 @@
 package io.minitable.query.execute;
-import io.minitable.sql.fragment.Broadcast;
-import java.util.List;
-import io.minitable.sql.type.SqlType;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
-import io.minitable.vector.scan.ShapeCache;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -15,12 +9,18 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.type.SqlType;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.relational.Dataflow;
+import io.minitable.vector.scan.ShapeCache;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * DuckDB. Any thread may use it.
  */
 final class Dataflows {
-    
+
     private static final long NANOS_BETWEEN_CHECKS = 20_000_000;
 
     /** About what a dataflow takes to build for each row of its kept groups, and so how long one that is in use is worth waiting for. */
@@ -46,9 +46,9 @@ final class Dataflows {
     private final Cache<Object, Slot> large;
 
     /** The rows of dimensions, by the name of their content and by their types. */
-private final Cache<Object, Page> sides;
+    private final Cache<Object, Page> sides;
 
-private static final class Slot {
+    private static final class Slot {
         private final Semaphore turn = new Semaphore(1, true);
         private Dataflow dataflow = new Dataflow();
         private volatile long sizeBytes;

@@ -1,6 +1,4 @@
 package io.minitable.query.execute;
-import io.minitable.sql.fragment.Broadcast;
-import java.util.HashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +15,7 @@ import io.minitable.rpc.memory.Use;
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.estimate.Unsettled;
+import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.CheckFloatSums;
 import io.minitable.sql.rewrite.MergeProjections;
@@ -28,6 +27,7 @@ import io.minitable.vector.relational.Dataflow;
 import io.minitable.vector.relational.ForeignFunctions;
 import io.minitable.vector.scan.Unsupported;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,7 @@ final class Execution implements AutoCloseable {
 
     private final Map<String, MinitableException> failedReads = new LinkedHashMap<>();
     private final Map<String, Broadcast> sides = new HashMap<>();
-private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new ArrayDeque<>();
+    private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new ArrayDeque<>();
     private @Nullable EngineResult result;
 
     private Dataflows.@Nullable Loan dataflow;
@@ -219,13 +219,17 @@ private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new Array
     }
 
     private final class Host implements Dataflow.Host {
-private final Map<String, Page> sidePages = new HashMap<>();
-
+        private final Map<String, Page> sidePages = new HashMap<>();
 
         @Override
         public List<Page> pagesOf(String read, List<SqlType> types) {
             Broadcast side = sides.get(read);
-return side == null || panel == null ? inputs.pages(read, types) : List.of(sidePages.computeIfAbsent(read, _ -> dataflows.pageOf(side, types, () -> inputs.pages(read, types).getFirst())));
+            return side == null || panel == null
+                    ? inputs.pages(read, types)
+                    : List.of(sidePages.computeIfAbsent(
+                            read,
+                            _ -> dataflows.pageOf(
+                                    side, types, () -> inputs.pages(read, types).getFirst())));
         }
 
         /** Values that were read by key seldom come again, so they are not worth remembering DuckDB's functions for. */
@@ -310,7 +314,8 @@ return side == null || panel == null ? inputs.pages(read, types) : List.of(sideP
     void closeFeeds() {
         endRun();
         ofOtherHalves.clear();
-        failedReads.clear(); sides.clear();
+        failedReads.clear();
+        sides.clear();
         rowsAhead.close();
         closeResult();
         inputs.close();

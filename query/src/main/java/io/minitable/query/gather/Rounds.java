@@ -38,7 +38,10 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
     public Feed fetch(Read.Partial read, long sampleRows) {
         Fragment fragment = read.fragment();
         if (!fragment.aggregated()) {
-            return read.gathering() instanceof Gathering.Ranks ranks ? new TiedRows(read, ranks, shards).fetch() : shards.rowsOf(read); }
+            return read.gathering() instanceof Gathering.Ranks ranks
+                    ? new TiedRows(read, ranks, shards).fetch()
+                    : shards.rowsOf(read);
+        }
         boolean isSmall = sampleRows < fewRows;
         try (Visit visit = standing.visit(read, shards)) {
             return switch (read.gathering()) {

@@ -1,18 +1,18 @@
 package io.minitable.query.gather;
-import io.minitable.sql.fragment.Columns;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.Rows;
+import io.minitable.query.fetch.Shards;
+import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.plan.Gathering;
 import io.minitable.sql.plan.GroupKeys;
 import io.minitable.sql.plan.Read;
-import io.minitable.query.fetch.Rows;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.query.fetch.Shards;
-import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Scalar.Variable;
-
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import io.minitable.sql.tree.SortKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,14 +43,14 @@ record TiedRows(Read.Partial read, Gathering.Ranks wanted, Shards shards) {
         List<Scalar> order = top.order().stream().map(SortKey::value).toList();
         Map<Partition, Multiset<List<@Nullable Object>>> peers = new HashMap<>();
         List<Feed> held = new ArrayList<>();
-        
+
         long bytes = 0;
         try (Feed feed = shards.rowsOf(read.with(request))) {
             for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {
                 held.add(Feed.of(chunk));
                 for (var row : chunk.rows()) {
                     bytes += Rows.heapBytesOf(row);
-                    if ( bytes > MAX_BYTES) {
+                    if (bytes > MAX_BYTES) {
                         return Optional.of(shards.rowsOf(read));
                     }
                     peers.computeIfAbsent(

@@ -1,8 +1,7 @@
 package io.minitable.query.gather;
-import com.google.protobuf.ByteString;
-import java.util.stream.Stream;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupChanges;
@@ -21,13 +20,13 @@ import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.vector.scan.ShapeCache;
 import io.minitable.vector.scan.Unsupported;
-import io.minitable.vector.standing.MergedGroups;
 import io.minitable.vector.standing.RowsAsChanges;
 import io.minitable.vector.standing.SummaryColumns;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,12 +57,12 @@ final class Visit implements AutoCloseable {
     private final long startNanos;
     private final long startBytes;
     /** Of the keys and totals that are being merged. */
-private long answerBytes;
+    private long answerBytes;
 
-/** Of the counted values that have been read, and that the result does not count yet. */
-private long pairBytes;
+    /** Of the counted values that have been read, and that the result does not count yet. */
+    private long pairBytes;
 
-private boolean isLargeBuild;
+    private boolean isLargeBuild;
 
     Visit(StandingResults owner, ShapeCache<StandingResult>.Entry entry, Read.Partial read, Shards shards) {
         this.owner = owner;
@@ -183,7 +182,9 @@ private boolean isLargeBuild;
     private void merge(Replies replies, Copy copy, Fragment fragment) {
         boolean isMerged = false;
         try {
-            List<GroupChanges> answers = IntStream.range(0, copy.parts.size()).mapToObj(shard -> changesOf(replies.of(shard), fragment)).toList();
+            List<GroupChanges> answers = IntStream.range(0, copy.parts.size())
+                    .mapToObj(shard -> changesOf(replies.of(shard), fragment))
+                    .toList();
             copy.groups.apply(answers, this::makeRoom);
             if (copy.groups.hasChanges() && copy.loan.hasReaders()) {
                 long bytes = copy.groups.page().sizeBytes();
@@ -194,7 +195,10 @@ private boolean isLargeBuild;
             }
             copy.groups.settle(shards::check);
             isMerged = true;
-        } finally { answerBytes = 0; pairBytes = 0; if (!isMerged) {
+        } finally {
+            answerBytes = 0;
+            pairBytes = 0;
+            if (!isMerged) {
                 result.forgetGroups();
             }
         }
@@ -203,7 +207,8 @@ private boolean isLargeBuild;
                 : new Fetch(read.table(), fragment, shards.watermark(), System.nanoTime());
     }
 
-    private GroupChanges changesOf(Reply reply, Fragment fragment) { var all = GroupChanges.newBuilder();
+    private GroupChanges changesOf(Reply reply, Fragment fragment) {
+        var all = GroupChanges.newBuilder();
         owner.count(reply.isRows() ? Outcome.ROWS : reply.isWhole() ? Outcome.WHOLE : Outcome.CHANGES, 1);
         RowsAsChanges rows = reply.isRows() ? new RowsAsChanges(fragment) : null;
         for (Feed.Chunk chunk = reply.chunks().next();
@@ -213,8 +218,12 @@ private boolean isLargeBuild;
                     rows == null ? ((Feed.Chunk.Encoded) chunk).batch().getChanges() : rows.next(chunk.rows());
             all.mergeFrom(changes);
             // A page's strings are copied into a dictionary.
-            answerBytes += 2 * Stream.concat(changes.getKeysList().stream(), changes.getTotalsList().stream()).mapToLong(ByteString::size).sum();
-            pairBytes += changes.getPairsList().stream().mapToLong(ByteString::size).sum();
+            answerBytes += 2
+                    * Stream.concat(changes.getKeysList().stream(), changes.getTotalsList().stream())
+                            .mapToLong(ByteString::size)
+                            .sum();
+            pairBytes +=
+                    changes.getPairsList().stream().mapToLong(ByteString::size).sum();
             makeRoom(pairBytes);
         }
         return all.build();
@@ -223,7 +232,7 @@ private boolean isLargeBuild;
     /** What the result has grown by is spare memory until the cache counts it. */
     private void makeRoom(long moreBytes) {
         shards.check();
-        long bytes = Math.max(0, result.sizeBytes() + moreBytes - startBytes);
+        long bytes = Math.max(0, result.sizeBytes() + answerBytes + moreBytes - startBytes);
         boolean isLarge = bytes > owner.memory().limitBytes(Use.SPARE) / LARGE_SHARE;
         for (long waits = LARGE_BUILD_PATIENCE.dividedBy(CHECK_INTERVAL);
                 isLarge && !isLargeBuild && waits > 0;

@@ -24,7 +24,8 @@ import java.util.stream.Collectors;
 /** A folder of the benchmark's dashboards, on small tables in memory. */
 record Dashboards(Path folder) {
     private static final int ROWS_A_DIMENSION_ROW = 400;
-    static final List<String> DIMENSIONS = List.of("domains", "merchants", "titles", "drivers", "cities", "accounts", "endpoints");
+    static final List<String> DIMENSIONS =
+            List.of("domains", "merchants", "titles", "drivers", "cities", "accounts", "endpoints");
     private static final Duration WINDOW = Duration.ofDays(30);
 
     static Dashboards named(String name) {
@@ -58,13 +59,16 @@ record Dashboards(Path folder) {
     }
 
     /** The panels by name, each with the first value of every filter. */
-    Map<String, String> panels() throws IOException { return panels(Duration.ZERO); }
+    Map<String, String> panels() throws IOException {
+        return panels(Duration.ZERO);
+    }
 
-/** The same, when the clock is so far past the last row. */
-Map<String, String> panels(Duration elapsed) throws IOException {
+    /** The same, when the clock is so far past the last row. */
+    Map<String, String> panels(Duration elapsed) throws IOException {
         JsonNode holes =
                 new ObjectMapper().readTree(folder.resolve("holes.json").toFile());
-        OffsetDateTime end = OffsetDateTime.parse(holes.required("end").asText()).plus(elapsed);
+        OffsetDateTime end =
+                OffsetDateTime.parse(holes.required("end").asText()).plus(elapsed);
         Map<String, String> panels = statements("panels.sql", "-- (\\w+ \\d+ \\w+)\\R(.*?)");
         panels.replaceAll((title, sql) -> {
             String format = holes.required("formats")

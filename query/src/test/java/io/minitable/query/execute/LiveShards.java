@@ -1,5 +1,4 @@
 package io.minitable.query.execute;
-import java.util.Map;
 
 import com.google.common.collect.Iterables;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,9 +45,9 @@ final class LiveShards implements Shards, AutoCloseable {
     private final Set<KeyRange> onSecondServer = new HashSet<>();
 
     /** By name, in place of {@link #table}. */
-private Map<String, LiveTable> named = Map.of();
+    private Map<String, LiveTable> named = Map.of();
 
-LiveTable table;
+    LiveTable table;
     long watermark;
 
     /** Run between a shard's units of work, between the gateway's, and before the gateway gets its replies. Each may throw. */
@@ -88,9 +88,12 @@ LiveTable table;
         restart(1);
     }
 
-    void load(Map<String, LiveTable> tables) { named = tables; load(tables.values().iterator().next()); }
+    void load(Map<String, LiveTable> tables) {
+        named = tables;
+        load(tables.values().iterator().next());
+    }
 
-/** Loses the kept groups, as an eviction does. */
+    /** Loses the kept groups, as an eviction does. */
     void restart(int server) {
         servers[server] = newServer();
     }

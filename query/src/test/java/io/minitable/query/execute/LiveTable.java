@@ -1,9 +1,6 @@
 package io.minitable.query.execute;
-import com.google.protobuf.ByteString;
-import java.util.function.Function;
-import java.util.Iterator;
-import java.util.function.LongFunction;
 
+import com.google.protobuf.ByteString;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.HashBand;
@@ -29,13 +26,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** A table of clicks in blocks, which keeps every version. Each write has the next timestamp, from 1. */
@@ -60,8 +59,8 @@ final class LiveTable {
 
     private final long origin = ORIGINS.incrementAndGet();
     private final TableSchema schema;
-private final ShardColumns columns;
-private final LongFunction<List<Object>> rowOfId;
+    private final ShardColumns columns;
+    private final LongFunction<List<Object>> rowOfId;
     private final List<BandBlocks.Entry> blocks = new ArrayList<>();
     private final Map<Long, Place> places = new HashMap<>();
     private final RandomGenerator random;
@@ -82,7 +81,8 @@ private final LongFunction<List<Object>> rowOfId;
         this(schema, rows.size(), _ -> id -> rows.get((int) id), random);
     }
 
-    private LiveTable(TableSchema schema, int ids, Function<LiveTable, LongFunction<List<Object>>> rows, RandomGenerator random) {
+    private LiveTable(
+            TableSchema schema, int ids, Function<LiveTable, LongFunction<List<Object>>> rows, RandomGenerator random) {
         this.schema = schema;
         this.columns = new ShardColumns(schema, Memory.HEAP, SqlState.UNAVAILABLE::error);
         this.rowOfId = rows.apply(this);
@@ -136,7 +136,8 @@ private final LongFunction<List<Object>> rowOfId;
                         new BandBlocks.Entry(entry.block(), entry.visibility().withDeath(old.row, now)));
             }
             if (random.nextDouble() < share) {
-                List<Object> row = rowOfId.apply(id); byKey.put(schema.keyOf(row).toByteString(), Map.entry(id, row));
+                List<Object> row = rowOfId.apply(id);
+                byKey.put(schema.keyOf(row).toByteString(), Map.entry(id, row));
                 rows.add(StoredRow.newBuilder()
                         .setKey(schema.keyOf(row).toByteString())
                         .setValue(schema.encode(row))
@@ -145,7 +146,7 @@ private final LongFunction<List<Object>> rowOfId;
             }
         });
         Iterator<StoredRow> inOrder = RowEncoder.sorted(rows).iterator();
-RowEncoder.encode(columns, Sampling.ROWS, RowEncoder.sorted(rows), written -> {
+        RowEncoder.encode(columns, Sampling.ROWS, RowEncoder.sorted(rows), written -> {
             Block block = written.toBlock(Arena.ofAuto());
             for (int row = 0; row < block.rowCount(); row++) {
                 var entry = byKey.get(inOrder.next().getKey());

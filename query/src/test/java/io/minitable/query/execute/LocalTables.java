@@ -1,6 +1,4 @@
 package io.minitable.query.execute;
-import io.minitable.sql.fragment.ConstantFolder;
-import java.util.function.BiConsumer;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -43,6 +41,7 @@ import io.minitable.sql.estimate.Estimates;
 import io.minitable.sql.estimate.Findings;
 import io.minitable.sql.estimate.Inquiry;
 import io.minitable.sql.estimate.StoredColumn;
+import io.minitable.sql.fragment.ConstantFolder;
 import io.minitable.sql.fragment.FragmentSql;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.parse.Parser;
@@ -69,6 +68,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -84,7 +84,7 @@ final class LocalTables implements AutoCloseable {
     private final EngineWorkers workers;
     private final MemoryAccount memory = new MemoryAccount(Runtime.getRuntime().maxMemory());
     private final Spools spools;
-private final ConstantFolder constants = new ConstantFolder();
+    private final ConstantFolder constants = new ConstantFolder();
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
     private final Dataflows dataflows = new Dataflows(Runtime.getRuntime().maxMemory() / 8, meters);
     private final Map<String, Stored> tables = new LinkedHashMap<>();
@@ -173,11 +173,17 @@ private final ConstantFolder constants = new ConstantFolder();
 
     /** The read as a gateway sends it, with its constant parts computed. */
     Read.Partial folded(Read.Partial read) {
-        return read.with(constants.fold(read.fragment(), query -> runLocally(new Plan(List.of(), query)).getFirst()));
+        return read.with(constants.fold(
+                read.fragment(), query -> runLocally(new Plan(List.of(), query)).getFirst()));
     }
 
     void forEachTable(BiConsumer<Table.Stored, List<List<@Nullable Object>>> reader) {
-        tables.values().forEach(stored -> reader.accept(stored.table, stored.rows.values().stream().map(row -> row.subList(0, row.size() - 1)).toList()));
+        tables.values()
+                .forEach(stored -> reader.accept(
+                        stored.table,
+                        stored.rows.values().stream()
+                                .map(row -> row.subList(0, row.size() - 1))
+                                .toList()));
     }
 
     /** How many rows the reads of the last query brought to the gateway, without those of its surveys. */

@@ -52,7 +52,8 @@ final class PlanChecker {
         }
         List<Table.Field> fields = read.table().columns();
         IntStream.range(0, fields.size() - 1)
-                .forEach(i -> known.addAll(Trees.variables(Columns.read(i, fields.get(i).type()))));
+                .forEach(i -> known.addAll(
+                        Trees.variables(Columns.read(i, fields.get(i).type()))));
         assertThat(known).containsAll(Trees.variables(fragment.filter()));
         assertThat(fragment.filter()).allMatch(condition -> condition.type().is(PgType.BOOL));
         fragment.steps().forEach(step -> known.addAll(step.columns()));

@@ -44,10 +44,8 @@ record RandomPanels(RandomGenerator random) {
         String rank = pick("count(*)", "sum(cost)", "max(bytes)", "avg(score)", "count(DISTINCT visitor)");
         return switch (random.nextInt(8)) {
             case 0, 1 -> "SELECT " + aggregates + from;
-            
-            case 2 ->
-                groups + " ORDER BY " +  keys + " LIMIT "
-                        + pick("3", "500");
+
+            case 2 -> groups + " ORDER BY " + keys + " LIMIT " + pick("3", "500");
             case 3, 4 ->
                 groups + pick("", " HAVING count(*) > 3") + " ORDER BY " + rank + " DESC, " + keys + " LIMIT 4";
             case 5 ->
@@ -75,7 +73,9 @@ record RandomPanels(RandomGenerator random) {
                                 "score",
                                 "bytes % 7",
                                 "cost",
-                                "at - timestamptz '2026-01-02 05:00'", "timestamptz '{now}' - at", "extract(epoch FROM timestamptz '{now}' - at) / 60",
+                                "at - timestamptz '2026-01-02 05:00'",
+                                "timestamptz '{now}' - at",
+                                "extract(epoch FROM timestamptz '{now}' - at) / 60",
                                 "bytes::bigint * 2000000000000")
                         + pick("", " DESC")
                         + ")";

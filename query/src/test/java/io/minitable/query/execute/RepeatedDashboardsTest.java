@@ -1,22 +1,24 @@
 package io.minitable.query.execute;
-import java.time.Duration;
-import io.minitable.query.fetch.Feed;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.Map;
-import io.minitable.rpc.memory.MemoryAccount;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.minitable.sql.plan.Read;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.SplittableRandom;
-import io.minitable.query.gather.StandingResults;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.TreeMap;
-import io.minitable.sql.estimate.Unsettled;
-import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.query.fetch.Feed;
 import io.minitable.query.gather.Rounds;
+import io.minitable.query.gather.StandingResults;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.sql.estimate.Unsettled;
+import io.minitable.sql.plan.Read;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The benchmark's panels, on the real executor and a gateway's standing results, while rows change and time passes. */
 class RepeatedDashboardsTest {
@@ -52,7 +54,9 @@ class RepeatedDashboardsTest {
                     Feed feed = rounds.fetch(read, Long.MAX_VALUE);
                     long sent = read.fragment().aggregated() ? shards.rowsSent.get() : 0;
                     if (shards.scans.get() > 0 || Math.max(shards.rowsRead.get(), sent) > ROWS_IN_A_REQUEST) {
-                        faults.put(panel, "%s scans, %s rows read, %s sent".formatted(shards.scans, shards.rowsRead, sent));
+                        faults.put(
+                                panel,
+                                "%s scans, %s rows read, %s sent".formatted(shards.scans, shards.rowsRead, sent));
                     }
                     return feed;
                 });

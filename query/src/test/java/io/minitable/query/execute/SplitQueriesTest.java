@@ -197,7 +197,8 @@ class SplitQueriesTest extends OnCrawlTables {
     void shardsCountEachCopiedRowOnce(String from, String key, String hiddenKey) {
         String sql = "SELECT #, count(DISTINCT bytes % 40), count(DISTINCT host) " + from;
         List<String> expected = Crawl.comparable(sql, tables.run(sql.replace("#", hiddenKey), "50%", 2));
-        assertThat(Crawl.comparable(sql, tables.run(sql.replace("#", key), "50%", 2))).isEqualTo(expected);
+        assertThat(Crawl.comparable(sql, tables.run(sql.replace("#", key), "50%", 2)))
+                .isEqualTo(expected);
         assertThat(tables.rowsShipped()).isLessThanOrEqualTo(2L * expected.size());
     }
 

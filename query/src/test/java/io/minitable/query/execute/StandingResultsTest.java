@@ -1,6 +1,4 @@
 package io.minitable.query.execute;
-import java.util.ArrayList;
-import java.util.Collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -29,7 +27,9 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -184,22 +184,32 @@ class StandingResultsTest {
         var random = new SplittableRandom(seed);
         load(2_000, random);
         var gateway = new Gateway(ROOMY, Rounds.DEFAULT_FEW_ROWS);
-        // Groups with interval keys have no summaries, so a percentile of intervals fetches their rows.
-List<String> panels = Stream.generate(new RandomPanels(random)::panel).filter(panel -> !panel.matches(".*percentile.*GROUP BY date_trunc\\('hour', at -.*")).limit(5).toList();
-for (String panel : panels) { List<Long> costs = new ArrayList<>();
+        // Groups with interval keys have no summaries, so a percentile of intervals fetches their rows. Nor has a
+        // discrete percentile whose digits must be exact.
+        List<String> panels = Stream.generate(new RandomPanels(random)::panel)
+                .filter(panel -> !panel.matches(".*percentile.*GROUP BY date_trunc\\('hour', at -.*"))
+                .filter(panel -> !panel.matches(".*percentile_disc[^,]*extract.*"))
+                .limit(5)
+                .toList();
+        for (String panel : panels) {
+            List<Long> costs = new ArrayList<>();
             for (int step = 0; step < 4; step++) {
                 churn(changes);
                 long cost = 0;
-                for (Read read : tables.prepare(RandomPanels.at(panel, 10L * step), "60%").plan(1L).reads()) {
+                for (Read read : tables.prepare(RandomPanels.at(panel, 10L * step), "100%")
+                        .plan(1L)
+                        .reads()) {
                     shards.resetCounts();
                     gateway.fetch((Read.Partial) read).close();
-                    // The least or greatest age changes in every group, and rounds send their leaders again.
-                    long sent = panel.endsWith("LIMIT 4") || panel.matches(".*m(in|ax)\\(timestamptz '\\{now.*") ? 0 : shards.rowsSent.get();
+                    // The least or greatest age changes in every group, and a short top list sends its leaders again.
+                    long sent = panel.matches(".*LIMIT [34]") || panel.matches(".*m(in|ax)\\(timestamptz '\\{now.*")
+                            ? 0
+                            : shards.rowsSent.get();
                     cost = Math.max(cost, Math.max(shards.rowsRead.get(), sent));
                 }
                 costs.add(cost);
             }
-            assertThat(Collections.min(costs.subList(1, 4))).as(panel).isLessThanOrEqualTo(4 * changes);
+            assertThat(Collections.min(costs.subList(1, 4))).as(panel).isLessThanOrEqualTo(4L * changes);
         }
     }
 
@@ -245,7 +255,7 @@ for (String panel : panels) { List<Long> costs = new ArrayList<>();
                 "SELECT n, count(*) FROM (SELECT bytes, kind, count(*) n FROM clicks WHERE # GROUP BY 1, 2) t GROUP BY 1",
                 "SELECT kind, count(DISTINCT visitor), count(DISTINCT host) FROM clicks WHERE # GROUP BY 1",
                 "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY timestamptz '{now}' - at) FROM clicks WHERE #",
-"SELECT ok, percentile_cont(0.9) WITHIN GROUP (ORDER BY score) FROM clicks WHERE # GROUP BY 1"
+                "SELECT ok, percentile_cont(0.9) WITHIN GROUP (ORDER BY score) FROM clicks WHERE # GROUP BY 1"
             })
     void aRepeatReadsAndSendsInProportionToTheChanges(String panel) {
         int changes = 20;

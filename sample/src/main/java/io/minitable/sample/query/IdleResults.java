@@ -1,24 +1,24 @@
 package io.minitable.sample.query;
-import java.time.temporal.ChronoUnit;
-import java.util.Collections;
-import io.minitable.sample.store.ColumnShard;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.minitable.rpc.Environment;
-import io.minitable.rpc.Futures;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.OptionalLong;
-import io.minitable.sample.replica.PinnedRead;
-import io.minitable.sample.replica.ReadGate;
-import java.util.Set;
-import io.minitable.vector.scan.ShapeCache;
-import io.minitable.vector.block.ShardView;
 
 import com.google.common.cache.CacheBuilder;
-import io.minitable.rpc.cluster.Retention;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Retention;
+import io.minitable.sample.replica.PinnedRead;
+import io.minitable.sample.replica.ReadGate;
+import io.minitable.sample.store.ColumnShard;
+import io.minitable.vector.block.ShardView;
+import io.minitable.vector.scan.ShapeCache;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Refreshes the kept results that nobody has asked for lately, before a fold forgets the changes since. So a dashboard that is refreshed
@@ -87,7 +87,7 @@ final class IdleResults {
 
     private void refresh(ReadGate.Read read, PinnedRead pin) {
         var scope = new ShardView.Scope(read.keys(), read.sample().rate().lastHash(), read.watermark());
-try (pin;
+        try (pin;
                 ShardSession session = engines.session();
                 ShardView view = ((ColumnShard) pin.store()).view(scope, pin.bandIds(), session::cancel)) {
             pin.verify();

@@ -1,6 +1,4 @@
 package io.minitable.sample.query;
-import java.util.function.LongFunction;
-import java.util.OptionalLong;
 
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.Rate;
@@ -18,10 +16,12 @@ import io.minitable.sample.replica.ReadGate;
 import io.minitable.sql.fragment.BroadcastCache;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 
 /** Serves the partial queries that gateways send to a sample server. */
 public final class QueryService implements AutoCloseable {
@@ -34,7 +34,7 @@ public final class QueryService implements AutoCloseable {
     private final QueryHost<ShardSession> host;
     private final BroadcastCache broadcasts;
     private final IdleResults idleResults;
-private final Counter refreshes;
+    private final Counter refreshes;
     private final Counter scans;
 
     private QueryService(Environment environment, ReadGate gate, Path folder, IntFunction<Executor> background) {
@@ -47,7 +47,7 @@ private final Counter refreshes;
                 .settings()
                 .bytes("sample.join_memory", Runtime.getRuntime().maxMemory() / 4));
         this.idleResults = new IdleResults(environment, gate, engines);
-this.refreshes = answeredBy("refresh");
+        this.refreshes = answeredBy("refresh");
         this.scans = answeredBy("scan");
     }
 
@@ -119,7 +119,7 @@ this.refreshes = answeredBy("refresh");
                 request.getWatermark(),
                 request.getColumnCount());
         idleResults.note(read);
-return gate.pin(read, Duration.ofMillis(request.getWaitMillis()))
+        return gate.pin(read, Duration.ofMillis(request.getWaitMillis()))
                 .thenApply(pin -> new ShardQuery(
                         engines,
                         request,

@@ -1,6 +1,4 @@
 package io.minitable.sample.replica;
-import java.util.function.LongFunction;
-import java.util.OptionalLong;
 
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Role;
@@ -8,7 +6,9 @@ import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /** Everything in a sample server but its storage and its queries, so it also runs in the simulator. */
 public final class SampleServer implements Role {
@@ -20,7 +20,7 @@ public final class SampleServer implements Role {
     private final DiskWatch disk;
     private volatile boolean healthy;
     private volatile boolean maySetMoreAside = true;
-private LongFunction<OptionalLong> watermarks = _ -> OptionalLong.empty();
+    private LongFunction<OptionalLong> watermarks = _ -> OptionalLong.empty();
 
     private SampleServer(Environment environment, Replicas replicas, DiskWatch disk) {
         this.disk = disk;
@@ -58,7 +58,7 @@ private LongFunction<OptionalLong> watermarks = _ -> OptionalLong.empty();
             check.start(replicas);
             server.admission.start();
             reporter.start();
-server.watermarks = reporter::watermark;
+            server.watermarks = reporter::watermark;
             folds.start();
             intake.start();
             audits.start();

@@ -1,5 +1,4 @@
 package io.minitable.sample.query;
-import java.util.OptionalLong;
 
 import static io.minitable.rpc.methods.QueryMethods.SAMPLE_PAGING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +37,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -86,7 +86,8 @@ class QueryServiceTest {
 
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
-        var settings = new Settings(Map.of("sample.memory", "96MB", "sample.query_threads", "2", "sample.retention", "60ms"));
+        var settings =
+                new Settings(Map.of("sample.memory", "96MB", "sample.query_threads", "2", "sample.retention", "60ms"));
         process = ProcessEnvironment.start(
                 NodeRef.getDefaultInstance(), settings, new SimpleMeterRegistry(), (_, cause) -> halts.add(cause));
         int port;

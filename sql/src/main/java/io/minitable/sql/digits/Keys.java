@@ -1,6 +1,4 @@
 package io.minitable.sql.digits;
-import java.util.stream.Stream;
-import io.minitable.sql.tree.Table;
 
 import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.CompareKeys;
@@ -20,6 +18,7 @@ import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
+import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Rewrites what is sorted, grouped or counted by, where the engine's value does not compare as PostgreSQL's does: a
@@ -160,7 +160,11 @@ record Keys(RecipeSource source, Variables variables, Demand demand) {
         return Trees.scans(source.rows()).stream()
                 .filter(scan -> value.type().is(PgType.BPCHAR) && scan.columns().contains(value))
                 .flatMap(scan -> scan.table() instanceof Table.Stored table
-                        ? Stream.of(table.schema().columns().get(scan.columns().indexOf(value)).type().precision())
+                        ? Stream.of(table.schema()
+                                .columns()
+                                .get(scan.columns().indexOf(value))
+                                .type()
+                                .precision())
                         : Stream.empty())
                 .findFirst();
     }
@@ -179,7 +183,10 @@ record Keys(RecipeSource source, Variables variables, Demand demand) {
                 renamed.put(written.variable(), replacement);
                 Optional<Integer> width = paddedWidth(written.value());
                 if (width.isPresent()) {
-                    restored.put(written.variable(), key.restore.apply(Scalars.call("rpad", replacement, Scalars.integer(width.get()), Scalar.Constant.text(" "))));
+                    restored.put(
+                            written.variable(),
+                            key.restore.apply(Scalars.call(
+                                    "rpad", replacement, Scalars.integer(width.get()), Scalar.Constant.text(" "))));
                     continue;
                 }
                 aggregates.add(variables.bind("member", Scalars.aggregate("min", key.text)));

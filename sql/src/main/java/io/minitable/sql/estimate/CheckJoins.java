@@ -240,7 +240,12 @@ record CheckJoins(Estimator estimator) {
             return RowKey.UNKNOWN;
         }
         // What a lateral side is matched by may have come from the left side itself.
-        List<Scalar> binding = !byLeft && isLateral(join) ? List.of() : conditions.stream().map(test -> other.shape().isGroups() ? strict(test) : test).toList(); return other.key().isFixedBy(binding, other.relation().columns()) ? key : key.repeated();
+        List<Scalar> binding = !byLeft && isLateral(join)
+                ? List.of()
+                : conditions.stream()
+                        .map(test -> other.shape().isGroups() ? strict(test) : test)
+                        .toList();
+        return other.key().isFixedBy(binding, other.relation().columns()) ? key : key.repeated();
     }
 
     /** Only one group has NULL as its key, so {@code IS NOT DISTINCT FROM} finds one at most, as {@code =} does. */

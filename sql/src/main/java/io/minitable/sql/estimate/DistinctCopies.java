@@ -1,29 +1,29 @@
 package io.minitable.sql.estimate;
+
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Affine;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Join;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.Unnest;
+import io.minitable.sql.tree.Relation.Values;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
+import io.minitable.sql.value.PgType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.minitable.sql.value.PgType;
-import io.minitable.sql.function.PlanFunction;
-import io.minitable.sql.tree.Relation.Project;
-import io.minitable.sql.tree.Relation;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.function.Scalars;
-import io.minitable.sql.type.SqlType;
 import java.util.stream.Stream;
-import io.minitable.sql.rewrite.Trees;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Variables;
-
-import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
-import io.minitable.sql.tree.Relation.Unnest;
-import io.minitable.sql.tree.Relation.Values;
 
 /**
  * Shows that the {@linkplain RepeatedRows copies} of a sampled row differ in some expressions, so that they need not be numbered, which no
@@ -66,7 +66,12 @@ record DistinctCopies(Relation rows, List<Variable> marks) {
 
     private static Optional<DistinctCopies> projected(Project project, List<Scalar> sameness, Scaling scaling) {
         Map<Variable, Scalar> definitions = Trees.definitions(project.bindings());
-        return of(project.input(), sameness.stream().map(value -> Trees.substitute(value, definitions)).toList(), scaling)
+        return of(
+                        project.input(),
+                        sameness.stream()
+                                .map(value -> Trees.substitute(value, definitions))
+                                .toList(),
+                        scaling)
                 .map(input -> new DistinctCopies(
                         new Project(
                                 input.rows,
@@ -88,9 +93,11 @@ record DistinctCopies(Relation rows, List<Variable> marks) {
         if (!type.isInteger() && !type.is(PgType.TEXT) && !type.is(PgType.VARCHAR) && !type.is(PgType.UUID)) {
             return Optional.empty();
         }
-        Binding isFirst = isMarked ? arrays.getLast() : variables.bind("first", PlanFunction.FIRST_OF_EQUALS.call(SqlType.BOOLEAN, set.value()));
-        return Optional.of(new DistinctCopies(
-                new Unnest(rows, List.of(set, isFirst)), Trees.append(marks, isFirst.variable())));
+        Binding isFirst = isMarked
+                ? arrays.getLast()
+                : variables.bind("first", PlanFunction.FIRST_OF_EQUALS.call(SqlType.BOOLEAN, set.value()));
+        return Optional.of(
+                new DistinctCopies(new Unnest(rows, List.of(set, isFirst)), Trees.append(marks, isFirst.variable())));
     }
 
     private static boolean isSeries(Scalar set) {

@@ -311,8 +311,10 @@ final class RowAggregates {
             rows = numbered.rows();
             return Reals.compare(numbered.column(), "=", 1);
         });
-        if (isFirst.equals(Scalar.Constant.TRUE)) { return count; }
-Scalar filter = count.filter() == null ? isFirst : Scalars.and(List.of(count.filter(), isFirst));
+        if (isFirst.equals(Scalar.Constant.TRUE)) {
+            return count;
+        }
+        Scalar filter = count.filter() == null ? isFirst : Scalars.and(List.of(count.filter(), isFirst));
         return new Aggregate(count.name(), count.arguments(), true, filter, count.order(), count.side(), count.type());
     }
 

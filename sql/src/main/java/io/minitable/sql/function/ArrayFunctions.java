@@ -44,7 +44,8 @@ public final class ArrayFunctions {
 
     /** Such a call has the type of one row, and belongs at the top of a binding of {@link Relation.Unnest}. */
     public static boolean returnsSet(Scalar scalar) {
-        return scalar instanceof Scalar.Call call && (SET_RETURNING.contains(call.name()) || PlanFunction.FIRST_OF_EQUALS.is(call));
+        return scalar instanceof Scalar.Call call
+                && (SET_RETURNING.contains(call.name()) || PlanFunction.FIRST_OF_EQUALS.is(call));
     }
 
     /** Joins a list of text, skipping NULLs. The list appears once, and the result is NULL only if the list is. */

@@ -69,7 +69,8 @@ public enum PlanFunction {
     /** True. It marks a use of a common table. */
     COMMON_USE("true"),
     /** Of a call that returns a set, and itself one: whether each element is the first of those that equal it. */
-    FIRST_OF_EQUALS("list_transform([{0}], lambda whole: list_transform(whole, lambda element, place: list_position(whole, element) = place))[1]"),
+    FIRST_OF_EQUALS(
+            "list_transform([{0}], lambda whole: list_transform(whole, lambda element, place: list_position(whole, element) = place))[1]"),
     /** The array in a stored cell, which servers hold as text. */
     ARRAY_OF_CELL(ArrayFunctions::ofCell),
     /** A text that is equal and sorts as a {@code jsonb} does. */

@@ -1,14 +1,14 @@
 package io.minitable.sql.plan;
+
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.value.Interval;
-import io.minitable.sql.rewrite.Numbers;
-import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.function.Scalars;
 import io.minitable.sql.type.SqlType;
-import io.minitable.sql.rewrite.Trees;
-
+import io.minitable.sql.value.Interval;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;

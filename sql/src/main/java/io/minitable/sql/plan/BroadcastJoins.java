@@ -107,7 +107,9 @@ public final class BroadcastJoins {
         Supplier<Optional<Relation>> groupFirst =
                 () -> AggregateBeforeJoin.apply(groups, this::isSampled, grids, variables);
         return Trees.containsScalar(groups, scalar -> !grids.coarsened(scalar).equals(scalar))
-                        && Trees.scans(groups).size() == 1 && groups.aggregates().stream().noneMatch(each -> Summaries.isDistinctCount((Scalar.Aggregate) each.value()))
+                        && Trees.scans(groups).size() == 1
+                        && groups.aggregates().stream()
+                                .noneMatch(each -> Summaries.isDistinctCount((Scalar.Aggregate) each.value()))
                 ? groupFirst.get().or(joinFirst)
                 : joinFirst.get().or(groupFirst);
     }

@@ -132,7 +132,9 @@ record CutGroups(Reads reads) {
         }
         Fragment fragment = merged.read.fragment();
         // A shard's executor has a day and 24 hours as two groups, and would leave their top to DuckDB.
-        if (merged.read.rate() != null && fragment.outputs().stream().anyMatch(key -> key.type().is(PgType.INTERVAL) && !WholeUnits.canCount(key))) {
+        if (merged.read.rate() != null
+                && fragment.outputs().stream()
+                        .anyMatch(key -> key.type().is(PgType.INTERVAL) && !WholeUnits.canCount(key))) {
             return;
         }
         Iterator<Scalar> values = merged.values.iterator();

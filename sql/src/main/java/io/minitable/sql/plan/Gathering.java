@@ -1,7 +1,7 @@
 package io.minitable.sql.plan;
-import io.minitable.sql.fragment.Fragment;
 
 import io.minitable.sql.estimate.Variant;
+import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.rewrite.Merge;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

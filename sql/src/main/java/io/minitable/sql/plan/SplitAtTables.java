@@ -1,10 +1,9 @@
 package io.minitable.sql.plan;
-import io.minitable.sql.estimate.Probe;
-import io.minitable.sql.tree.Scalar.SubqueryKind;
-import io.minitable.sql.tree.Scalar.Subquery;
-import io.minitable.sql.fragment.Fragment;
+
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.sql.estimate.Probe;
+import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
@@ -24,6 +23,8 @@ import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.SubqueryKind;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.Table;
@@ -106,9 +107,15 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder, boolean isSet) {
     }
 
     private Relation withSubqueriesSplit(Relation operator) {
-        return operator.map(input -> input, scalar -> Trees.replace(scalar, part -> part instanceof Subquery subquery
-                ? subquery.withRelation(asSet(subquery.kind() == SubqueryKind.EXISTS || subquery.kind() == SubqueryKind.ANY).apply(subquery.relation()))
-                : part));
+        return operator.map(
+                input -> input,
+                scalar -> Trees.replace(
+                        scalar,
+                        part -> part instanceof Subquery subquery
+                                ? subquery.withRelation(asSet(subquery.kind() == SubqueryKind.EXISTS
+                                                || subquery.kind() == SubqueryKind.ANY)
+                                        .apply(subquery.relation()))
+                                : part));
     }
 
     private Relation splitInputs(Relation relation, Set<Variable> needed) {
@@ -125,7 +132,7 @@ record SplitAtTables(Reads reads, boolean keepsReadOrder, boolean isSet) {
             below.addAll(with.definition().columns());
         }
         SplitAtTables inner = relation instanceof SetOperation operation ? asSet(!operation.all()) : this;
-return withSubqueriesSplit(relation).map(input -> inner.split(input, below), scalar -> scalar);
+        return withSubqueriesSplit(relation).map(input -> inner.split(input, below), scalar -> scalar);
     }
 
     /** Drops unused projections, and separates the conditions that can run beside the rows from the others. */
@@ -193,9 +200,13 @@ return withSubqueriesSplit(relation).map(input -> inner.split(input, below), sca
         List<Binding> columns = used(sort, withKeys).stream()
                 .map(column -> new Binding(column, hasAge(pipeline.inline(column)) ? pipeline.inline(column) : column))
                 .toList();
-        List<Variable> sent = columns.stream().flatMap(column -> Trees.variables(column.value()).stream()).distinct().toList();
+        List<Variable> sent = columns.stream()
+                .flatMap(column -> Trees.variables(column.value()).stream())
+                .distinct()
+                .toList();
         Relation rows = reads.firstRows(pipeline, sent, List.of(), sort.keys(), count, enough(pipeline, sort, count));
-        return Optional.of(new Sort(sent.equals(Binding.variables(columns)) ? rows : new Project(rows, columns), sort.keys()));
+        return Optional.of(
+                new Sort(sent.equals(Binding.variables(columns)) ? rows : new Project(rows, columns), sort.keys()));
     }
 
     /** Such a value changes in every row at each refresh, so a shard could not keep its top rows with it. */
@@ -231,7 +242,9 @@ return withSubqueriesSplit(relation).map(input -> inner.split(input, below), sca
                         window.order(),
                         count,
                         Read.Enough.ALL))
-                .map(rows -> withTies(rows, window)).map(rows -> withSubqueriesSplit(new Filter(new Windowing(rows, windowing.windows()), filter.condition())));
+                .map(rows -> withTies(rows, window))
+                .map(rows ->
+                        withSubqueriesSplit(new Filter(new Windowing(rows, windowing.windows()), filter.condition())));
     }
 
     /** A rank also keeps the rows that tie with the last one, so its read leaves the top to rounds, where there can be any. */

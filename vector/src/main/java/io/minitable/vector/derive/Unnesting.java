@@ -1,13 +1,9 @@
 package io.minitable.vector.derive;
-import java.util.Arrays;
-import java.util.HashSet;
-import io.minitable.vector.block.IntegerColumn;
-import io.minitable.sql.function.PlanFunction;
-import java.util.Set;
 
 import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Step;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -17,8 +13,12 @@ import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.Form;
+import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.scan.Source;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** One query's unnest. Elements are coded texts, from which those of other types are derived by a cast. */
@@ -30,7 +30,7 @@ final class Unnesting {
     private final List<Array> arrays;
 
     /** One that has marks yields whether each element is the {@linkplain PlanFunction#FIRST_OF_EQUALS first of its equals}. */
-private record Array(Scalar packed, Elements.Key key, Elements elements, boolean hasMarks) {}
+    private record Array(Scalar packed, Elements.Key key, Elements elements, boolean hasMarks) {}
 
     /** For each of some rows, where its elements start and end among the codes. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -42,10 +42,14 @@ private record Array(Scalar packed, Elements.Key key, Elements elements, boolean
         this.arrays = step.arrays().stream()
                 .map(array -> {
                     boolean hasMarks = PlanFunction.FIRST_OF_EQUALS.is(array.value());
-Scalar packed = ElementLists.packed(hasMarks ? array.value().children().getFirst() : array.value());
+                    Scalar packed = ElementLists.packed(
+                            hasMarks ? array.value().children().getFirst() : array.value());
                     var key = new Elements.Key(deriver.derivationOf(packed).id);
                     return new Array(
-                            packed, key, cache.get(key, Elements.class, () -> new Elements(cache.maxEntryBytes())), hasMarks);
+                            packed,
+                            key,
+                            cache.get(key, Elements.class, () -> new Elements(cache.maxEntryBytes())),
+                            hasMarks);
                 })
                 .toList();
     }
@@ -63,7 +67,9 @@ Scalar packed = ElementLists.packed(hasMarks ? array.value().children().getFirst
         }
         for (var repeats = new Repeats(lengths); repeats.hasNext(); ) {
             Repeats.Part part = repeats.next(rows);
-            RepeatedRows.AddedColumns elements = (array, selection, source) -> arrays.get(array).hasMarks ? marks(spans.get(array), part) : typed(texts(array, spans.get(array), part, selection, source), array, selection, source);
+            RepeatedRows.AddedColumns elements = (array, selection, source) -> arrays.get(array).hasMarks
+                    ? marks(spans.get(array), part)
+                    : typed(texts(array, spans.get(array), part, selection, source), array, selection, source);
             output.accept(new RepeatedRows(input, part, variables, elements), Bitmaps.all(part.count()));
         }
     }

@@ -131,7 +131,10 @@ public final class PageCodec {
     }
 
     public static int rowCount(ByteString encoded) {
-        return encoded.substring(0, Integer.BYTES).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).getInt();
+        return encoded.substring(0, Integer.BYTES)
+                .asReadOnlyByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .getInt();
     }
 
     /**

@@ -1,10 +1,10 @@
 package io.minitable.vector.pair;
-import io.minitable.vector.parallel.Workers;
 
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.vector.pair.PairPile.Span;
+import io.minitable.vector.parallel.Workers;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;

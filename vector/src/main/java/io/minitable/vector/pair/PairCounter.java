@@ -1,6 +1,6 @@
 package io.minitable.vector.pair;
-import io.minitable.vector.parallel.Workers;
 
+import io.minitable.vector.parallel.Workers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,6 +1,6 @@
 package io.minitable.vector.pair;
-import io.minitable.vector.parallel.Workers;
 
+import io.minitable.vector.parallel.Workers;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -69,7 +69,8 @@ public final class PairLog {
 
     /** Each pair once. */
     public PairPile summed() {
-        PairPile all = PairPile.of(isWide, after(0)); return steps.size() < 2 ? all : PairPile.of(isWide, all.summed(Workers.ALONE));
+        PairPile all = PairPile.of(isWide, after(0));
+        return steps.size() < 2 ? all : PairPile.of(isWide, all.summed(Workers.ALONE));
     }
 
     private static List<PairPage> pagesOf(List<PairPile> some) {

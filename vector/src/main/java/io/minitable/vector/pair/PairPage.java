@@ -128,7 +128,7 @@ public final class PairPage {
         long[] counts = pairs.counts;
         long[] codes = pairs.codes;
         long[] secondHalves = pairs.secondHalves;
-        
+
         for (int i = 0, at = 0; i < size; i++, at += pairBytes) {
             int pair = order[i];
             LONGS.set(out, at + HEADER_BYTES, partitions[pair] - leastPartition);

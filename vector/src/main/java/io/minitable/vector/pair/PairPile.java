@@ -1,6 +1,6 @@
 package io.minitable.vector.pair;
-import io.minitable.vector.parallel.Workers;
 
+import io.minitable.vector.parallel.Workers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -134,7 +134,7 @@ public final class PairPile {
     }
 
     /** Whether, to judge by one span, {@link #summed} would leave half of the pairs at most. */
-boolean isRepetitive() {
+    boolean isRepetitive() {
         var first = new Part(Span.covering(pairCount).getFirst());
         return 2L * new Summer().sum(first).size <= first.size;
     }

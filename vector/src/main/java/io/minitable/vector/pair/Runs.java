@@ -126,15 +126,19 @@ final class Runs {
         first -= !old.isEmpty() && first == old.first ? 0 : Math.min(margin, Math.abs(first));
         last += !old.isEmpty() && last == old.last() ? 0 : margin;
         var run = new Run(first, new DenseCounts((int) (last - first + 1)));
-        run.add(old); set(owner, run); return true; }
+        run.add(old);
+        set(owner, run);
+        return true;
+    }
 
-private void set(int owner, Run run) { sizeBytes += run.counts.length() - runOf(owner).counts.length(); if (owner >= runs.length) {
+    private void set(int owner, Run run) {
+        sizeBytes += run.counts.length() - runOf(owner).counts.length();
+        if (owner >= runs.length) {
             int before = runs.length;
             runs = Arrays.copyOf(runs, Math.min(2 * owner + 1, MAX_OWNERS));
             Arrays.fill(runs, before, runs.length, Run.NONE);
         }
         runs[owner] = run;
-        
     }
 
     /** Takes in another thread's, whose owners have the numbers here that {@code into} gives. */

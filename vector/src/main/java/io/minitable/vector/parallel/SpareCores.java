@@ -59,7 +59,11 @@ public final class SpareCores implements Workers {
         void work() {
             try {
                 W worker = null;
-for (U unit = units.poll(); unit != null; unit = units.poll()) { if (worker == null) { worker = maker.get(); workers.add(worker); }
+                for (U unit = units.poll(); unit != null; unit = units.poll()) {
+                    if (worker == null) {
+                        worker = maker.get();
+                        workers.add(worker);
+                    }
                     worker.accept(unit);
                     Thread.yield();
                 }

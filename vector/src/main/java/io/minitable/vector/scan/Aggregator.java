@@ -1,10 +1,10 @@
 package io.minitable.vector.scan;
-import io.minitable.vector.parallel.Workers;
 
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.parallel.Workers;
 import io.minitable.vector.simd.Packing;
 import java.util.Arrays;
 import java.util.List;

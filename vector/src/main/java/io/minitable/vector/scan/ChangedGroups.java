@@ -1,6 +1,4 @@
 package io.minitable.vector.scan;
-import java.util.function.Function;
-import io.minitable.vector.parallel.Workers;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
@@ -18,13 +16,14 @@ import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageCodec;
 import io.minitable.vector.pair.PairLog;
 import io.minitable.vector.pair.PairPage;
+import io.minitable.vector.parallel.Workers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -75,7 +74,8 @@ final class ChangedGroups {
             inPages(isWhole ? unknown : groups.stamps().changedSince(known.getStamp()), this::writeTotals);
             for (int i = 0; i < logs.size(); i++) {
                 for (PairPage page : logs.get(i).after(isWhole ? 0 : known.getLogLengths(i))) {
-                    pieces.add(piece(GroupChanges.newBuilder().addPairs(page.encoded()).addPairStates(i), 0));
+                    pieces.add(piece(
+                            GroupChanges.newBuilder().addPairs(page.encoded()).addPairStates(i), 0));
                 }
             }
         } finally {
@@ -90,7 +90,9 @@ final class ChangedGroups {
         for (int from = 0; from < numbers.length; from += PAGE_ROWS) {
             pages.add(Arrays.copyOfRange(numbers, from, Math.min(numbers.length, from + PAGE_ROWS)));
         }
-        (pages.size() > 1 ? scan.workersFor(numbers.length) : Workers.ALONE).map(pages, writer).forEach(pieces::addAll);
+        (pages.size() > 1 ? scan.workersFor(numbers.length) : Workers.ALONE)
+                .map(pages, writer)
+                .forEach(pieces::addAll);
     }
 
     /** Also those of groups without rows, which may get some again. */
@@ -98,7 +100,9 @@ final class ChangedGroups {
         List<Variable> keys = fragment.results().subList(0, fragment.outputs().size());
         var page = new Page(
                 numbers.length, columns(groups.source(numbers, scan.memory()), keys, Bitmaps.all(numbers.length)));
-        return PageCodec.encode(page).stream().map(bytes -> piece(GroupChanges.newBuilder().addKeys(bytes), 0)).toList();
+        return PageCodec.encode(page).stream()
+                .map(bytes -> piece(GroupChanges.newBuilder().addKeys(bytes), 0))
+                .toList();
     }
 
     private List<RowBatch> writeTotals(int[] numbers) {
@@ -110,7 +114,9 @@ final class ChangedGroups {
         columns.addAll(columns(frame.source(), totals, live));
         List<RowBatch> written = new ArrayList<>();
         for (ByteString bytes : PageCodec.encode(new Page(numbers.length, columns))) {
-            written.add(piece(GroupChanges.newBuilder().addTotals(bytes), written.isEmpty() ? numbers.length : 0)); } return written;
+            written.add(piece(GroupChanges.newBuilder().addTotals(bytes), written.isEmpty() ? numbers.length : 0));
+        }
+        return written;
     }
 
     private static List<Column> columns(Source source, List<Variable> results, long[] rows) {

@@ -89,7 +89,7 @@ final class GroupLayout {
         if (!least && aggregate.function() != PartialAggregate.Function.MAX) {
             return aggregate;
         }
-        Scalar argument = aggregate.arguments().getFirst();
+        Scalar argument = unguarded(aggregate);
         Affine affine = Affine.of(argument);
         if (!(affine.base() instanceof Variable time)
                 || !TimeCompiler.isTime(time.type())
@@ -101,6 +101,16 @@ final class GroupLayout {
                 least == (affine.slope().signum() > 0) ? PartialAggregate.Function.MIN : PartialAggregate.Function.MAX,
                 List.of(time),
                 aggregate.filter());
+    }
+
+    /** The argument, without the {@code CASE} that keeps it from failing on the rows that the filter drops. */
+    private static Scalar unguarded(PartialAggregate aggregate) {
+        Scalar argument = aggregate.arguments().getFirst();
+        return argument instanceof Call call
+                        && call.name().equals("case")
+                        && call.arguments().getFirst().equals(aggregate.filter())
+                ? call.arguments().get(1)
+                : argument;
     }
 
     private static boolean isComputedInPlace(Scalar value) {
@@ -126,7 +136,7 @@ final class GroupLayout {
         long[] present = Bitmaps.all(held.rowCount());
         held.nulls().removeFrom(present);
         return new Frame(Source.of(held.rowCount(), _ -> held), null, present)
-                .column(wanted.arguments().getFirst(), Bitmaps.rows(present));
+                .column(unguarded(wanted), Bitmaps.rows(present));
     }
 
     Fragment fragment() {

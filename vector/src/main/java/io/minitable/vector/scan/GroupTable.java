@@ -1,12 +1,12 @@
 package io.minitable.vector.scan;
-import java.util.ArrayList;
-import com.google.common.primitives.Ints;
-import java.util.List;
-import java.util.function.Supplier;
-import io.minitable.vector.parallel.Workers;
 
+import com.google.common.primitives.Ints;
+import io.minitable.vector.parallel.Workers;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** Numbers the distinct tuples of keys, from 0 as they come. NULLs are equal, and so are NaNs, and both zeros. */
 final class GroupTable {
@@ -16,7 +16,7 @@ final class GroupTable {
     private static final long NULL_BITS = 0xFFFF_FFFFL;
     private static final int MAX_WORDS = 1 << 30;
     private static final int CACHED_GROUPS = 1 << 14;
-private static final int MIN_BULK_ROWS = 1 << 16;
+    private static final int MIN_BULK_ROWS = 1 << 16;
 
     /** Its own, as filling a table in the order of another with the same hash would take quadratic time. */
     private final long seed = ThreadLocalRandom.current().nextLong();
@@ -135,7 +135,10 @@ private static final int MIN_BULK_ROWS = 1 << 16;
     }
 
     /** Reads what the look-ups will, in loops whose loads do not wait for each other. */
-    private void fetch(int[] hashes, int count) { fetchSlots(hashes, count); long[] table = slots; long sum = 0;
+    private void fetch(int[] hashes, int count) {
+        fetchSlots(hashes, count);
+        long[] table = slots;
+        long sum = 0;
         for (int i = 0; i < count; i++) {
             sum += tuples[Math.max(0, (int) table[hashes[i] & (table.length - 1)] - 1) * stride];
         }

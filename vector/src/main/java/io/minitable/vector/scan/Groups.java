@@ -1,7 +1,6 @@
 package io.minitable.vector.scan;
-import com.google.common.collect.Lists;
-import io.minitable.vector.parallel.Workers;
 
+import com.google.common.collect.Lists;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.tree.Scalar;
@@ -11,6 +10,7 @@ import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.IndirectColumn;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.parallel.Workers;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,18 +1,17 @@
 package io.minitable.vector.scan;
-import java.util.ArrayList;
-import com.google.common.primitives.Ints;
-import java.util.function.Supplier;
-import io.minitable.vector.page.Page;
-import io.minitable.vector.parallel.SpareCores;
 
+import com.google.common.primitives.Ints;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
-import java.util.Arrays;
+import io.minitable.vector.page.Page;
+import io.minitable.vector.parallel.SpareCores;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the distinct tuples of some {@link Column}s, as a {@link GroupTable} does. A key's codes must all be of one dictionary. */
@@ -66,7 +65,8 @@ public final class KeyTable {
         }
         return types.isEmpty()
                 ? new int[rowCount]
-                : Ints.concat(table.findAll(chunks, rowCount, SpareCores.forRows(rowCount)).toArray(int[][]::new));
+                : Ints.concat(table.findAll(chunks, rowCount, SpareCores.forRows(rowCount))
+                        .toArray(int[][]::new));
     }
 
     private long[] tuplesOf(List<Column> keys, int first, int rowCount) {

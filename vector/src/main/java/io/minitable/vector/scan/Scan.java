@@ -1,9 +1,9 @@
 package io.minitable.vector.scan;
-import com.google.common.collect.Lists;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.engine.query.Requester;
@@ -34,12 +34,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The parallel passes of one query over blocks, within its share of memory. */
-final class Scan  {
+final class Scan {
     private static final Duration GRACE = Duration.ofSeconds(1);
 
     private static final long NANOS_FOR_A_GROUP = 30;
 
-private final ScanPool pool;
+    private final ScanPool pool;
     private final TimeIndexes indexes;
     private final Room room;
     private final LongAdder spentNanos = new LongAdder();
@@ -300,14 +300,22 @@ private final ScanPool pool;
         List<StringPool> pools = StringPool.forResultsOf(fragment);
         var limit = new GroupLimit(outsiders == null ? room.groupBytes : Long.MAX_VALUE);
         try {
-            return runAndMerge(fragment, largestFirst(view.slices()),
+            return runAndMerge(
+                            fragment,
+                            largestFirst(view.slices()),
                             (compiler, rows) -> new Aggregator(
                                             compiler,
                                             new Groups(layout, pools, wideCodes).without(outsiders),
                                             layout,
                                             rows)
                                     .within(limit),
-                            (largest, others) -> largest.groups().merge(Lists.transform(others, Aggregator::groups), workersFor(others.stream().mapToLong(other -> other.groups().size()).sum())))
+                            (largest, others) -> largest.groups()
+                                    .merge(
+                                            Lists.transform(others, Aggregator::groups),
+                                            workersFor(others.stream()
+                                                    .mapToLong(other ->
+                                                            other.groups().size())
+                                                    .sum())))
                     .groups();
         } catch (MinitableException failure) {
             boolean countsValues = fragment.aggregates().stream()
@@ -318,13 +326,18 @@ private final ScanPool pool;
 
     /** Puts the rows that pass a fragment's filter and steps into sinks, in parallel, and merges those into one. */
     <S extends Sink> S run(Fragment fragment, List<Slice> slices, Sinks<S> sinks, BiConsumer<S, S> merger) {
-        return runAndMerge(fragment, slices, sinks, (largest, others) -> others.forEach(other -> {
-            checkpoint.run();
-            merger.accept(largest, other);
-        }));
+        return runAndMerge(
+                fragment,
+                slices,
+                sinks,
+                (largest, others) -> others.forEach(other -> {
+                    checkpoint.run();
+                    merger.accept(largest, other);
+                }));
     }
 
-    private <S extends Sink> S runAndMerge(Fragment fragment, List<Slice> slices, Sinks<S> sinks, BiConsumer<S, List<S>> merger) {
+    private <S extends Sink> S runAndMerge(
+            Fragment fragment, List<Slice> slices, Sinks<S> sinks, BiConsumer<S, List<S>> merger) {
         List<Slice> units = notRuledOut(fragment, slices);
         long rows = maxRows(units);
         Window window = Window.of(fragment.filter());

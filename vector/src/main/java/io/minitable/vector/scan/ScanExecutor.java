@@ -1,10 +1,10 @@
 package io.minitable.vector.scan;
-import io.minitable.engine.WorkClock;
 
 import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.AtomicLongMap;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.engine.WorkClock;
 import io.minitable.engine.query.Requester;
 import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.Subscription;

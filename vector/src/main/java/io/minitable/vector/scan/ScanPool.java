@@ -61,7 +61,8 @@ public final class ScanPool implements AutoCloseable {
     }
 
     /** Likewise, and calls helpers at once if the time that the work is expected to take repays them. */
-    <U, W extends Consumer<U>> List<W> run(Requester requester, List<U> units, W first, Supplier<W> more, long expectedNanos) {
+    <U, W extends Consumer<U>> List<W> run(
+            Requester requester, List<U> units, W first, Supplier<W> more, long expectedNanos) {
         return new Job<>(shares.new Share(requester), units, more).run(first, expectedNanos);
     }
 
@@ -93,8 +94,10 @@ public final class ScanPool implements AutoCloseable {
             workers.add(first);
             long startNanos = System.nanoTime();
             try {
-                if (expectedNanos > helperNanos) { var _ = callHelpers(expectedNanos); }
-for (int done = 1; step(first); done++) {
+                if (expectedNanos > helperNanos) {
+                    var _ = callHelpers(expectedNanos);
+                }
+                for (int done = 1; step(first); done++) {
                     long leftNanos = (System.nanoTime() - startNanos) / done * (units.size() - next.get());
                     if (leftNanos > helperNanos && (callHelpers(leftNanos) || share.isLong())) {
                         share.execute(() -> help(first));

@@ -1,5 +1,4 @@
 package io.minitable.vector.scan;
-import java.util.function.Predicate;
 
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.fragment.Shape;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,8 @@ public final class ShapeCache<V> {
             synchronized (ShapeCache.this) {
                 long now = System.nanoTime();
                 if (uses == 0 || now - countedNanos > ROUND_NANOS) {
-                    periodNanos = uses == 0 ? MINUTE_NANOS : Math.max(MINUTE_NANOS, now - usedNanos); uses++;
+                    periodNanos = uses == 0 ? MINUTE_NANOS : Math.max(MINUTE_NANOS, now - usedNanos);
+                    uses++;
                     countedNanos = now;
                 }
                 usedNanos = now;
@@ -116,19 +117,21 @@ public final class ShapeCache<V> {
         }
 
         private void resize(long valueBytes, long now) {
-                usedBytes += dropped ? 0 : ENTRY_BYTES + valueBytes - sizeBytes;
-                sizeBytes = ENTRY_BYTES + valueBytes;
-                if (!dropped) {
-                    hold(shape.fragment().joins().stream()
-                            .flatMap(join -> join.side().batches().stream())
-                            .toList());
-                }
-                if (sizeBytes > maxBytes && !dropped) {
-                    drop(this);
-                }
-                // A side's shares grow as its other holders go, so one pass may not be enough.
-                while (sizeBytes() > maxBytes || now - trimmedNanos > MINUTE_NANOS) {
-                    trim(now); } }
+            usedBytes += dropped ? 0 : ENTRY_BYTES + valueBytes - sizeBytes;
+            sizeBytes = ENTRY_BYTES + valueBytes;
+            if (!dropped) {
+                hold(shape.fragment().joins().stream()
+                        .flatMap(join -> join.side().batches().stream())
+                        .toList());
+            }
+            if (sizeBytes > maxBytes && !dropped) {
+                drop(this);
+            }
+            // A side's shares grow as its other holders go, so one pass may not be enough.
+            while (sizeBytes() > maxBytes || now - trimmedNanos > MINUTE_NANOS) {
+                trim(now);
+            }
+        }
 
         private void hold(List<RowBatch> batches) {
             for (RowBatch batch : batches) {
@@ -160,7 +163,9 @@ public final class ShapeCache<V> {
     }
 
     /** Up to {@code roundBytes} go first to the entries that were just used, whatever their worth, since their queries may have more rounds. */
-public ShapeCache(long maxBytes, long roundBytes) { this.maxBytes = maxBytes; this.roundBytes = roundBytes;
+    public ShapeCache(long maxBytes, long roundBytes) {
+        this.maxBytes = maxBytes;
+        this.roundBytes = roundBytes;
     }
 
     /**
@@ -222,7 +227,8 @@ public ShapeCache(long maxBytes, long roundBytes) { this.maxBytes = maxBytes; th
         long room = sizeBytes() > maxBytes ? maxBytes - maxBytes / 10 : maxBytes;
         List<Entry> rest = new ArrayList<>();
         long roomOfOthers = room - roundBytes;
-        for (Entry entry : best) { if (now - entry.usedNanos < ROUND_NANOS && room - entry.weight() > roomOfOthers) {
+        for (Entry entry : best) {
+            if (now - entry.usedNanos < ROUND_NANOS && room - entry.weight() > roomOfOthers) {
                 room -= entry.weight();
             } else {
                 rest.add(entry);

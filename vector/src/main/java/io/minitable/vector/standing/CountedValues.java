@@ -1,8 +1,8 @@
 package io.minitable.vector.standing;
-import io.minitable.vector.parallel.SpareCores;
 
 import io.minitable.vector.pair.DistinctCounts;
 import io.minitable.vector.pair.PairPile;
+import io.minitable.vector.parallel.SpareCores;
 
 /** One state of all the shards together: how often each value occurs in each hash part of each scope. */
 sealed interface CountedValues permits CountedValues.Distinct, RankedValues {

@@ -1,9 +1,4 @@
 package io.minitable.vector.standing;
-import io.minitable.sql.value.PgType;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import io.minitable.vector.parallel.Workers;
-import io.minitable.vector.parallel.SpareCores;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +12,7 @@ import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
@@ -24,11 +20,15 @@ import io.minitable.vector.page.History;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageCodec;
 import io.minitable.vector.pair.PairPage;
+import io.minitable.vector.parallel.SpareCores;
+import io.minitable.vector.parallel.Workers;
 import io.minitable.vector.scan.KeyTable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +50,9 @@ public final class MergedGroups {
     private final boolean mergesShards;
 
     /** Intervals are told apart by their codes, which leaves it to the final step to merge a day with 24 hours. */
-private final boolean hasUniqueKeys;
+    private final boolean hasUniqueKeys;
 
-private final KeyTable rowsByKey;
+    private final KeyTable rowsByKey;
     private final BitSet changedRows = new BitSet();
     private final BitSet live = new BitSet();
     private long[] changedAt = {};
@@ -73,8 +73,11 @@ private final KeyTable rowsByKey;
         Arrays.setAll(shards, _ -> new ShardCopy(totals));
         this.summaries = summaries;
         this.mergesShards = shardCount == 1 || aggregates.stream().allMatch(TotalMerger::canMerge);
-        List<SqlType> types = fragment.outputs().stream().map(key -> key.type().is(PgType.INTERVAL) ? SqlType.BIGINT : key.type()).toList();
-this.hasUniqueKeys = mergesShards && fragment.outputs().stream().map(Scalar::type).allMatch(KeyTable::canHold);
+        List<SqlType> types = fragment.outputs().stream()
+                .map(key -> key.type().is(PgType.INTERVAL) ? SqlType.BIGINT : key.type())
+                .toList();
+        this.hasUniqueKeys =
+                mergesShards && fragment.outputs().stream().map(Scalar::type).allMatch(KeyTable::canHold);
         this.rowsByKey = new KeyTable(mergesShards ? types : Trees.append(types, SqlType.BIGINT));
     }
 
@@ -108,19 +111,24 @@ this.hasUniqueKeys = mergesShards && fragment.outputs().stream().map(Scalar::typ
                 }
                 shards[shard] = new ShardCopy(totals);
             }
-            newGroups += answers.get(shard).getKeysList().stream().mapToLong(PageCodec::rowCount).sum();
+            newGroups += answers.get(shard).getKeysList().stream()
+                    .mapToLong(PageCodec::rowCount)
+                    .sum();
         }
         room.accept(newGroups * Long.BYTES * (3L * keys.size() + totals.size() + 4));
         if (newGroups > 0) {
             addKeys(answers, SpareCores.forRows(newGroups), room);
         }
         SpareCores.forRows(newGroups)
-                .map(IntStream.range(0, shards.length).boxed().toList(), shard -> shards[shard].apply(answers.get(shard)))
+                .map(
+                        IntStream.range(0, shards.length).boxed().toList(),
+                        shard -> shards[shard].apply(answers.get(shard)))
                 .forEach(changedRows::or);
         for (int shard = 0; shard < shards.length; shard++) {
             GroupChanges changes = answers.get(shard);
             for (int i = 0; i < changes.getPairsCount(); i++) {
-                requireNonNull(summaries).add(changes.getPairStates(i), PairPage.decode(changes.getPairs(i)), shards[shard]);
+                requireNonNull(summaries)
+                        .add(changes.getPairStates(i), PairPage.decode(changes.getPairs(i)), shards[shard]);
             }
         }
         room.accept(0);
@@ -138,21 +146,30 @@ this.hasUniqueKeys = mergesShards && fragment.outputs().stream().map(Scalar::typ
         List<Page> pages = workers.map(sent, this::identities);
         int[] rows = rowsByKey.numbersOf(pages);
         int first = rowCount;
-        room.accept((rowsByKey.size() - first) * (Long.BYTES * (keys.size() + totals.size() + 1L) + (long) Integer.BYTES * shards.length) + (long) rows.length * Long.BYTES * (keys.size() + totals.size() + 1));
+        room.accept((rowsByKey.size() - first)
+                        * (Long.BYTES * (keys.size() + totals.size() + 1L) + (long) Integer.BYTES * shards.length)
+                + (long) rows.length * Long.BYTES * (keys.size() + totals.size() + 1));
         changedAt = Longs.ensureCapacity(changedAt, rowsByKey.size(), changedAt.length / 4);
         Iterables.concat(keys, totals).forEach(column -> column.makeRoom(rowsByKey.size()));
         for (int page = 0, from = 0; page < pages.size(); page++) {
-            int[] theirRows = Arrays.copyOfRange(rows, from, from + pages.get(page).rowCount());
+            int[] theirRows =
+                    Arrays.copyOfRange(rows, from, from + pages.get(page).rowCount());
             addRows(pages.get(page), theirRows);
-            shards[sent.get(page).shard].addGroups(theirRows, answers.get(sent.get(page).shard).getVersion().getGroupCount(), rowsByKey.size());
+            shards[sent.get(page).shard].addGroups(
+                    theirRows, answers.get(sent.get(page).shard).getVersion().getGroupCount(), rowsByKey.size());
             from += theirRows.length;
         }
         changedRows.set(first, rowCount);
         if (summaries != null) {
             int[] added = IntStream.range(first, rowCount).toArray();
             summaries.addRows(
-                    new Page(added.length, keys.stream().map(key -> key.view(rowCount).take(added, added.length)).toList()),
-                    mergesShards, room);
+                    new Page(
+                            added.length,
+                            keys.stream()
+                                    .map(key -> key.view(rowCount).take(added, added.length))
+                                    .toList()),
+                    mergesShards,
+                    room);
         }
     }
 
@@ -164,7 +181,8 @@ this.hasUniqueKeys = mergesShards && fragment.outputs().stream().map(Scalar::typ
         }
         long[] same = new long[page.rowCount()];
         Arrays.fill(same, sent.shard);
-        return new Page(same.length, Trees.append(page.columns(), Column.ofNumbers(SqlType.BIGINT, same.length, same, null)));
+        return new Page(
+                same.length, Trees.append(page.columns(), Column.ofNumbers(SqlType.BIGINT, same.length, same, null)));
     }
 
     /** Writes the keys of those of a page's rows that are new. */
@@ -178,7 +196,8 @@ this.hasUniqueKeys = mergesShards && fragment.outputs().stream().map(Scalar::typ
         for (int position = 0; position < keys.size(); position++) {
             Column sent = page.columns().get(position).take(firsts, added);
             keys.get(position).setAll(rowCount, sent);
-            hasNegativeZero |= Encoding.of(sent.type()) == Encoding.FLOAT && Longs.contains(sent.values(), Long.MIN_VALUE);
+            hasNegativeZero |=
+                    Encoding.of(sent.type()) == Encoding.FLOAT && Longs.contains(sent.values(), Long.MIN_VALUE);
         }
         rowCount += added;
     }

@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
  */
 final class RankedCounts {
     private static final int SMALL_PIECE = 64;
-private static final int WAYS = 8;
+    private static final int WAYS = 8;
     private static final int PART_BITS = 2;
     private static final int PART_MASK = (1 << PART_BITS) - 1;
 

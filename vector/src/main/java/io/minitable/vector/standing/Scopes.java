@@ -1,10 +1,10 @@
 package io.minitable.vector.standing;
-import java.util.stream.IntStream;
 
 import com.google.common.primitives.Ints;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.scan.KeyTable;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Which rows share their summaries. Mostly each row is a scope of its own, and then this holds nothing. */

@@ -1,13 +1,13 @@
 package io.minitable.vector.standing;
-import com.google.protobuf.ByteString;
-import io.minitable.protocol.GroupChanges;
-import io.minitable.vector.page.PageCodec;
-import io.minitable.sql.type.SqlType;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.minitable.protocol.GroupChanges;
 import io.minitable.protocol.GroupsVersion;
+import io.minitable.sql.type.SqlType;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;
+import io.minitable.vector.page.PageCodec;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -78,7 +78,10 @@ final class ShardCopy {
         var changedRows = new BitSet();
         Column number = Column.ofNumbers(SqlType.BIGINT, 0, new long[0], null);
         for (ByteString page : changes.getTotalsList()) {
-            replace(PageCodec.decode(page, i -> i < 2 ? number : totals.get(i - 2).view(0)), changedRows);
+            replace(
+                    PageCodec.decode(
+                            page, i -> i < 2 ? number : totals.get(i - 2).view(0)),
+                    changedRows);
         }
         return changedRows;
     }
@@ -92,10 +95,16 @@ final class ShardCopy {
             changedRows.set(row);
         }
         boolean isUnbroken = groups.length > 0 && groups[groups.length - 1] - groups[0] == groups.length - 1;
-for (int position = 0; position < totals.size(); position++) {
+        for (int position = 0; position < totals.size(); position++) {
             GrowingColumn total = totals.get(position);
             Column sent = page.columns().get(2 + position);
-            if (isUnbroken) { total.setAll((int) groups[0], sent); } else { for (int i = 0; i < page.rowCount(); i++) { total.set((int) groups[i], sent, i); } }
+            if (isUnbroken) {
+                total.setAll((int) groups[0], sent);
+            } else {
+                for (int i = 0; i < page.rowCount(); i++) {
+                    total.set((int) groups[i], sent, i);
+                }
+            }
         }
     }
 

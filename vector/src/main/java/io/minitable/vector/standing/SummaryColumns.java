@@ -1,6 +1,4 @@
 package io.minitable.vector.standing;
-import java.util.function.LongConsumer;
-import io.minitable.vector.parallel.SpareCores;
 
 import com.google.common.collect.Maps;
 import io.minitable.sql.estimate.Probe;
@@ -13,6 +11,7 @@ import io.minitable.vector.page.Page;
 import io.minitable.vector.pair.DistinctCounts;
 import io.minitable.vector.pair.PairPage;
 import io.minitable.vector.pair.PairPile;
+import io.minitable.vector.parallel.SpareCores;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,12 +19,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** The merged states of a read, and a column for each of its summaries in each subset of the sample. */
 public final class SummaryColumns {
     private static final int CHECKPOINT_SCOPES = 1024;
-private static final int BATCH_ROWS = 4096;
+    private static final int BATCH_ROWS = 4096;
 
     private final Gathering.Summarized wanted;
     private final Scopes scopes;
@@ -76,7 +76,8 @@ private static final int BATCH_ROWS = 4096;
         return columns;
     }
 
-    void addRows(Page keys, boolean areUnique, LongConsumer room) { room.accept((long) keys.rowCount() * (Long.BYTES + Integer.BYTES) * columns.size());
+    void addRows(Page keys, boolean areUnique, LongConsumer room) {
+        room.accept((long) keys.rowCount() * (Long.BYTES + Integer.BYTES) * columns.size());
         scopes.addRows(keys, areUnique);
         states.forEach(state -> state.makeRoom(scopes.count()));
         columns.forEach(column -> column.makeRoom(scopes.rowCount()));
@@ -140,7 +141,8 @@ private static final int BATCH_ROWS = 4096;
         }
     }
 
-    private void write(Summary.Quantile quantile, int subset, int[] changed, GrowingColumn column, Runnable checkpoint) {
+    private void write(
+            Summary.Quantile quantile, int subset, int[] changed, GrowingColumn column, Runnable checkpoint) {
         var state = (RankedValues) states.get(quantile.state());
         double share = wanted.subsets().get(subset).share();
         for (int i = 0; i < changed.length && isResolved; i++) {

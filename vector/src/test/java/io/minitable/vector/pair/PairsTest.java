@@ -1,11 +1,11 @@
 package io.minitable.vector.pair;
-import io.minitable.vector.parallel.Workers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import io.minitable.vector.parallel.Workers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

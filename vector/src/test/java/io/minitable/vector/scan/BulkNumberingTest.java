@@ -1,34 +1,37 @@
 package io.minitable.vector.scan;
-import java.time.Duration;
-import io.minitable.sql.fragment.Fragment;
-import java.util.stream.IntStream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.minitable.engine.query.Requester;
-import org.junit.jupiter.api.Test;
-import java.util.Arrays;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.page.Column;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
-import io.minitable.sql.type.SqlType;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.minitable.vector.page.Column;
 
 class BulkNumberingTest {
     @Test
     void manyThreadsFindTheGroupsThatOneDoes() {
         var table = new RandomTable(new Random(1), 1);
         IntStream.range(0, 4).forEach(_ -> table.insert(17_000));
-        Fragment fragment = RandomTable.fragmentOf("SELECT id % 30011, sum(whole), max(at), count(DISTINCT plain) FROM t GROUP BY 1");
+        Fragment fragment = RandomTable.fragmentOf(
+                "SELECT id % 30011, sum(whole), max(at), count(DISTINCT plain) FROM t GROUP BY 1");
         Twin.assertSame(fragment, run(fragment, table, 4), run(fragment, table, 1));
     }
 
     private static List<List<Object>> run(Fragment fragment, RandomTable table, int threads) {
         try (var pool = new ScanPool(threads, Thread::startVirtualThread, Duration.ofNanos(1));
-                var query = new ScanExecutor(pool, 1 << 30, 0).open(table.shard.view(), Twin.NO_DERIVER, Requester.UNKNOWN, () -> {})) {
+                var query = new ScanExecutor(pool, 1 << 30, 0)
+                        .open(table.shard.view(), Twin.NO_DERIVER, Requester.UNKNOWN, () -> {})) {
             return Twin.rowsOf(fragment, query.run(fragment));
         }
     }
