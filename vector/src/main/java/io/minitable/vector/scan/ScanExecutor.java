@@ -204,7 +204,7 @@ public final class ScanExecutor {
                                 });
                 };
             } finally {
-                claim.weigh(queryBytes, scan.spentNanos());
+                claim.weigh(queryBytes + claim.value().sizeBytes(), scan.spentNanos());
                 claim.value().unlock();
             }
         }
