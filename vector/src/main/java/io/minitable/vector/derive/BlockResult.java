@@ -1,5 +1,6 @@
 package io.minitable.vector.derive;
 
+import java.util.function.IntFunction;
 import com.google.common.primitives.Longs;
 import io.minitable.core.MinitableException;
 import io.minitable.vector.block.Bitmaps;
@@ -36,13 +37,15 @@ final class BlockResult implements DerivedCache.Entry {
     private final Derivation derivation;
     private final int rowCount;
     private final long maxDictionaryBytes;
+    private final IntFunction<byte[]> allocator;
     private final Lock extending = new ReentrantLock();
     private volatile @Nullable Known known;
 
     @SuppressWarnings("ArrayRecordComponent")
     private record Known(long[] rows, BlockColumn column, Map<Integer, MinitableException> failures) {}
 
-    BlockResult(Derivation derivation, int rowCount, long maxDictionaryBytes) {
+    BlockResult(Derivation derivation, int rowCount, long maxDictionaryBytes, IntFunction<byte[]> allocator) {
+ this.allocator = allocator;
         this.derivation = derivation;
         this.rowCount = rowCount;
         this.maxDictionaryBytes = maxDictionaryBytes;
@@ -152,7 +155,7 @@ final class BlockResult implements DerivedCache.Entry {
             min = Math.min(min, Gather.least(old.column));
             max = Math.max(max, Gather.greatest(old.column));
         }
-        var column = new ColumnWriter(derivation.result.form(), rowCount, min, max, byte[]::new);
+        var column = new ColumnWriter(derivation.result.form(), rowCount, min, max, allocator);
         if (old != null) {
             int[] kept = Bitmaps.rows(old.rows);
             Gather.copyWords(old.column, kept, kept, kept.length, column);

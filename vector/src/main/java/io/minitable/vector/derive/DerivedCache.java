@@ -36,6 +36,10 @@ final class DerivedCache {
         return kind.cast(entries.get(key, _ -> maker.get()));
     }
 
+    boolean has(Object key) {
+        return entries.asMap().containsKey(key);
+    }
+
     /** Weighs an entry again, if it is still there. */
     void resized(Object key, Entry entry) {
         entries.asMap().replace(key, entry, entry);

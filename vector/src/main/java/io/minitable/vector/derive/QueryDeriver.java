@@ -1,5 +1,6 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.block.Bitmaps;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.QuerySession;
 import io.minitable.sql.fragment.Step;
@@ -28,6 +29,8 @@ import java.util.function.Supplier;
 public final class QueryDeriver implements Deriver, QuerySession {
     /** How many of the largest dictionaries all running queries may hold together. */
     private static final int MAX_DICTIONARIES = 4;
+
+    private static final int ENTRIES_A_WANTED_ROW = 4096;
 
     private final DerivedCache cache;
     private final Scratch.Pool scratch;
@@ -123,10 +126,24 @@ public final class QueryDeriver implements Deriver, QuerySession {
         }
         var key = new GrowingTable.Key(
                 derivation.id, axes.stream().map(Axis::scale).toList());
+        if (derivation.isInPlace && isTooLargeFor(axes, wanted) && !cache.has(key)) {
+            return Optional.of(passing(derivation, inputs, source, wanted));
+        }
         GrowingTable tables = cache.get(key, GrowingTable.class, () -> new GrowingTable(derivation));
         Runnable resized = () -> resized(derivation, key, tables);
         return Optional.ofNullable(tables.covering(axes, cache.maxEntryBytes(), resized))
                 .map(table -> table.lookUp(inputs, wanted, evaluator, source.scratch, resized));
+    }
+
+    /** Whether clearing a table would take longer than computing so many rows in each of a shard's blocks. */
+    private static boolean isTooLargeFor(List<Axis> axes, long[] wanted) {
+        return LookupTable.entriesOf(axes) > Math.max(Block.MAX_ROWS, (double) ENTRIES_A_WANTED_ROW * Bitmaps.count(wanted));
+    }
+
+    /** Computes the wanted rows, and keeps nothing. */
+    private Computed passing(Derivation derivation, List<BlockColumn> inputs, DerivedSource source, long[] wanted) {
+        return new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes(), source.scratch::allocate)
+                .get(inputs, wanted, evaluator, () -> cache.resized(derivation.owner.expression, derivation.owner));
     }
 
     private Computed byRow(Derivation derivation, List<BlockColumn> inputs, DerivedSource source, long[] wanted) {
@@ -134,12 +151,11 @@ public final class QueryDeriver implements Deriver, QuerySession {
             throw new Unsupported("a constant that was not folded");
         }
         if (source.id() == DerivedSource.PASSING) {
-            return new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes())
-                    .get(inputs, wanted, evaluator, () -> cache.resized(derivation.owner.expression, derivation.owner));
+            return passing(derivation, inputs, source, wanted);
         }
         var key = new BlockResult.Key(derivation.id, source.id());
         BlockResult result = cache.get(
-                key, BlockResult.class, () -> new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes()));
+                key, BlockResult.class, () -> new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes(), byte[]::new));
         return result.get(inputs, wanted, evaluator, () -> resized(derivation, key, result));
     }
 

@@ -1,5 +1,7 @@
 package io.minitable.vector.scan;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import com.google.common.primitives.Longs;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -37,17 +39,15 @@ final class Tabulated implements Expression {
     }
 
     /**
-     * Null unless all the inputs are whole numbers or times.
+     * Null unless it depends only on whole numbers and times.
      *
      * @param value computes the scalar as one {@code long} for each row
      * @param otherwise takes over once the cells prove too many
      */
     static @Nullable Tabulated of(Scalar scalar, Compiler compiler, Expression value, Supplier<Expression> otherwise) {
         Map<Scalar, Variable> inputs = new LinkedHashMap<>();
-        Scalar rest = withoutInputs(scalar, false, inputs);
-        if (inputs.isEmpty()
-                || inputs.keySet().stream()
-                        .anyMatch(input -> Domain.of(input) != Domain.INTEGER || Limits.isWide(input.type()))) {
+        Scalar rest = withInputsBelow(scalar, false, inputs);
+        if (rest == null || inputs.isEmpty()) {
             return null;
         }
         Supplier<List<Expression>> cells = () -> inputs.entrySet().stream()
@@ -58,11 +58,33 @@ final class Tabulated implements Expression {
         return tabulated;
     }
 
-    /** A time in its row's own zone is an input too, unless a choice may keep some rows from it. */
-    private static Scalar withoutInputs(Scalar scalar, boolean isGuarded, Map<Scalar, Variable> inputs) {
-        return scalar instanceof Variable || (!isGuarded && RowZones.zoneOf(scalar) != null)
-                ? inputs.computeIfAbsent(scalar, _ -> new Variable(inputs.size(), "input", scalar.type()))
-                : scalar.map(part -> withoutInputs(part, isGuarded || Compiler.isLazy(scalar), inputs));
+    /**
+     * The scalar with a variable for each input, or null if it cannot be. Floats and texts have no cells, so the smallest whole number or
+     * time that is made of them is an input, unless a choice may keep some rows from it: {@code ts AT TIME ZONE city.zone}.
+     */
+    private static @Nullable Scalar withInputs(Scalar scalar, boolean isGuarded, Map<Scalar, Variable> inputs) {
+        Scalar rest = scalar instanceof Variable ? null : withInputsBelow(scalar, isGuarded, inputs);
+        if (rest == null
+                && Domain.of(scalar) == Domain.INTEGER
+                && !Limits.isWide(scalar.type())
+                && (!isGuarded || scalar instanceof Variable)) {
+            return inputs.computeIfAbsent(scalar, _ -> new Variable(inputs.size(), "input", scalar.type()));
+        }
+        return rest;
+    }
+
+    private static @Nullable Scalar withInputsBelow(Scalar scalar, boolean isGuarded, Map<Scalar, Variable> inputs) {
+        Map<Scalar, Variable> more = new LinkedHashMap<>(inputs);
+        Queue<Scalar> operands = new ArrayDeque<>();
+        for (Scalar operand : scalar.children()) {
+            Scalar rest = withInputs(operand, isGuarded || Compiler.isLazy(scalar), more);
+            if (rest == null) {
+                return null;
+            }
+            operands.add(rest);
+        }
+        inputs.putAll(more);
+        return scalar.map(_ -> operands.remove());
     }
 
     /** Times from before their zone kept to quarter hours get a cell that no index has room for. */

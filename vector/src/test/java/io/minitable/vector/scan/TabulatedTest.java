@@ -100,11 +100,12 @@ class TabulatedTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT ceil(measure)::int::text, count(*), sum(id) FROM t GROUP BY 1",
                 "SELECT to_char(date_trunc('month', at), 'YYYY-MM'), count(*), sum(id) FROM t GROUP BY 1",
                 "SELECT to_char(at AT TIME ZONE 'Asia/Kathmandu', 'Dy HH24'), count(*), sum(id) FROM t GROUP BY 1",
                 "SELECT coalesce(to_char(at AT TIME ZONE zone, 'ID Dy'), zone), count(*), sum(id) FROM t GROUP BY 1"
             })
-    void labelsOfTimesAreTheSame(String sql) {
+    void labelsAreTheSame(String sql) {
         load(1, 3, 3, 9, 9, 40, 40);
         check(sql);
     }
