@@ -152,7 +152,7 @@ public final class SymbolStrings implements PlainColumn.Stored {
         }
 
         /** Returns an array with the codes of some rows of the run, and three spare words after them. */
-        public byte[] load(int fromRow, int toRow) {
+        private byte[] load(int fromRow, int toRow) {
             int start = starts[fromRow - firstRow];
             int end = starts[toRow - firstRow];
             if (start < copyStart || end > copyEnd) {
@@ -169,6 +169,12 @@ public final class SymbolStrings implements PlainColumn.Stored {
                 copyEnd = start + length;
             }
             return copy;
+        }
+
+    /** Copies the codes of some rows of the run to another array. */
+        public void copy(int fromRow, int toRow, byte[] out, int at) {
+            int start = starts[fromRow - firstRow];
+            codes.get(start, out, at, starts[toRow - firstRow] - start);
         }
 
         /** Where the codes of a row of the run start in that array. For {@link #endRow}, where the last row's end. */

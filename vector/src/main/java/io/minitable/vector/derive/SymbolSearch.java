@@ -8,7 +8,7 @@ import java.util.Arrays;
 /**
  * Runs an automaton on a column's {@link Symbols}, a code at a time, so that nothing is decoded. One thread uses it.
  *
- * <p>Each step waits for the one before it. So if most rows are wanted it takes a run of them at once, and walks four parts of that side by
+ * <p>Each step waits for the one before it. So it copies the codes of the next wanted rows together, and walks four parts of that side by
  * side. A step is worked out when a row first needs it. Until then it leads to {@link #LOST}, and such a row is walked again by itself.
  *
  * <p>A state's high byte is its number, which says where its steps are, and its low byte is its finding. Each even state has an odd
@@ -27,15 +27,16 @@ final class SymbolSearch {
     private static final int MAX_PAIRS = 128;
     private static final char NUMBER = 0xFF00;
     private static final char LOST = PAIR | UNKNOWN;
-    private static final int MAX_RUN_CODES = 128 << 10;
+    private static final int BATCH_ROWS = 256;
+    private static final int BATCH_CODES = 8 << 10;
 
-    /** Rows that lie further apart are quicker to walk one by one. */
-    private static final int MAX_GAP = 4;
+    /** Codes are read by whole words. */
+    private static final int SPARE_CODES = 3 * Long.BYTES;
 
     private final ByteAutomaton automaton;
     private final Symbols symbols;
     private final SymbolStrings.Cursor cursor;
-    private final boolean walksRuns;
+    private final int[] rows;
 
     /** For each pair of states, the automaton's. The first is the start, and the second is {@link #LOST}. */
     private final int[] originals = new int[MAX_PAIRS];
@@ -46,11 +47,17 @@ final class SymbolSearch {
     /** Its length is a power of two. */
     private char[] steps = new char[2 * PAIR];
 
-    /** For each code, the state that it led to. Before a run is walked, 0 at each row's first code and {@link #NUMBER} elsewhere. */
+    /** For each code, the state that it led to. Before a batch is walked, 0 at each row's first code and {@link #NUMBER} elsewhere. */
     private char[] states = {};
 
-    private int firstWalked;
-    private int endWalked;
+    /** Where the codes of each row of the batch start, and where the last one's end. */
+    private final int[] starts = new int[BATCH_ROWS + 1];
+
+    /** Places among the rows: that of the last one, and those of the batch's first and of the next batch's. */
+    private int position;
+
+    private int batchStart;
+    private int batchEnd;
 
     /** The last row's codes lie from {@link #start} to {@link #end}. */
     byte[] codes = {};
@@ -58,24 +65,28 @@ final class SymbolSearch {
     int start;
     int end;
 
-    /** It will be asked about these rows, which rise. */
+    /** It will be asked about some of these rows, in order. */
     SymbolSearch(ByteAutomaton automaton, SymbolStrings strings, int[] rows) {
         this.automaton = automaton;
         this.symbols = strings.symbols();
         this.cursor = strings.new Cursor();
-        this.walksRuns = rows.length > MAX_GAP && rows[rows.length - 1] - rows[0] < MAX_GAP * rows.length;
+        this.rows = rows;
         this.renumbered = new char[automaton.stateCount()];
         Arrays.fill(steps, LOST);
     }
 
     /** Walks a row, and returns the finding at its end. */
     int search(int row) {
-        if ((row < firstWalked || row >= endWalked) && !load(row)) {
-            return walkAlone(row);
+        while (rows[position] < row) {
+            position++;
         }
-        start = cursor.startOf(row);
-        end = cursor.startOf(row + 1);
-        return start == end || states[end - 1] == LOST ? walkAlone(row) : findingAfter(end - 1);
+        if (position >= batchEnd) {
+            loadBatch();
+            walkBatch(batchEnd - batchStart);
+        }
+        start = starts[position - batchStart];
+        end = starts[position - batchStart + 1];
+        return start == end || states[end - 1] == LOST ? walkAlone() : findingAfter(end - 1);
     }
 
     int findingAfter(int code) {
@@ -87,24 +98,29 @@ final class SymbolSearch {
         return code == start ? 0 : states[code - 1] >>> Byte.SIZE;
     }
 
-    /** Returns whether the row was walked with the rest of its run. */
-    private boolean load(int row) {
-        cursor.seekRun(row);
-        boolean takesRun = walksRuns && cursor.startOf(cursor.endRow()) - cursor.startOf(row) <= MAX_RUN_CODES;
-        int endRow = takesRun ? cursor.endRow() : row + 1;
-        codes = cursor.load(row, endRow);
-        states = codes.length <= states.length ? states : new char[codes.length];
-        firstWalked = row;
-        endWalked = takesRun ? endRow : row;
-        if (takesRun) {
-            walkRun(row, endRow);
+    /** Neighbours are copied at once. */
+    private void loadBatch() {
+        int count = 0;
+        int most = Math.min(BATCH_ROWS, rows.length - position);
+        while (count < most && starts[count] < BATCH_CODES) {
+            int first = rows[position + count];
+            int at = starts[count];
+            cursor.seekRun(first);
+            int next = first;
+            do {
+                starts[++count] = at + cursor.startOf(++next) - cursor.startOf(first);
+            } while (count < most && rows[position + count] == next && next < cursor.endRow() && starts[count] < BATCH_CODES);
+            if (starts[count] + SPARE_CODES > codes.length) {
+                codes = Arrays.copyOf(codes, 2 * starts[count] + SPARE_CODES);
+                states = new char[codes.length];
+            }
+            cursor.copy(first, next, codes, at);
         }
-        return takesRun;
+        batchStart = position;
+        batchEnd = position + count;
     }
 
-    private int walkAlone(int row) {
-        start = cursor.startOf(row);
-        end = cursor.startOf(row + 1);
+    private int walkAlone() {
         char state = stateOf(ByteAutomaton.START);
         for (int at = start; at < end; at++) {
             int step = (state & NUMBER) | (codes[at] & 0xFF);
@@ -153,15 +169,15 @@ final class SymbolSearch {
         return (char) (renumbered[original] | finding);
     }
 
-    private void walkRun(int from, int to) {
-        Arrays.fill(states, cursor.startOf(from), cursor.startOf(to), NUMBER);
-        for (int row = from; row < to; row++) {
-            states[cursor.startOf(row)] = 0;
+    private void walkBatch(int count) {
+        Arrays.fill(states, 0, starts[count], NUMBER);
+        for (int i = 0; i < count; i++) {
+            states[starts[i]] = 0;
         }
         int[] parts = new int[5];
         int common = Integer.MAX_VALUE;
         for (int part = 0; part <= 4; part++) {
-            parts[part] = cursor.startOf(from + (to - from) * part / 4);
+            parts[part] = starts[count * part / 4];
             common = part == 0 ? common : Math.min(common, parts[part] - parts[part - 1]);
         }
         walkFour(steps, codes, states, parts, common);
