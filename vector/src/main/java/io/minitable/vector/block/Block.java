@@ -61,6 +61,8 @@ public final class Block {
     private final MemorySegment bytes;
     private final ShardColumns shard;
     private final BlockFooter footer;
+    private final int rowCount;
+    private final int storedColumns;
     private final List<Key> fences;
     private final Key lastKey;
     private final List<Integer> dictionaryNumbers;
@@ -71,6 +73,8 @@ public final class Block {
         this.bytes = bytes;
         this.shard = shard;
         this.footer = readFooter(bytes, shard);
+        this.rowCount = footer.getRowCount();
+        this.storedColumns = footer.getSectionsCount() - OWN_COLUMNS;
         this.fences = footer.getFencesList().stream().map(Key::from).toList();
         this.lastKey = Key.from(footer.getLastKey());
         this.dictionaryNumbers = footer.getSectionsList().stream()
@@ -111,7 +115,7 @@ public final class Block {
     }
 
     public int rowCount() {
-        return footer.getRowCount();
+        return rowCount;
     }
 
     /** A column of the table as it is now, {@link #COMMIT_TIMESTAMP} or {@link #HASH}. */
@@ -173,7 +177,7 @@ public final class Block {
 
     /** How many columns the table had when the block was made. */
     int storedColumns() {
-        return footer.getSectionsCount() - OWN_COLUMNS;
+        return storedColumns;
     }
 
     /** Whether a generated column was added after it was made, so that each scan of that column has to compute it. */

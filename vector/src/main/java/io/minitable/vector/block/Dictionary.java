@@ -90,6 +90,9 @@ public final class Dictionary {
      * A code may be nonsense, and is overwritten.
      */
     public void prefetch(long[] codes, int count) {
+        if (!isLarge()) {
+            return;
+        }
         int last = size - 1;
         Bytes ends = starts;
         Bytes values = bytes;

@@ -150,6 +150,20 @@ final class PagedStrings implements PlainColumn.Stored {
         }
 
         private void findStarts(int rows, int plainBytes) {
+            int signs = 0;
+            starts[0] = rows;
+            for (int i = 0, end = rows; i < rows; i++) {
+                signs |= page[i];
+                end += page[i];
+                starts[i + 1] = end;
+            }
+            if (signs < 0) {
+                findStartsOfLongValues(rows, plainBytes);
+            }
+        }
+
+        /** For a page in which some length takes more than one byte. */
+        private void findStartsOfLongValues(int rows, int plainBytes) {
             CodedInputStream lengths = CodedInputStream.newInstance(page, 0, plainBytes);
             starts[0] = 0;
             try {

@@ -171,7 +171,7 @@ public final class SymbolStrings implements PlainColumn.Stored {
             return copy;
         }
 
-    /** Copies the codes of some rows of the run to another array. */
+        /** Copies the codes of some rows of the run to another array. */
         public void copy(int fromRow, int toRow, byte[] out, int at) {
             int start = starts[fromRow - firstRow];
             codes.get(start, out, at, starts[toRow - firstRow] - start);

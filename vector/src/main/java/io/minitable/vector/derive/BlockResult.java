@@ -1,6 +1,5 @@
 package io.minitable.vector.derive;
 
-import java.util.function.IntFunction;
 import com.google.common.primitives.Longs;
 import io.minitable.core.MinitableException;
 import io.minitable.vector.block.Bitmaps;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,7 @@ final class BlockResult implements DerivedCache.Entry {
     private record Known(long[] rows, BlockColumn column, Map<Integer, MinitableException> failures) {}
 
     BlockResult(Derivation derivation, int rowCount, long maxDictionaryBytes, IntFunction<byte[]> allocator) {
- this.allocator = allocator;
+        this.allocator = allocator;
         this.derivation = derivation;
         this.rowCount = rowCount;
         this.maxDictionaryBytes = maxDictionaryBytes;

@@ -230,7 +230,7 @@ final class InPlace {
             if (!codes.evaluate()) {
                 return false;
             }
-            if (position >= fetchedEnd && dictionary.isLarge()) {
+            if (position >= fetchedEnd) {
                 fetchedEnd = Math.min(codes.batchEnd, position + fetched.length);
                 System.arraycopy(codes.batch, position - codes.batchStart, fetched, 0, fetchedEnd - position);
                 dictionary.prefetch(fetched, fetchedEnd - position);

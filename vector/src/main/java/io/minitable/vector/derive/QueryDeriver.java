@@ -1,10 +1,10 @@
 package io.minitable.vector.derive;
 
-import io.minitable.vector.block.Bitmaps;
 import io.minitable.core.MinitableException;
 import io.minitable.engine.QuerySession;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;
@@ -137,7 +137,8 @@ public final class QueryDeriver implements Deriver, QuerySession {
 
     /** Whether clearing a table would take longer than computing so many rows in each of a shard's blocks. */
     private static boolean isTooLargeFor(List<Axis> axes, long[] wanted) {
-        return LookupTable.entriesOf(axes) > Math.max(Block.MAX_ROWS, (double) ENTRIES_A_WANTED_ROW * Bitmaps.count(wanted));
+        return LookupTable.entriesOf(axes)
+                > Math.max(Block.MAX_ROWS, (double) ENTRIES_A_WANTED_ROW * Bitmaps.count(wanted));
     }
 
     /** Computes the wanted rows, and keeps nothing. */
@@ -155,7 +156,9 @@ public final class QueryDeriver implements Deriver, QuerySession {
         }
         var key = new BlockResult.Key(derivation.id, source.id());
         BlockResult result = cache.get(
-                key, BlockResult.class, () -> new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes(), byte[]::new));
+                key,
+                BlockResult.class,
+                () -> new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes(), byte[]::new));
         return result.get(inputs, wanted, evaluator, () -> resized(derivation, key, result));
     }
 

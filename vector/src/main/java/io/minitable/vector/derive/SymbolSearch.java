@@ -109,7 +109,10 @@ final class SymbolSearch {
             int next = first;
             do {
                 starts[++count] = at + cursor.startOf(++next) - cursor.startOf(first);
-            } while (count < most && rows[position + count] == next && next < cursor.endRow() && starts[count] < BATCH_CODES);
+            } while (count < most
+                    && rows[position + count] == next
+                    && next < cursor.endRow()
+                    && starts[count] < BATCH_CODES);
             if (starts[count] + SPARE_CODES > codes.length) {
                 codes = Arrays.copyOf(codes, 2 * starts[count] + SPARE_CODES);
                 states = new char[codes.length];

@@ -395,7 +395,7 @@ final class Compiler {
             when isChoice(call) && Domain.of(call) == Domain.BYTES -> choice(call, result -> string(result, pool));
             case Call call
             when call.name().equals("zoned to_char") -> page == null ? Labels.ofTime(call, pool, this) : null;
- case Cast cast when cast.type().is(PgType.TEXT) -> page == null ? Labels.ofNumber(cast, pool, this) : null;
+            case Cast cast when cast.type().is(PgType.TEXT) -> page == null ? Labels.ofNumber(cast, pool, this) : null;
             default -> null;
         };
         if (kernel != null && !isBetterWhole(scalar, before)) {

@@ -45,15 +45,36 @@ final class IntegerSums implements Accumulator {
     public void add(Updates rows, Arguments arguments) {
         long[] values = arguments.x();
         int count = rows.count();
-        if (rows.only() == Updates.SEVERAL || !addSmall(rows.only(), values, count)) {
-            int[] groups = rows.groups();
-            long magnitudes = 0;
-            for (int i = 0; i < count; i++) {
-                magnitudes |= addUnnoted(groups[i], values[i]);
-            }
-            note(magnitudes);
+        long sum = 0;
+        long magnitudes = 0;
+        for (int i = 0; i < count; i++) {
+            sum += values[i];
+            magnitudes |= values[i] ^ values[i] >> 63;
+        }
+        long most = LongMath.saturatedMultiply(LongMath.saturatedAdd(magnitudes, 1), count);
+        if (rows.only() != Updates.SEVERAL && most < Long.MAX_VALUE) {
+            add(rows.only(), sum);
+        } else if (LongMath.saturatedAdd(reach, most) < Long.MAX_VALUE) {
+            reach += most;
+            addUnchecked(rows.groups(), values, count, sums);
+        } else {
+            addChecked(rows.groups(), values, count);
         }
         addHighHalves(rows, arguments.y(), 1);
+    }
+
+    private static void addUnchecked(int[] groups, long[] values, int count, long[] totals) {
+        for (int i = 0; i < count; i++) {
+            totals[groups[i]] += values[i];
+        }
+    }
+
+    private void addChecked(int[] groups, long[] values, int count) {
+        long magnitudes = 0;
+        for (int i = 0; i < count; i++) {
+            magnitudes |= addUnnoted(groups[i], values[i]);
+        }
+        note(magnitudes);
     }
 
     @SuppressWarnings("ReferenceEquality") // It skips the one array that stands for no high halves.
@@ -70,21 +91,6 @@ final class IntegerSums implements Accumulator {
         if (carries[group] <= -MAX_CARRY || carries[group] >= MAX_CARRY) {
             throw Limits.WIDE.overflow();
         }
-    }
-
-    /** Adds the values unless one is so large that a batch of such could overflow. */
-    private boolean addSmall(int group, long[] values, int count) {
-        long sum = 0;
-        long magnitudes = 0;
-        for (int i = 0; i < count; i++) {
-            sum += values[i];
-            magnitudes |= values[i] ^ values[i] >> 63;
-        }
-        if (magnitudes >= Long.MAX_VALUE / Selection.BATCH_ROWS) {
-            return false;
-        }
-        add(group, sum);
-        return true;
     }
 
     private void add(int group, long value) {

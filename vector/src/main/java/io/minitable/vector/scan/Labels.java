@@ -1,7 +1,5 @@
 package io.minitable.vector.scan;
 
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Scalar.Cast;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Cells;
@@ -9,7 +7,9 @@ import io.minitable.sql.compute.Bodies;
 import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,9 @@ final class Labels {
 
     /** Likewise for the cast of a computed number. That of a column is derived, and so kept for other queries. */
     static @Nullable Expression ofNumber(Cast cast, StringPool pool, Compiler compiler) {
-        return cast.value() instanceof Variable || !compiler.isNumber(cast.value()) ? null : numbered(cast, pool, compiler);
+        return cast.value() instanceof Variable || !compiler.isNumber(cast.value())
+                ? null
+                : numbered(cast, pool, compiler);
     }
 
     private static @Nullable Expression numbered(Scalar label, StringPool pool, Compiler compiler) {

@@ -1,15 +1,15 @@
 package io.minitable.vector.scan;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import com.google.common.primitives.Longs;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.math.RoundingMode;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -26,31 +26,42 @@ final class TimeIndex {
         min = period == 0 ? times.min() : 0;
         max = period == 0 ? times.max() : period - 1;
         shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(max - min) - 2 * DIGIT_BITS);
-        long[] entries = new long[times.rowCount()];
-        times.read(0, entries.length, entries);
-        for (int row = 0; row < entries.length; row++) {
-            entries[row] = leadingBits(reduced(entries[row])) << Character.SIZE | row;
+        int[] bits = leadingBitsOfRows(times);
+        char[] lowStarts = startsOf(bits, 0);
+        starts = startsOf(bits, DIGIT_BITS);
+        // Two stable sorts by counting. Each moves its starts on by one digit, to where they belong.
+        int[] byLowDigit = new int[bits.length];
+        for (int row = 0; row < bits.length; row++) {
+            byLowDigit[lowStarts[(bits[row] & (BUCKETS - 1)) + 1]++] =
+                    (bits[row] >>> DIGIT_BITS) << Character.SIZE | row;
         }
-        long[] byLowDigit = new long[entries.length];
-        var _ = sort(entries, Character.SIZE, byLowDigit);
-        starts = sort(byLowDigit, Character.SIZE + DIGIT_BITS, entries);
-        rows = new char[entries.length];
-        for (int i = 0; i < rows.length; i++) {
-            rows[i] = (char) entries[i];
+        rows = new char[bits.length];
+        for (int entry : byLowDigit) {
+            rows[starts[(entry >>> Character.SIZE) + 1]++] = (char) entry;
         }
     }
 
-    /** A stable sort by one digit, which gives where each value of that starts. */
-    private static char[] sort(long[] entries, int digitShift, long[] sorted) {
+    private int[] leadingBitsOfRows(IntegerColumn times) {
+        int[] bits = new int[times.rowCount()];
+        long[] batch = new long[Selection.BATCH_ROWS];
+        for (int from = 0; from < bits.length; from += batch.length) {
+            int count = Math.min(batch.length, bits.length - from);
+            times.read(from, count, batch);
+            for (int i = 0; i < count; i++) {
+                bits[from + i] = (int) leadingBits(reduced(batch[i]));
+            }
+        }
+        return bits;
+    }
+
+    /** For each value of a digit, and for one more, how many rows have a lower one. That stands one place late. */
+    private static char[] startsOf(int[] bits, int digitShift) {
         char[] starts = new char[BUCKETS + 2];
-        for (long entry : entries) {
-            starts[((int) (entry >>> digitShift) & (BUCKETS - 1)) + 2]++;
+        for (int each : bits) {
+            starts[((each >>> digitShift) & (BUCKETS - 1)) + 2]++;
         }
         for (int digit = 1; digit < starts.length; digit++) {
             starts[digit] = (char) (starts[digit] + starts[digit - 1]);
-        }
-        for (long entry : entries) {
-            sorted[starts[((int) (entry >>> digitShift) & (BUCKETS - 1)) + 1]++] = entry;
         }
         return starts;
     }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 
 /** Keeps the {@linkplain ValueCounts wide codes} of dictionaries' entries, for all queries. Any thread may use it. */
 final class WideCodes {
+    private static final int FETCHED = 128;
     private final Cache<Dictionary, long[]> known;
 
     private final long maxBytes;
@@ -58,6 +59,9 @@ final class WideCodes {
         var wide = new PairList(true);
         var coder = new ValueCounts.WideCoder(type);
         for (int i = 0; i < numbers.size(); i++) {
+            if (i % FETCHED == 0 && strings.first() != null) {
+                prefetchMissing(numbers, found, i, strings.first());
+            }
             if (found[2 * i] == 0 || found[2 * i + 1] == 0) {
                 int number = (int) numbers.code(i);
                 byte[] cell = number < strings.firstCount()
@@ -73,6 +77,16 @@ final class WideCodes {
             wide.add(numbers.owner(i), found[2 * i], found[2 * i + 1], numbers.count(i));
         }
         return wide;
+    }
+
+    private static void prefetchMissing(PairList numbers, long[] found, int from, Dictionary dictionary) {
+        long[] missing = new long[FETCHED];
+        int count = 0;
+        for (int i = from; i < Math.min(numbers.size(), from + FETCHED); i++) {
+            missing[count] = numbers.code(i);
+            count += found[2 * i] == 0 ? 1 : 0;
+        }
+        dictionary.prefetch(missing, count);
     }
 
     /** Two places for each entry, which are 0 until it is needed. A dictionary that is too large to keep has none. */
