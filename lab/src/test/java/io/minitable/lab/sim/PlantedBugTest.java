@@ -2,6 +2,7 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
@@ -34,9 +35,11 @@ class PlantedBugTest {
     /** A broken promise, a node that halts on an invariant, an audit that finds drift, or a run that sticks. */
     private static Optional<String> caughtBy(Method failure, long seed) {
         try {
-            return ((Optional<?>) failure.invoke(null, seed))
-                    .map(Throwable.class::cast)
-                    .filter(AssertionError.class::isInstance)
+            Optional<Throwable> outcome = ((Optional<?>) failure.invoke(null, seed)).map(Throwable.class::cast);
+            outcome.ifPresent(thrown -> assertThat(Throwables.getCausalChain(thrown))
+                    .as("a class that cannot be loaded twice would seem to catch every bug")
+                    .noneMatch(LinkageError.class::isInstance));
+            return outcome.filter(AssertionError.class::isInstance)
                     .map(thrown -> "seed " + seed + ": "
                             + thrown.getMessage().lines().findFirst().orElseThrow());
         } catch (ReflectiveOperationException impossible) {

@@ -17,7 +17,6 @@ import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.TimeZones;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -25,7 +24,7 @@ import java.util.stream.IntStream;
 /** Binds the expression of a generated column. */
 public final class GenerationBinder {
     /** An expression that is bound alike in UTC in 1970, and here and then, does not depend on a session. */
-    private static final ZoneId OTHER_ZONE = TimeZones.parse("America/St_Johns");
+    private static final String OTHER_ZONE = "America/St_Johns";
 
     private static final Instant OTHER_TIME = Instant.parse("2000-07-02T12:34:56.789Z");
 
@@ -58,7 +57,8 @@ public final class GenerationBinder {
             }
         }
         if (Scalars.isVolatile(value)
-                || !bind(schema, position).equals(bind(new LoneTable(schema, OTHER_ZONE, OTHER_TIME), column))) {
+                || !bind(schema, position)
+                        .equals(bind(new LoneTable(schema, TimeZones.parse(OTHER_ZONE), OTHER_TIME), column))) {
             throw invalid(
                     "generation expression is not immutable",
                     "It must not depend on chance, the time, or the session's time zone. Name a zone with AT TIME ZONE.");
