@@ -162,7 +162,24 @@ final class AggregateBeforeJoin {
         if (Trees.variables(scalar).isEmpty()) {
             return scalar;
         }
-        return isOfRows(scalar) ? keys.add(scalar) : grids.coarsened(scalar).map(this::overGroups);
+        if (!isOfRows(scalar)) {
+            return grids.coarsened(scalar).map(this::overGroups);
+        }
+        return isNullIfPadded(scalar) ? keys.add(scalar) : unlessPadded(keys.add(scalar), scalar);
+    }
+
+    /** {@code x IS NULL} and {@code coalesce(x, 0)} are not, though an outer join makes their keys NULL. */
+    private static boolean isNullIfPadded(Scalar value) {
+        boolean isStrict = value instanceof Scalar.Cast
+                || (value instanceof Scalar.Call call && call.function().isStrict());
+        return value instanceof Variable
+                || (isStrict && value.children().stream().anyMatch(AggregateBeforeJoin::isNullIfPadded));
+    }
+
+    /** A group's column, or where an outer join has found no group, what the expression is for a row of NULLs. */
+    private Scalar unlessPadded(Variable column, Scalar ofRow) {
+        Scalar padded = Trees.replace(ofRow, part -> part instanceof Variable ? new Constant(null, part.type()) : part);
+        return Numbers.choice(Scalars.call("is null", rowCount), padded, column);
     }
 
     /** What one row of the join adds to a count, a sum or an extreme. */
@@ -173,10 +190,7 @@ final class AggregateBeforeJoin {
             return partOf(Aggregates.call(partial.name(), null, partial.type(), arguments))
                     .map(part -> Numbers.onlyIf(overGroups(filter), part));
         } else if (isOfRows(partial)) {
-            Scalar padded = Trees.replace(
-                    ofOneRow(partial, Numbers.whole(1)),
-                    part -> part instanceof Variable ? new Constant(null, part.type()) : part);
-            return Optional.of(Numbers.choice(Scalars.call("is null", rowCount), padded, partials.add(partial)));
+            return Optional.of(unlessPadded(partials.add(partial), ofOneRow(partial, Numbers.whole(1))));
         }
         Scalar weight = Scalars.call("coalesce", rowCount, Numbers.whole(1));
         return partial.name().equals("sum")
