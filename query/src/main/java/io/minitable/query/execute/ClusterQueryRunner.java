@@ -108,6 +108,12 @@ public final class ClusterQueryRunner implements QueryRunner {
     @Override
     public QueryResult open(BoundQuery bound, QueryContext context) {
         Supplier<QueryShape.Instance> shape = shapeOf(bound);
+        return context.settings().sample() == null
+                ? open(bound, bound, shape, context)
+                : SampleChoice.amongLatest(bound, cluster::catalog, () -> choose(bound, shape, context));
+    }
+
+    private Answer choose(BoundQuery bound, Supplier<QueryShape.Instance> shape, QueryContext context) {
         return offerFor(shape, context)
                 .map(offer -> sampleChoice.answer(
                         bound,

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -91,6 +92,30 @@ final class SampleChoice {
                     .map(this::samplingsOf)
                     .anyMatch(kinds -> !kinds.isEmpty() && !kinds.contains(Sampling.ROWS));
         }
+    }
+
+    /** A gateway may hear of a sample that another has made only as it reads the table's watermark. It then chooses again. */
+    static Answer amongLatest(BoundQuery query, Supplier<Catalog> catalog, Supplier<Answer> choice) {
+        Catalog known = catalog.get();
+        Function<Catalog, List<?>> sitesIn = version -> Origins.storedTables(Trees.scans(query.relation())).stream()
+                .map(table -> version.table(table.id())
+                        .map(each -> each.descriptor().getSiteSamplesList())
+                        .orElse(List.of()))
+                .toList();
+        BooleanSupplier isOutdated = () -> catalog.get().version() != known.version()
+                && !sitesIn.apply(catalog.get()).equals(sitesIn.apply(known));
+        try {
+            Answer answer = choice.get();
+            if (!isOutdated.getAsBoolean()) {
+                return answer;
+            }
+            answer.close();
+        } catch (MinitableException failure) {
+            if (!mayAnotherDo(failure) || !isOutdated.getAsBoolean()) {
+                throw failure;
+            }
+        }
+        return choice.get();
     }
 
     /** The forms of a query in the order of their promise. Each is planned when it is asked for, and several may come out the same. */
@@ -164,8 +189,7 @@ final class SampleChoice {
                 try {
                     return runner.apply(query);
                 } catch (MinitableException own) {
-                    boolean lacksSample = own.is(SqlState.NOT_IN_PREREQUISITE_STATE) || own instanceof ScanTooLarge;
-                    if (!lacksSample && !isRefusal(own)) {
+                    if (!mayAnotherDo(own)) {
                         throw own;
                     }
                     failure = own;
@@ -180,6 +204,10 @@ final class SampleChoice {
                 .filter(SampleChoice::isRefusal)
                 .findFirst()
                 .orElse(failures.values().iterator().next());
+    }
+
+    private static boolean mayAnotherDo(MinitableException failure) {
+        return isRefusal(failure) || failure.is(SqlState.NOT_IN_PREREQUISITE_STATE) || failure instanceof ScanTooLarge;
     }
 
     private static boolean isRefusal(MinitableException failure) {

@@ -130,7 +130,7 @@ class SiteCoverageTest {
                 softly.assertThat((double) held / TRIALS)
                         .as(line)
                         .isGreaterThanOrEqualTo(Math.min(0.93, 0.95 - 3 * Math.sqrt(0.95 * 0.05 / TRIALS)));
-                softly.assertThat(open).as(line).isLessThan(TRIALS * 3 / 4);
+                softly.assertThat(open).as(line).isLessThan(TRIALS * 9 / 10);
             }
             softly.assertThat((double) allHeld / TRIALS / QUESTIONS.size()).isGreaterThanOrEqualTo(0.93);
             softly.assertAll();

@@ -123,6 +123,8 @@ class SitesTest {
                 "SELECT q, #count(*), min(n) FROM (SELECT count(*) n, ntile(4) OVER (ORDER BY count(*)) q FROM docs GROUP BY host) t GROUP BY 1",
                 "SELECT url, rank() OVER (PARTITION BY host ORDER BY bytes) FROM docs",
                 "SELECT host FROM docs GROUP BY 1 HAVING count(*) = 2",
+                "SELECT #count(DISTINCT a.host), #count(*) FROM docs a JOIN docs b ON a.host = b.host AND a.day < b.day",
+                "SELECT #count(DISTINCT a.host) FROM docs a LEFT JOIN docs b ON a.host = b.host AND b.day < 2 WHERE b.host IS NULL",
                 "SELECT kind, #count(DISTINCT host) FROM docs JOIN owners USING (host) GROUP BY 1",
                 "SELECT lang, #count(*), #sum(bytes), avg(bytes::float8), max(day) FROM bare GROUP BY 1",
                 "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes), #count(*) FROM bare",
@@ -172,6 +174,7 @@ class SitesTest {
             strings = {
                 "SELECT count(*), count(DISTINCT host), count(*)::float8 / count(DISTINCT host) FROM docs",
                 "SELECT count(DISTINCT host), avg(bytes), count(*) FROM docs GROUP BY day ORDER BY day",
+                "SELECT count(DISTINCT (host, url)), count(DISTINCT (host, day)), count(DISTINCT lang) FROM docs",
                 "SELECT count(*), count(DISTINCT host) FROM docs GROUP BY lang ORDER BY 2 DESC LIMIT 1",
                 "SELECT count(*), count(DISTINCT host), count(*) / sum(count(*)) OVER () FROM docs GROUP BY lang HAVING count(*) > 500 ORDER BY 1 DESC LIMIT 5",
                 "SELECT count(*), count(DISTINCT host) FROM docs GROUP BY ROLLUP (lang) ORDER BY lang",
@@ -215,6 +218,20 @@ class SitesTest {
         tables.choosing("SELECT n, count(*) FROM (SELECT count(*) n FROM docs GROUP BY host) t GROUP BY 1", RATE);
         assertThat(tables.rowsShipped()).isLessThan(HOSTS / 8);
         assertThat(tables.usedEngine()).isFalse();
+
+        tables.choosing("SELECT count(*) FROM bare a JOIN bare b USING (host) WHERE a.url = a.host || '/0'", RATE);
+        assertThat(tables.rowsShipped()).isLessThan(2 * HOSTS / 8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM owners o LEFT JOIN pages p ON p.host = o.host AND day = 0 WHERE p.host IS NULL",
+                "SELECT coalesce(lang, 'none'), count(*) FROM owners o LEFT JOIN pages p ON p.host = o.host AND day = 0 GROUP BY 1",
+            })
+    void rowsThatAreGroupedBeforeAnOuterJoinAreStillPaddedAfterIt(String sql) {
+        assertThat(Crawl.comparable(sql, tables.run(sql, "100%", 2)))
+                .isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
     }
 
     @Test

@@ -3,11 +3,14 @@ package io.minitable.sql.estimate;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
+import io.minitable.core.TableSchema;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
@@ -18,8 +21,11 @@ import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -37,9 +43,24 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels, Set<Scalar> traces) {
         return new KeyPart(Set.of(column), Set.of(), Set.of());
     }
 
+    /** A column of a table. One that is generated equals its expression, and rows that agree in a URL agree in its host. */
+    static KeyPart of(Scan scan, TableSchema schema, int position) {
+        Variable column = scan.columns().get(position);
+        if (!schema.columns().get(position).isGenerated()) {
+            return of(column);
+        }
+        Scalar expression = Trees.replace(
+                GeneratedColumns.of(schema).expressionAt(position),
+                part -> part instanceof Variable place
+                        ? scan.columns().get(schema.keyColumns().get(place.id()))
+                        : part);
+        Set<Scalar> operands = Set.copyOf(Trees.variables(expression));
+        return new KeyPart(Set.of(column, expression), operands.size() == 1 ? operands : Set.of(), Set.of());
+    }
+
     /** One of its copies, and always the same, so that a repeated query gets the same plan. */
     Scalar value() {
-        return Collections.min(copies, Comparator.comparing(Scalar::toString));
+        return Collections.min(copies, Comparator.comparingInt(Trees::size).thenComparing(Scalar::toString));
     }
 
     boolean isHeldBy(Scalar scalar) {
@@ -102,12 +123,35 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels, Set<Scalar> traces) {
 
     KeyPart projected(List<Binding> bindings) {
         return new KeyPart(
-                columnsOf(bindings, this::isHeldBy).collect(toSet()),
+                Stream.concat(
+                                columnsOf(bindings, this::isHeldBy),
+                                expressionsOver(column -> bindings.stream()
+                                        .filter(binding -> binding.value().equals(column))
+                                        .map(Binding::variable)))
+                        .collect(toSet()),
                 Stream.concat(
                                 columnsOf(bindings, this::isIdentifiedBy),
                                 labels.stream().filter(KeyPart::isFixed))
                         .collect(toSet()),
                 columnsOf(bindings, this::isTracedBy).collect(toSet()));
+    }
+
+    /** The copies that are expressions, with a twin in place of each of their columns. */
+    private Stream<Scalar> expressionsOver(Function<Variable, Stream<? extends Scalar>> twinsOf) {
+        return copies.stream().filter(copy -> !(copy instanceof Variable)).flatMap(copy -> {
+            Map<Variable, Scalar> twins = new HashMap<>();
+            Set<Variable> columns = Trees.variables(copy);
+            columns.forEach(column -> twinsOf.apply(column).findFirst().ifPresent(twin -> twins.put(column, twin)));
+            return twins.size() == columns.size() ? Stream.of(Trees.substitute(copy, twins)) : Stream.empty();
+        });
+    }
+
+    /** Whether the conditions equate the two, or what they are computed from: a page and its links have one host. */
+    boolean isEquatedWith(KeyPart other, List<Scalar> conditions) {
+        return Stream.concat(
+                        partners(conditions).stream(),
+                        expressionsOver(column -> of(column).partners(conditions).stream()))
+                .anyMatch(other::isHeldBy);
     }
 
     private static Stream<Scalar> columnsOf(List<Binding> bindings, Predicate<Scalar> test) {
@@ -152,7 +196,7 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels, Set<Scalar> traces) {
     }
 
     KeyPart unlabelled() {
-        return new KeyPart(copies, Set.of(), columns());
+        return new KeyPart(Set.copyOf(Sets.filter(copies, Variable.class::isInstance)), Set.of(), columns());
     }
 
     /** The expressions that the conditions set equal to a copy of this column. */

@@ -38,7 +38,7 @@ record RowKey(List<KeyPart> parts, List<KeyPart> rest, boolean isSampled) {
                 ? primary
                 : new RowKey(
                         table.by().columns().stream()
-                                .map(position -> KeyPart.of(scan.columns().get(position)))
+                                .map(position -> KeyPart.of(scan, table.schema(), position))
                                 .toList(),
                         primary.parts,
                         true);
@@ -148,8 +148,7 @@ record RowKey(List<KeyPart> parts, List<KeyPart> rest, boolean isSampled) {
                 && other.isSampled
                 && parts.size() == other.parts.size()
                 && IntStream.range(0, parts.size())
-                        .allMatch(
-                                i -> parts.get(i).partners(conditions).stream().anyMatch(other.parts.get(i)::isHeldBy));
+                        .allMatch(i -> parts.get(i).isEquatedWith(other.parts.get(i), conditions));
     }
 
     /** Whether the conditions leave at most one row for each row of the other side of a join. */

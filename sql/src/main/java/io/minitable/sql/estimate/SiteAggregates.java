@@ -65,13 +65,10 @@ final class SiteAggregates {
     }
 
     Relation apply() {
-        Way overall = SitePlanner.best(
-                        ways,
-                        plain,
-                        way -> plain.aggregates().stream()
-                                .mapToInt(figure -> score(way, (Aggregate) figure.value()))
-                                .max()
-                                .orElse(way.uses()))
+        Way overall = plain.aggregates().stream()
+                .flatMap(figure -> bestFor((Aggregate) figure.value()).stream())
+                .findFirst()
+                .or(() -> SitePlanner.best(ways, plain, Way::uses))
                 .orElse(null);
         if (overall == null) {
             return plain;

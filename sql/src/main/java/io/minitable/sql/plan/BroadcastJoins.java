@@ -105,13 +105,22 @@ public final class BroadcastJoins {
     private Optional<Relation> aggregated(Aggregation groups, List<Variant> variants) {
         Supplier<Optional<Relation>> joinFirst = () -> overPipeline(groups, variants);
         Supplier<Optional<Relation>> groupFirst =
-                () -> AggregateBeforeJoin.apply(groups, this::isSampled, grids, variables);
+                () -> AggregateBeforeJoin.apply(groups, this::isSampled, grids, variables)
+                        .or(() -> withSitesGrouped(groups));
         return Trees.containsScalar(groups, scalar -> !grids.coarsened(scalar).equals(scalar))
                         && Trees.scans(groups).size() == 1
                         && groups.aggregates().stream()
                                 .noneMatch(each -> Summaries.isDistinctCount((Scalar.Aggregate) each.value()))
                 ? groupFirst.get().or(joinFirst)
                 : joinFirst.get().or(groupFirst);
+    }
+
+    /** Of two samples that are joined, one by site is grouped first. A join of hosts' pages to each other would otherwise make every pair. */
+    private Optional<Relation> withSitesGrouped(Aggregation groups) {
+        return Trees.scans(groups.input()).reversed().stream()
+                .filter(scan -> scan.isBySite() && isSampled(scan))
+                .flatMap(scan -> AggregateBeforeJoin.apply(groups, scan::equals, grids, variables).stream())
+                .findFirst();
     }
 
     private Optional<Relation> overPipeline(Relation operator, List<Variant> variants) {
