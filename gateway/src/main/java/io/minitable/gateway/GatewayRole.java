@@ -17,6 +17,7 @@ import io.minitable.gateway.statement.SendWindows;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SlowStatements;
 import io.minitable.gateway.statement.SpoolSpace;
+import io.minitable.gateway.statement.TemporaryTables;
 import io.minitable.gateway.wire.SqlServer;
 import io.minitable.query.execute.ClusterQueryRunner;
 import io.minitable.rpc.Environment;
@@ -65,6 +66,7 @@ public final class GatewayRole implements Role {
                 new SendWindows(System::nanoTime),
                 new KeyLocks(),
                 open,
+                new TemporaryTables(environment, cluster),
                 new SlowStatements(environment, open, gateways),
                 meters,
                 security.adminPassword() != null);

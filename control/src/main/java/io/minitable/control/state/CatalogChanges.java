@@ -6,8 +6,10 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.CreateTable;
+import io.minitable.protocol.Issuer;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.Owner;
 import io.minitable.protocol.SampleOfTable;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
@@ -15,6 +17,7 @@ import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Views;
 import java.util.List;
+import java.util.Optional;
 
 /** Applies users' changes to the catalog, and gives each table generation its tablets. */
 final class CatalogChanges {
@@ -38,6 +41,7 @@ final class CatalogChanges {
         if (change.hasIssuer()) {
             roles.requireEntitled(change.getIssuer());
         }
+        ownerOf(change).ifPresent(user -> new Ownership(store.catalog(), user).require(change));
         switch (change.getChangeCase()) {
             case CREATE_TABLE -> {
                 return create(change.getCreateTable(), command);
@@ -56,7 +60,7 @@ final class CatalogChanges {
             case ADD_COLUMN -> alterations.addColumn(change.getAddColumn());
             case ALTER_TABLE -> alterations.alter(change.getAlterTable(), command.getProposedMicros());
             case RENAME -> alterations.rename(change.getRename(), command.getProposedMicros());
-            case CREATE_VIEW -> views.create(change.getCreateView());
+            case CREATE_VIEW -> views.create(change.getCreateView(), ownerOf(change));
             case DROP_VIEWS -> views.drop(change.getDropViews());
             case CREATE_SAMPLE -> createSample(change.getCreateSample());
             case DROP_SAMPLE -> dropSample(change.getDropSample());
@@ -70,6 +74,10 @@ final class CatalogChanges {
         return 0;
     }
 
+    private static Optional<Owner> ownerOf(CatalogChange change) {
+        return Optional.of(change.getIssuer()).filter(Issuer::getAsOwner).map(Ownership::ownerFor);
+    }
+
     private TableDescriptor table(String name) {
         return store.catalog().requireTable(name).descriptor();
     }
@@ -81,6 +89,7 @@ final class CatalogChanges {
                 .setName(request.getName())
                 .setRestoringAs(request.getRestoringAs())
                 .setSchema(request.getSchema());
+        ownerOf(placement.getChange()).ifPresent(table::setOwner);
         // A restore's boundaries are those that the table had come to have.
         boolean chosen = request.getRestoringAs().isEmpty();
         List<KeySpan> shardRanges = SplitKeys.ranges(request.getShardSplitKeysList());

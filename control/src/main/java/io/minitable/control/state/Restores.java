@@ -8,6 +8,7 @@ import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,9 @@ public final class Restores {
                         "relation \"" + name + "\" already exists", "A restore replaces nothing.");
             }
         }
-        if (restore.getWhole() && !catalog.tables().stream().allMatch(Restores::isUnfinished)) {
+        if (restore.getWhole()
+                && !catalog.tables().stream()
+                        .allMatch(table -> isUnfinished(table) || TemporaryName.is(table.name()))) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "a whole backup is restored only into a cluster with no tables",
                     "Pass table_name to restore one table.");

@@ -76,6 +76,9 @@ public final class RoleChanges {
         } else if (edit.hasConnectionLimit()) {
             changed.setConnectionLimit(edit.getConnectionLimit());
         }
+        if (edit.hasMayCreate()) {
+            changed.setMayCreate(edit.getMayCreate());
+        }
         if (edit.getResetAllSettings()) {
             changed.clearSettings();
         }

@@ -3,6 +3,7 @@ package io.minitable.control.state;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CreateView;
 import io.minitable.protocol.DropViews;
+import io.minitable.protocol.Owner;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Views;
@@ -24,7 +25,8 @@ final class ViewChanges {
         return store.catalog().views();
     }
 
-    void create(CreateView request) {
+    /** A view that is replaced keeps its owner. */
+    void create(CreateView request, Optional<Owner> maker) {
         ViewDescriptor view = request.getView();
         Optional<ViewDescriptor> old = request.getReplace() ? existing(view.getName()) : Optional.empty();
         if (old.isEmpty()) {
@@ -41,9 +43,13 @@ final class ViewChanges {
         store.requireRoomFor(view);
         List<ViewDescriptor> all = new ArrayList<>(views().all());
         old.ifPresent(all::remove);
-        all.add(view.toBuilder()
-                .setOrdinal(old.map(ViewDescriptor::getOrdinal).orElseGet(store::nextOrdinal))
-                .build());
+        ViewDescriptor.Builder made =
+                view.toBuilder().setOrdinal(old.map(ViewDescriptor::getOrdinal).orElseGet(store::nextOrdinal));
+        old.filter(ViewDescriptor::hasOwner)
+                .map(ViewDescriptor::getOwner)
+                .or(() -> maker)
+                .ifPresent(made::setOwner);
+        all.add(made.build());
         store.setViews(all);
     }
 

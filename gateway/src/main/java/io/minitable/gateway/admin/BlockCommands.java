@@ -21,20 +21,30 @@ final class BlockCommands {
 
     BlockCommands(StatementContext context) {
         this.context = context;
-        this.controllers = context.services().controllers().commands();
+        this.controllers = new Rights(context).controllers();
         this.held = context.held().definitions();
         this.catalog = context.confirmedCatalog();
         context.markWritten();
     }
 
     void create(String name, TableSchema schema, boolean ifNotExists, Supplier<CompletableFuture<String>> creation) {
-        if (!isInUse(name)) {
+        if (!isInUse(catalog, name)) {
             TableDescriptor table = TableDescriptor.newBuilder()
                     .setName(name)
                     .setSchema(Messages.of(schema))
+                    .setOwner(context.session().asOwner())
                     .build();
-            held.putEmpty(catalog, table, commit -> commit.awaitChange(creation.get()));
-        } else if (ifNotExists) {
+            held.putEmpty(
+                    catalog,
+                    table,
+                    commit -> commit.session().temporaries().add(name, () -> commit.awaitChange(creation.get())));
+        } else {
+            refuseOrSkip(context, name, ifNotExists);
+        }
+    }
+
+    static void refuseOrSkip(StatementContext context, String name, boolean ifNotExists) {
+        if (ifNotExists) {
             context.session().notice("relation \"" + name + "\" already exists, skipping");
         } else {
             throw SqlState.DUPLICATE_TABLE.error("relation \"" + name + "\" already exists");
@@ -49,7 +59,7 @@ final class BlockCommands {
     }
 
     void drop(String name, boolean ifExists) {
-        if (ifExists && !isInUse(name)) {
+        if (ifExists && !isInUse(catalog, name)) {
             context.session().notice("relation \"" + name + "\" does not exist, skipping");
             return;
         }
@@ -57,10 +67,13 @@ final class BlockCommands {
             throw Errors.unsupported(
                     "dropping a table that has views inside a transaction block", "Use autocommit, and CASCADE.");
         }
-        held.remove(catalog, name, commit -> commit.awaitChange(controllers.dropTable(name)));
+        held.remove(catalog, name, commit -> {
+            commit.awaitChange(controllers.dropTable(name));
+            commit.session().temporaries().remove(name);
+        });
     }
 
-    private boolean isInUse(String name) {
+    static boolean isInUse(Catalog catalog, String name) {
         return catalog.table(name).isPresent() || catalog.views().named(name).isPresent();
     }
 }

@@ -9,11 +9,15 @@ import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
 import io.minitable.rpc.cluster.Views;
+import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.bind.ViewBinder;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.value.PgType;
@@ -34,18 +38,21 @@ public final class Definitions {
     private static final String SHARD_SPLITS = "shard_splits";
 
     private final StatementContext context;
+    private final Rights rights;
     private final ControlClient controllers;
 
-    private Definitions(StatementContext context) {
+    Definitions(StatementContext context) {
         this.context = context;
-        this.controllers = context.services().controllers().commands();
+        this.rights = new Rights(context);
+        this.controllers = rights.controllers();
     }
 
-    public static Plan plan(Statement.Definition definition, StatementContext context) {
+    public static Plan plan(Statement.Definition definition, Parameters parameters, StatementContext context) {
         Definitions tables = new Definitions(context);
         Roles roles = new Roles(context);
         return switch (definition) {
             case Statement.CreateTable create -> tables.holdable("CREATE TABLE", () -> tables.create(create));
+            case Statement.CreateTableAs create -> SavedQuery.plan(create, parameters, context);
             case Statement.DropTable drop -> tables.holdable("DROP TABLE", () -> tables.drop(drop));
             case Statement.Truncate truncate -> tables.holdable("TRUNCATE TABLE", () -> tables.truncate(truncate));
             case Statement.AlterTable alter -> tables.command("ALTER TABLE", () -> tables.alter(alter));
@@ -53,31 +60,45 @@ public final class Definitions {
                 tables.command(rename.viewOnly() ? "ALTER VIEW" : "ALTER TABLE", () -> tables.rename(rename));
             case Statement.CreateView create -> tables.command("CREATE VIEW", () -> tables.createView(create));
             case Statement.DropView drop -> tables.command("DROP VIEW", () -> tables.dropViews(drop));
-            case Statement.CreateRole create -> tables.command("CREATE ROLE", () -> roles.create(create));
+            case Statement.CreateRole create -> tables.ofAdmin("CREATE ROLE", () -> roles.create(create));
             case Statement.AlterRole alter -> Plan.command("ALTER ROLE", () -> roles.alter(alter));
-            case Statement.SetRoleSetting set -> tables.command("ALTER ROLE", () -> roles.set(set));
-            case Statement.DropRole drop -> tables.command("DROP ROLE", () -> roles.drop(drop));
+            case Statement.SetRoleSetting set -> tables.ofAdmin("ALTER ROLE", () -> roles.set(set));
+            case Statement.DropRole drop -> tables.ofAdmin("DROP ROLE", () -> roles.drop(drop));
             case Statement.GrantRole grant ->
-                tables.command(grant.revoke() ? "REVOKE ROLE" : "GRANT ROLE", () -> roles.grant(grant));
+                tables.ofAdmin(grant.revoke() ? "REVOKE ROLE" : "GRANT ROLE", () -> roles.grant(grant));
+            case Statement.GrantCreate grant ->
+                tables.ofAdmin(grant.revoke() ? "REVOKE" : "GRANT", () -> roles.grant(grant));
         };
     }
 
+    private Plan ofAdmin(String tag, Runnable action) {
+        return command(tag, Privilege.ADMIN, action);
+    }
+
     private Plan command(String tag, Runnable action) {
+        return command(tag, rights.used(), action);
+    }
+
+    private Plan command(String tag, Privilege needed, Runnable action) {
         return Plan.command(tag, () -> {
-            context.session().requireMayChange(Privilege.ADMIN, tag);
+            context.session().requireMayChange(needed, tag);
             action.run();
         });
     }
 
     private Plan holdable(String tag, Runnable action) {
         return Plan.command(tag, () -> {
-            context.session().requireMayWrite(Privilege.ADMIN, tag);
+            context.session().requireMayWrite(rights.used(), tag);
             action.run();
         });
     }
 
     private void create(Statement.CreateTable create) {
-        String name = StatementContext.userTable(create.table());
+        String name = context.tableToCreate(create.table());
+        rights.requireMayCreate(name);
+        if (create.options().stream().anyMatch(Definitions::isSplits)) {
+            context.session().require(Privilege.ADMIN, "a table with splits");
+        }
         TableSchema schema = ExpiryOptions.set(
                 schemaOf(create),
                 create.options().stream().filter(option -> !isSplits(option)).toList());
@@ -85,15 +106,21 @@ public final class Definitions {
         create.options().stream()
                 .filter(Definitions::isSplits)
                 .forEach(option -> splits.put(option.name(), splitKeys(option, schema)));
+        create(name, schema, splits, create.ifNotExists());
+    }
+
+    void create(String name, TableSchema schema, Map<String, List<Key>> splits, boolean ifNotExists) {
         Supplier<CompletableFuture<String>> creation = () -> controllers.createTable(
                 name,
                 schema,
                 splits.getOrDefault(TABLET_SPLITS, List.of()),
                 splits.getOrDefault(SHARD_SPLITS, List.of()));
         if (context.isInBlock()) {
-            new BlockCommands(context).create(name, schema, create.ifNotExists(), creation);
+            new BlockCommands(context).create(name, schema, ifNotExists, creation);
         } else {
-            context.awaitChange(creation.get(), SqlState.DUPLICATE_TABLE, create.ifNotExists());
+            context.session()
+                    .temporaries()
+                    .add(name, () -> context.awaitChange(creation.get(), SqlState.DUPLICATE_TABLE, ifNotExists));
         }
     }
 
@@ -145,6 +172,7 @@ public final class Definitions {
                     drop.cascade() ? controllers.dropTableAndViews(name) : controllers.dropTable(name),
                     SqlState.UNDEFINED_TABLE,
                     drop.ifExists());
+            context.session().temporaries().remove(name);
         }
         noteCascade(before.views().withReaders(names), names);
     }
@@ -161,8 +189,11 @@ public final class Definitions {
 
     /** A mistake in the last name must not be found after the first table is gone. */
     private List<String> names(List<Name> tables, boolean mustExist) {
-        List<String> names =
-                tables.stream().map(StatementContext::userTable).distinct().toList();
+        List<String> names = tables.stream()
+                .map(context::tableInCatalog)
+                .map(rights::requireOwned)
+                .distinct()
+                .toList();
         if (mustExist && names.size() > 1) {
             names.forEach(context.newestCatalog()::requireTable);
         }
@@ -171,7 +202,7 @@ public final class Definitions {
 
     /** The actions take effect together. If the table changes meanwhile, the statement starts over. */
     private void alter(Statement.AlterTable alter) {
-        String name = StatementContext.userTable(alter.table());
+        String name = rights.requireOwned(context.tableInCatalog(alter.table()));
         Catalog catalog = context.confirmedCatalog();
         if (alter.ifExists() && skipsMissing(catalog, name)) {
             return;
@@ -196,18 +227,28 @@ public final class Definitions {
     }
 
     private void rename(Statement.Rename rename) {
-        String name = StatementContext.userTable(rename.relation());
+        String name = rights.requireOwned(context.tableInCatalog(rename.relation()));
         Catalog catalog = context.confirmedCatalog();
         if (rename.viewOnly() && catalog.table(name).isPresent()) {
             throw SqlState.WRONG_OBJECT_TYPE.error("\"" + name + "\" is not a view");
         } else if (!rename.ifExists() || !skipsMissing(catalog, name)) {
-            context.awaitChange(controllers.rename(name, rename.newName()));
+            String newName =
+                    context.tableToCreate(new Name(TemporaryName.is(name) ? Name.TEMPORARY : null, rename.newName()));
+            context.session().temporaries().add(newName, () -> context.awaitChange(controllers.rename(name, newName)));
+            context.session().temporaries().remove(name);
         }
     }
 
     private void createView(Statement.CreateView create) {
-        var _ = StatementContext.userTable(create.view());
-        context.awaitChange(controllers.createView(ViewBinder.bind(create, context.namespace()), create.replace()));
+        rights.requireMayCreate(StatementContext.userTable(create.view()));
+        ViewDescriptor view = ViewBinder.bind(create, context.namespace());
+        for (ViewDescriptor.Source source : view.getSourcesList()) {
+            if (!source.getWrittenName().equals("public." + source.getName())
+                    && context.session().temporaries().has(source.getName())) {
+                throw Errors.unsupported("a view over the temporary table \"" + source.getName() + "\"");
+            }
+        }
+        context.awaitChange(controllers.createView(view, create.replace()));
     }
 
     private void dropViews(Statement.DropView drop) {

@@ -85,6 +85,12 @@ final class Roles {
         edit(grant.member(), grant.revoke() ? edit.setRevoke(kind) : edit.setGrant(kind), SqlRole.Kind.ADMIN);
     }
 
+    void grant(Statement.GrantCreate grant) {
+        grant.members()
+                .forEach(member ->
+                        edit(member, EditRole.newBuilder().setMayCreate(!grant.revoke()), SqlRole.Kind.ADMIN));
+    }
+
     private void edit(String name, EditRole.Builder edit, SqlRole.Kind needed) {
         if (name.equals(Users.BUILT_IN)) {
             if (RoleChanges.edited(Users.FIRST_ADMIN, edit.build()).getKind() != SqlRole.Kind.ADMIN) {

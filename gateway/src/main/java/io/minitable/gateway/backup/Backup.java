@@ -21,6 +21,7 @@ import io.minitable.query.fetch.Snapshots;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.TemporaryName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -138,7 +139,7 @@ final class Backup {
     }
 
     private static boolean isWhole(Catalog.Table table) {
-        return !Restores.isUnfinished(table);
+        return !Restores.isUnfinished(table) && !TemporaryName.is(table.name());
     }
 
     /** It names what to leave out, so that a field which the catalog gains is backed up. */

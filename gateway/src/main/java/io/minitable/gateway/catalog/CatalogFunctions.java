@@ -69,25 +69,25 @@ final class CatalogFunctions {
         define(
                 "has_schema_privilege has_database_privilege",
                 "bool",
-                "upper($2) <> 'CREATE' OR current_setting('is_superuser') = 'on'",
+                "upper($2) <> 'CREATE' OR current_setting('is_superuser') = 'on'" + orMayCreate("current_user"),
                 "oid text",
                 "text text");
         define(
                 "has_schema_privilege has_database_privilege",
                 "bool",
-                "upper($3) <> 'CREATE' OR " + kindOf("$1") + " = 'admin'",
+                "upper($3) <> 'CREATE' OR " + kindOf("$1") + " = 'admin'" + orMayCreate("$1"),
                 "name oid text",
                 "name text text");
         define(
                 "has_table_privilege has_any_column_privilege",
                 "bool",
-                "upper($3) = 'SELECT' OR " + kindOf("$1") + " <> 'analyst'",
+                "upper($3) = 'SELECT' OR " + kindOf("$1") + " <> 'analyst'" + orOwns("$1", "$2"),
                 "name oid text",
                 "name text text");
         define(
                 "has_table_privilege has_any_column_privilege",
                 "bool",
-                "upper($2) = 'SELECT' OR " + kindOf("current_user") + " <> 'analyst'",
+                "upper($2) = 'SELECT' OR " + kindOf("current_user") + " <> 'analyst'" + orOwns("current_user", "$1"),
                 "oid text",
                 "text text");
         define("pg_table_size pg_relation_size pg_total_relation_size", "int8", """
@@ -151,6 +151,17 @@ final class CatalogFunctions {
     /** An admin has every role, and any other user only their own and that of their kind. */
     private static String hasRole(String user, String role) {
         return role + " IN (" + user + ", " + kindOf(user) + "::name) OR " + kindOf(user) + " = 'admin'";
+    }
+
+    private static String orMayCreate(String user) {
+        return " OR " + user + "::text || '=UC/minitable' IN (SELECT unnest(n.nspacl) FROM pg_catalog.pg_namespace n)";
+    }
+
+    /** The table is given by its name or its OID. */
+    private static String orOwns(String user, String table) {
+        return " OR (%s::text, %s::text) IN (SELECT r.rolname::text, unnest(ARRAY[c.oid::text, c.relname::text, 'public.' || c.relname])"
+                        .formatted(user, table)
+                + " FROM pg_catalog.pg_class c JOIN pg_catalog.pg_roles r ON r.oid = c.relowner)";
     }
 
     private static String kindOf(String user) {

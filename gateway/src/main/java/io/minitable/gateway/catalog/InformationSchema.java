@@ -25,8 +25,7 @@ final class InformationSchema {
                     "schemata",
                     "catalog_name name, schema_name name, schema_owner name=minitable",
                     view -> Rows.map(
-                            List.of(Schema.values()),
-                            schema -> row(view.session().database(), schema.sqlName()))),
+                            view.schemas(), schema -> row(view.session().database(), schema.sqlName()))),
             table(
                     "tables",
                     """

@@ -1,14 +1,19 @@
 package io.minitable.gateway.catalog;
 
 import com.google.common.collect.Streams;
+import io.minitable.control.state.Ownership;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Generation;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.admin.ExpiryOptions;
+import io.minitable.gateway.login.Users;
 import io.minitable.gateway.statement.TableOids;
+import io.minitable.gateway.statement.TemporaryTables;
+import io.minitable.protocol.Owner;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
 import io.minitable.sql.bind.Defaults;
 import io.minitable.sql.parse.Keywords;
 import io.minitable.sql.parse.Parser;
@@ -37,7 +42,8 @@ record Listed(
         List<Attribute> attributes,
         List<Integer> key,
         List<String> options,
-        @Nullable String viewSql) {
+        @Nullable String viewSql,
+        String owner) {
     private static final long FIRST_SYSTEM_OID = 12_000;
 
     /**
@@ -59,10 +65,16 @@ record Listed(
         }
     }
 
-    static List<Listed> all(Catalog catalog) {
+    static List<Listed> all(Catalog catalog, TemporaryTables.OfSession temporaries) {
         List<Listed> all = new ArrayList<>();
         SystemTables.ALL.forEach(table -> all.add(of(FIRST_SYSTEM_OID + all.size(), table)));
-        catalog.tables().forEach(table -> all.add(of(table)));
+        for (Catalog.Table table : catalog.tables()) {
+            if (TemporaryName.is(table.name())) {
+                temporaries.nameOf(table.name()).ifPresent(name -> all.add(of(table, Schema.PG_TEMP, name, catalog)));
+            } else {
+                all.add(of(table, Schema.PUBLIC, table.name(), catalog));
+            }
+        }
         catalog.views().all().forEach(view -> all.add(of(view, catalog)));
         return all;
     }
@@ -80,10 +92,20 @@ record Listed(
                 attributes,
                 List.of(),
                 List.of(),
-                null);
+                null,
+                Users.BUILT_IN);
     }
 
-    private static Listed of(Catalog.Table table) {
+    /** What an admin made, or a user who has been dropped, is shown as the built-in admin's. */
+    private static String nameOf(Owner owner, Catalog catalog) {
+        return Users.find(catalog, owner.getName())
+                .map(Ownership::ownerFor)
+                .filter(owner::equals)
+                .map(Owner::getName)
+                .orElse(Users.BUILT_IN);
+    }
+
+    private static Listed of(Catalog.Table table, Schema schema, String name, Catalog catalog) {
         List<Attribute> attributes = new ArrayList<>();
         List<Integer> visible = table.schema().visibleColumns();
         for (int position : visible) {
@@ -99,8 +121,8 @@ record Listed(
         }
         return new Listed(
                 TableOids.of(table),
-                Schema.PUBLIC,
-                table.name(),
+                schema,
+                name,
                 attributes,
                 table.schema().hasHiddenKey()
                         ? List.of()
@@ -110,7 +132,8 @@ record Listed(
                 ExpiryOptions.of(table.schema()).entrySet().stream()
                         .map(option -> option.getKey() + "=" + option.getValue())
                         .toList(),
-                null);
+                null,
+                nameOf(table.descriptor().getOwner(), catalog));
     }
 
     /** With the names that the key's columns have now. */
@@ -148,7 +171,8 @@ record Listed(
                 attributes,
                 List.of(),
                 List.of(),
-                renames + view.getSql() + ";");
+                renames + view.getSql() + ";",
+                nameOf(view.getOwner(), catalog));
     }
 
     /** A view's text stays as it was written, so its reader is told which of its names have changed. */
@@ -173,7 +197,7 @@ record Listed(
     }
 
     boolean isStored() {
-        return schema == Schema.PUBLIC && viewSql == null;
+        return (schema == Schema.PUBLIC || schema == Schema.PG_TEMP) && viewSql == null;
     }
 
     boolean hasKey() {

@@ -16,13 +16,19 @@ final class PgRelations {
     static final long BTREE_METHOD = 403;
 
     static final List<SystemTable> TABLES = List.of(
-            table("pg_class", """
+            table(
+                    "pg_class",
+                    """
           oid oid, relname name, relnamespace oid, relkind char, relam oid, relnatts int2, relhasindex bool, reloptions _text,
-          reltype oid=0, reloftype oid=0, relowner oid=10, relfilenode oid=0, reltablespace oid=0, relpages int4=0,
-          reltuples float4=-1, relallvisible int4=0, reltoastrelid oid=0, relisshared bool=f, relpersistence char=p,
+          relowner oid, relpersistence char, reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, relpages int4=0,
+          reltuples float4=-1, relallvisible int4=0, reltoastrelid oid=0, relisshared bool=f,
           relchecks int2=0, relhasrules bool=f, relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f,
           relforcerowsecurity bool=f, relispopulated bool=t, relreplident char=d, relispartition bool=f, relacl _text,
-                    relpartbound text""", view -> SessionView.rowsFor(view.listed(), PgRelations::addClasses)),
+                    relpartbound text""",
+                    view -> SessionView.rowsFor(
+                            view.listed(),
+                            (Listed table, List<@Nullable Object[]> rows) ->
+                                    addClasses(table, PgServer.oidOf(table.owner(), view), rows))),
             table("pg_attribute", """
           attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int4, attnotnull bool,
           atthasdef bool, attstorage char, attgenerated char, attstattarget int4=-1, attndims int4=0, attcompression char=,
@@ -59,7 +65,7 @@ final class PgRelations {
           hasrules bool=f, hastriggers bool=f, rowsecurity bool=f""",
                     view -> Rows.map(
                             view.stored(),
-                            each -> row(each.schema().sqlName(), each.name(), "minitable", null, each.hasKey()))),
+                            each -> row(each.schema().sqlName(), each.name(), each.owner(), null, each.hasKey()))),
             // Rows are not counted, so the count is unknown.
             table(
                     "pg_stat_user_tables",
@@ -73,7 +79,7 @@ final class PgRelations {
                             view.listed().stream()
                                     .filter(each -> !each.isStored())
                                     .toList(),
-                            each -> row(each.schema().sqlName(), each.name(), "minitable", each.viewSql()))),
+                            each -> row(each.schema().sqlName(), each.name(), each.owner(), each.viewSql()))),
             table(
                     "pg_indexes",
                     "schemaname name, tablename name, indexname name, tablespace name, indexdef text",
@@ -98,7 +104,8 @@ final class PgRelations {
         return SystemTable.of(Schema.PG_CATALOG.sqlName(), name, columns, rows);
     }
 
-    private static void addClasses(Listed table, List<@Nullable Object[]> rows) {
+    private static void addClasses(Listed table, long owner, List<@Nullable Object[]> rows) {
+        String persistence = table.schema() == Schema.PG_TEMP ? "t" : "p";
         boolean stored = table.isStored();
         long schema = table.schema().oid();
         rows.add(row(
@@ -109,7 +116,9 @@ final class PgRelations {
                 stored ? HEAP_METHOD : 0,
                 (short) table.attributes().size(),
                 table.hasKey(),
-                table.options().isEmpty() ? null : table.options()));
+                table.options().isEmpty() ? null : table.options(),
+                owner,
+                persistence));
         if (table.hasKey()) {
             rows.add(row(
                     table.indexOid(),
@@ -118,7 +127,10 @@ final class PgRelations {
                     "i",
                     BTREE_METHOD,
                     (short) table.key().size(),
-                    false));
+                    false,
+                    null,
+                    owner,
+                    persistence));
         }
     }
 

@@ -34,8 +34,11 @@ final class PgServer {
     static final List<SystemTable> TABLES = List.of(
             table(
                     "pg_namespace",
-                    "oid oid, nspname name, nspowner oid=10, nspacl _text",
-                    view -> Rows.map(List.of(Schema.values()), schema -> row(schema.oid(), schema.sqlName()))),
+                    "oid oid, nspname name, nspacl _text, nspowner oid=10",
+                    view -> Rows.map(
+                            view.schemas(),
+                            schema -> row(
+                                    schema.oid(), schema.sqlName(), schema == Schema.PUBLIC ? creators(view) : null))),
             table(
                     "pg_am",
                     "oid oid, amname name, amtype char",
@@ -120,15 +123,34 @@ final class PgServer {
     }
 
     private static List<@Nullable Object[]> users(SessionView view) {
-        AtomicLong oids = new AtomicLong(FIRST_USER_OID);
+
         return Rows.map(
                 Users.all(view.catalog()),
                 user -> row(
-                        user.getName().equals(Users.BUILT_IN) ? BUILT_IN_USER_OID : oids.getAndIncrement(),
+                        oidOf(user.getName(), view),
                         user.getName(),
                         user.getKind() == SqlRole.Kind.ADMIN,
                         config(user),
                         user.hasConnectionLimit() ? user.getConnectionLimit() : -1));
+    }
+
+    private static @Nullable List<String> creators(SessionView view) {
+        List<String> grants = Users.all(view.catalog()).stream()
+                .filter(SqlRole::getMayCreate)
+                .map(user -> user.getName() + "=UC/" + Users.BUILT_IN)
+                .toList();
+        return grants.isEmpty() ? null : grants;
+    }
+
+    static long oidOf(String user, SessionView view) {
+        return user.equals(Users.BUILT_IN)
+                ? BUILT_IN_USER_OID
+                : FIRST_USER_OID
+                        + Users.all(view.catalog()).stream()
+                                .map(SqlRole::getName)
+                                .filter(name -> !name.equals(Users.BUILT_IN))
+                                .takeWhile(name -> !name.equals(user))
+                                .count();
     }
 
     private static @Nullable List<String> config(SqlRole user) {

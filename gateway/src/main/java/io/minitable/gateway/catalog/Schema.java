@@ -4,12 +4,14 @@ import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The four schemas, which are fixed. */
+/** The schemas, which are fixed. */
 enum Schema {
     PG_CATALOG(11),
     PUBLIC(2200),
     INFORMATION_SCHEMA(13_000),
-    MINITABLE(13_001);
+    MINITABLE(13_001),
+    /** The session's own, while it has temporary tables. */
+    PG_TEMP(13_002);
 
     private final long oid;
     private final String sqlName = name().toLowerCase(Locale.ROOT);

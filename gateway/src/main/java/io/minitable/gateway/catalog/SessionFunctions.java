@@ -52,7 +52,8 @@ final class SessionFunctions {
             case "inet_client_port" ->
                 constant(SqlType.INTEGER, session.connection().clientAddress().getPort());
             case "pg_is_in_recovery" -> constant(SqlType.BOOLEAN, false);
-            case "pg_my_temp_schema" -> constant(SqlType.OID, 0L);
+            case "pg_my_temp_schema" ->
+                constant(SqlType.OID, view.session().temporaries().isEmpty() ? 0L : Schema.PG_TEMP.oid());
             case "pg_client_encoding" -> constant(SqlType.NAME, settings.get("client_encoding"));
             case "getdatabaseencoding" -> constant(SqlType.NAME, settings.get("server_encoding"));
             case "pg_advisory_unlock_all" -> constant(SqlType.TEXT, "");

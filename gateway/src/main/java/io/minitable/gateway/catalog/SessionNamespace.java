@@ -6,6 +6,7 @@ import io.minitable.gateway.statement.Transaction;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
 import io.minitable.sql.bind.Namespace;
 import io.minitable.sql.bind.Routine;
 import io.minitable.sql.syntax.Name;
@@ -49,11 +50,13 @@ public final class SessionNamespace implements Namespace {
 
     @Override
     public Optional<Table> table(Name name) {
+        Optional<String> temporary = view.session().temporaryNamed(name);
+        if (temporary.isPresent() || TemporaryName.is(name.name())) {
+            return temporary.flatMap(inCatalog -> stored(inCatalog, name));
+        }
         for (Schema schema : view.schemasFor(name)) {
             Optional<Table> found = schema == Schema.PUBLIC
-                    ? catalogFor(name)
-                            .table(name.name())
-                            .map(table -> new Table.Stored(table.name(), table.id(), table.schema()))
+                    ? stored(name.name(), name)
                     : Optional.ofNullable(SystemTables.BY_NAME.get(new Name(schema.sqlName(), name.name())))
                             .map(table -> table.open(view));
             if (found.isPresent()) {
@@ -65,16 +68,23 @@ public final class SessionNamespace implements Namespace {
 
     @Override
     public Optional<ViewDescriptor> view(Name name) {
-        return catalogFor(name)
+        return catalogFor(name.name())
                 .views()
                 .named(name.name())
+                .filter(_ -> view.session().temporaryNamed(name).isEmpty())
                 .filter(_ -> view.schemasFor(name).stream()
                         .takeWhile(schema -> !SystemTables.BY_NAME.containsKey(new Name(schema.sqlName(), name.name())))
                         .anyMatch(Schema.PUBLIC::equals));
     }
 
-    private Catalog catalogFor(Name name) {
-        view.services().controllers().requireOutcomesIn(catalog, name.name(), view.cancellation());
+    private Optional<Table> stored(String inCatalog, Name written) {
+        return catalogFor(inCatalog)
+                .table(inCatalog)
+                .map(table -> new Table.Stored(written.name(), table.id(), table.schema()));
+    }
+
+    private Catalog catalogFor(String relation) {
+        view.services().controllers().requireOutcomesIn(catalog, relation, view.cancellation());
         return catalog;
     }
 

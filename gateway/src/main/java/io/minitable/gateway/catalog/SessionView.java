@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one statement's system tables and functions are made from. They all see one version of the catalog. */
@@ -57,7 +58,7 @@ final class SessionView {
 
     List<Listed> listed() {
         if (listed == null) {
-            listed = Listed.all(catalog());
+            listed = Listed.all(catalog(), session.temporaries());
         }
         return listed;
     }
@@ -69,6 +70,13 @@ final class SessionView {
     /** The tables that have a primary key, and so its index and its constraint. */
     List<Listed> keyed() {
         return listed().stream().filter(Listed::hasKey).toList();
+    }
+
+    List<Schema> schemas() {
+        return Stream.of(Schema.values())
+                .filter(schema ->
+                        schema != Schema.PG_TEMP || !session.temporaries().isEmpty())
+                .toList();
     }
 
     /** The schemas that exist among those in {@code search_path}. */
@@ -91,6 +99,9 @@ final class SessionView {
         List<Schema> path = searchPath();
         if (!path.contains(Schema.PG_CATALOG)) {
             path.addFirst(Schema.PG_CATALOG);
+        }
+        if (!session.temporaries().isEmpty()) {
+            path.addFirst(Schema.PG_TEMP);
         }
         return path;
     }

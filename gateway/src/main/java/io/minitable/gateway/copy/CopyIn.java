@@ -61,15 +61,18 @@ public final class CopyIn {
     private final long paddingBytes;
 
     private CopyIn(Statement.Copy copy, StatementContext context) {
-        context.session().requireMayWrite(Privilege.WRITER, "COPY FROM");
+        context.session().requireMayWrite(Privilege.ANALYST, "COPY FROM");
         context.session().transaction().requireIsolationKept("COPY", () -> false);
         this.context = context;
         this.options = CopyOptions.of(copy.options());
         // Once its rows have come, a COPY cannot start again with a newer catalog.
         Catalog.Table current =
-                context.newestCatalog().requireTable(StatementContext.userTable(requireNonNull(copy.table())));
+                context.newestCatalog().requireTable(context.tableInCatalog(requireNonNull(copy.table())));
+        if (!context.session().owns(current)) {
+            context.session().requireMayWrite(Privilege.WRITER, "COPY FROM");
+        }
         List<Column> columns = current.schema().columns();
-        this.table = new Table.Stored(current.name(), current.id(), current.schema());
+        this.table = new Table.Stored(copy.table().name(), current.id(), current.schema());
         this.names = copy.columns().isEmpty() ? usualColumns(current.schema()) : copy.columns();
         this.positions = names.stream().map(current.schema()::positionOf).toList();
         this.types = positions.stream()

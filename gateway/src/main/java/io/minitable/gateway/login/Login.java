@@ -8,6 +8,7 @@ import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.OpenSessions;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
+import io.minitable.gateway.statement.TemporaryTables;
 import io.minitable.gateway.statement.Transaction;
 import io.minitable.gateway.wire.Connection;
 import io.minitable.gateway.wire.Output;
@@ -26,6 +27,7 @@ public final class Login {
     private final Cluster cluster;
     private final Controllers controllers;
     private final OpenSessions sessions;
+    private final TemporaryTables temporaries;
     private final Security security;
     private final MemoryAccount memory;
     private final SecureRandom random = new SecureRandom();
@@ -35,6 +37,7 @@ public final class Login {
         this.cluster = services.cluster();
         this.controllers = services.controllers();
         this.sessions = services.sessions();
+        this.temporaries = services.temporaries();
         this.security = security;
     }
 
@@ -61,6 +64,7 @@ public final class Login {
                 settings,
                 new Transaction(settings, memory, cluster.clock()),
                 new SeenWatermark(),
+                temporaries.new OfSession(),
                 connection);
     }
 

@@ -173,7 +173,7 @@ final class Dispatcher {
             case Statement.Copy copy ->
                 copy.fromClient() ? CopyIn.plan(copy, context) : CopyOut.plan(copy, parameters, context);
             case Statement.Call call -> Procedures.plan(call, parameters, context);
-            case Statement.Definition definition -> Definitions.plan(definition, context);
+            case Statement.Definition definition -> Definitions.plan(definition, parameters, context);
             case Statement.Control control ->
                 cursorCommands
                         .plan(control, parameters, context)

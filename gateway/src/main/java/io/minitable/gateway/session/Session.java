@@ -72,6 +72,7 @@ final class Session implements Shortcut.Ending {
             throw reported != null && reported.is(SqlState.OUTCOME_UNKNOWN) ? reported : transaction.fail(fatal);
         } finally {
             transaction.abandon();
+            state.temporaries().discard();
             prepared.clear();
             plans.clear();
             portals.closeAll();

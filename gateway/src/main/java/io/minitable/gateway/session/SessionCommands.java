@@ -90,11 +90,16 @@ final class SessionCommands {
     }
 
     private void discard(String what) {
-        if (!what.equals(ALL)) {
+        if (!what.equals(ALL) && (!what.equals("temp") || session.temporaries().isEmpty())) {
             return;
         }
         if (transaction.status() != Transaction.Status.NO_BLOCK) {
-            throw IN_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block");
+            throw IN_TRANSACTION.error(
+                    "DISCARD " + what.toUpperCase(Locale.ROOT) + " cannot run inside a transaction block");
+        }
+        session.temporaries().discard();
+        if (!what.equals(ALL)) {
+            return;
         }
         settings.resetAll();
         settings.publish(KnownSettings.LAST_WATERMARK, "");

@@ -1,5 +1,6 @@
 package io.minitable.gateway.statement;
 
+import com.google.common.collect.Comparators;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -31,6 +32,13 @@ public final class HeldBlock implements AutoCloseable {
 
     /** The table that was written last comes last, since it may hold a loader's checkpoint. */
     private final SequencedMap<Long, Written> byTableId = new LinkedHashMap<>();
+
+    private Privilege needed = Privilege.ANALYST;
+
+    /** The user may lose a right while the block is open. */
+    void requireAtCommit(Privilege privilege) {
+        needed = Comparators.max(needed, privilege);
+    }
 
     public HeldDefinitions definitions() {
         return definitions;
@@ -98,7 +106,7 @@ public final class HeldBlock implements AutoCloseable {
     void commit(StatementContext context) {
         Controllers controllers = context.services().controllers();
         context.markUnrepeatable();
-        context.session().require(definitions.count() > 0 ? Privilege.ADMIN : Privilege.WRITER, "COMMIT");
+        context.session().require(needed, "COMMIT");
         Catalog before = definitions.count() > 0
                 ? context.confirmedCatalog()
                 : controllers.currentCatalog(context.cancellation());

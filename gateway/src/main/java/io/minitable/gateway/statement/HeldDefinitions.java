@@ -91,6 +91,10 @@ public final class HeldDefinitions {
         return definitions.stream().anyMatch(each -> each.formerId() == table.id());
     }
 
+    boolean defines(String name) {
+        return definitions.stream().anyMatch(each -> each.name().equals(name));
+    }
+
     int count() {
         return definitions.size();
     }

@@ -23,6 +23,7 @@ public record Services(
         SendWindows sendWindows,
         KeyLocks keyLocks,
         OpenSessions sessions,
+        TemporaryTables temporaries,
         SlowStatements slowStatements,
         GatewayMeters meters,
         boolean hasAdminPasswordFile) {}

@@ -1,14 +1,19 @@
 package io.minitable.gateway.statement;
 
+import io.minitable.control.state.Ownership;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.peers.Gateways;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.wire.Connection;
+import io.minitable.protocol.Owner;
 import io.minitable.protocol.SqlRole;
 import io.minitable.query.execute.SeenWatermark;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.syntax.Name;
 import java.time.Clock;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -24,6 +29,7 @@ public record SessionState(
         SessionSettings settings,
         Transaction transaction,
         SeenWatermark seenWatermark,
+        TemporaryTables.OfSession temporaries,
         Connection connection) {
 
     public Privilege privilege() {
@@ -78,5 +84,27 @@ public record SessionState(
     public void requireMayWrite(Privilege needed, String command) {
         require(needed, command);
         transaction.requireWritable(command, true);
+        if (transaction.status() != Transaction.Status.NO_BLOCK) {
+            transaction.held().requireAtCommit(needed);
+        }
+    }
+
+    public Owner asOwner() {
+        return Ownership.ownerFor(role.get());
+    }
+
+    public boolean owns(Catalog.Table table) {
+        return (table.descriptor().hasOwner() && table.descriptor().getOwner().equals(asOwner()))
+                || temporaries.nameOf(table.name()).isPresent();
+    }
+
+    /** The session's temporary table that a name means, as the catalog calls it. One that its block has yet to make counts too. */
+    public Optional<String> temporaryNamed(Name name) {
+        boolean isTemporary = name.schema() == null
+                ? temporaries.has(name.name())
+                        || (!transaction.held().isEmpty()
+                                && transaction.held().definitions().defines(temporaries.inCatalog(name.name())))
+                : name.schema().equals(Name.TEMPORARY);
+        return isTemporary ? Optional.of(temporaries.inCatalog(name.name())) : Optional.empty();
     }
 }

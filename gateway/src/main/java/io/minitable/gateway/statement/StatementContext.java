@@ -15,6 +15,7 @@ import io.minitable.query.execute.WatermarkPin;
 import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Namespace;
@@ -101,8 +102,20 @@ public final class StatementContext {
                     .error(
                             "schema \"" + name.schema() + "\" cannot hold tables",
                             "All tables are in the schema public.");
+        } else if (TemporaryName.is(name.name())) {
+            throw new SqlState("42939").error("the name \"" + name.name() + "\" is reserved for temporary tables");
         }
         return name.name();
+    }
+
+    /** The name in the catalog of a new table, which is temporary only if that is said. */
+    public String tableToCreate(Name name) {
+        return name.schema() == null ? userTable(name) : tableInCatalog(name);
+    }
+
+    /** As {@link #userTable}, but it may be one of the session's temporary tables. */
+    public String tableInCatalog(Name name) {
+        return session.temporaryNamed(name).orElseGet(() -> userTable(name));
     }
 
     /** The table that a procedure's argument names, either exactly or as SQL would write it. */
@@ -148,6 +161,11 @@ public final class StatementContext {
             io.minitable.client.Table table,
             List<Write> writes,
             Function<List<Write>, List<CompletableFuture<WriteResult>>> sender) {
+        if (TemporaryName.is(table.name())
+                && session.privilege() == Privilege.ANALYST
+                && !session.role().get().getMayCreate()) {
+            session.temporaries().charge(writes);
+        }
         return session.transaction().sentWrites().add(table, writes, sender.apply(writes));
     }
 
@@ -198,6 +216,13 @@ public final class StatementContext {
     /** Starts a query that a statement needs for itself, and to which the session's sample does not apply. */
     public Rows compute(BoundQuery query) {
         return open(query, session.settings().reads().withSample(null));
+    }
+
+    /** Starts a query whose rows are to be written: the session's estimates if it reads a part of the rows, and otherwise the source's. */
+    public Rows toSave(BoundQuery query) {
+        Rate sample = session.settings().reads().sample();
+        boolean isEstimate = sample != null && !sample.isWhole() && readsStoredTable(query);
+        return isEstimate ? query(query) : compute(query);
     }
 
     /** Starts a query of the source as it is now, however much it reads. */

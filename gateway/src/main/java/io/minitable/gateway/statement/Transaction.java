@@ -229,6 +229,7 @@ public final class Transaction {
                     "Put a COMMIT before it, or send it by itself.");
         }
         settings.holdModes();
+        held = status == Status.NO_BLOCK ? new HeldBlock() : held;
         status = Status.IN_BLOCK;
         start = start();
     }

@@ -40,7 +40,7 @@ final class Inserts {
         if (conflict == null) {
             try (NewRows rows = new NewRows(context, write.table())) {
                 forEachRow(row -> rows.add(rows.encode(row)));
-                return rows.write(onWritten);
+                return rows.write(write.table(), onWritten);
             }
         }
         try (Spool changes = Spool.of(context)) {
@@ -120,7 +120,7 @@ final class Inserts {
     }
 
     private void forEachRow(Consumer<List<@Nullable Object>> action) {
-        try (Rows rows = context.compute(new BoundQuery(insert.source(), write.parameterTypes(), write.variables()))) {
+        try (Rows rows = context.toSave(new BoundQuery(insert.source(), write.parameterTypes(), write.variables()))) {
             for (@Nullable Object[] row = rows.next(); row != null; row = rows.next()) {
                 action.accept(Arrays.asList(row));
             }

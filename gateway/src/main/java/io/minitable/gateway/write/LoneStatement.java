@@ -52,6 +52,10 @@ public abstract sealed class LoneStatement {
 
     /** One execution, which has had no effect yet. Empty if it has to be run in the ordinary way. */
     public final Optional<LoneWrite> with(SessionState session, List<@Nullable Object> values) {
+        if (session.privilege() == Privilege.ANALYST) {
+            // The ordinary way finds out if the table is the user's own.
+            return Optional.empty();
+        }
         session.requireMayWrite(Privilege.WRITER, Writes.command(write));
         return execution(session, values);
     }

@@ -56,17 +56,22 @@ public final class NewRows implements AutoCloseable {
 
     /** Writes the rows in any order, but for those of one key, of which the last stays. Returns their number. */
     public long write() {
+        return writeTo(table);
+    }
+
+    /** The same, to a table with the same columns that was made meanwhile. */
+    public long writeTo(Table.Stored made) {
         if (!repeatsKey) {
             spool.interleave();
         }
-        return write(change -> {});
+        return write(made, change -> {});
     }
 
-    long write(Consumer<Change> onWritten) {
+    long write(Table.Stored target, Consumer<Change> onWritten) {
         Sender.Revision refuse = (missed, _) -> {
             throw duplicate(context, table, missed.getFirst().key());
         };
-        return new Sender(context, context.source(table), refuse, onWritten).sendAll(spool);
+        return new Sender(context, context.source(target), refuse, onWritten).sendAll(spool);
     }
 
     /** How the session writes a row of a COPY, or of an INSERT that has no ON CONFLICT. */

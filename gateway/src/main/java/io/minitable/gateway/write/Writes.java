@@ -8,6 +8,7 @@ import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Result;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundWrite;
 import io.minitable.sql.bind.Parameters;
@@ -42,8 +43,14 @@ public final class Writes {
     }
 
     private static Result run(StatementContext context, BoundWrite bound) {
-        context.session().requireMayWrite(Privilege.WRITER, command(bound));
-        WriteGuard.check(bound, context.session().settings().reads().sample());
+        Catalog.Table table =
+                context.definitionOf(bound.table().id(), bound.table().name());
+        boolean isOwn = context.session().owns(table);
+        context.session().requireMayWrite(isOwn ? Privilege.ANALYST : Privilege.WRITER, command(bound));
+        WriteGuard.check(
+                bound,
+                context.session().settings().reads().sample(),
+                isOwn && table.samples().isEmpty());
         context.session().transaction().requireIsolationKept(command(bound), () -> WriteGuard.isOfOneRow(bound));
         if (context.isInBlock() && Returning.needsTimestamp(bound)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(

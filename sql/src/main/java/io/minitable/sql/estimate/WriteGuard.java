@@ -23,16 +23,41 @@ import org.jspecify.annotations.Nullable;
 public final class WriteGuard {
     private WriteGuard() {}
 
-    /** Keeps a session whose rate is below 100% from changing rows that it cannot see, or by what it reads of a table. */
-    public static void check(BoundWrite write, @Nullable Rate sample) {
-        if (sample != null
-                && !sample.isWhole()
-                && (readsTable(write)
-                        || condition(write)
+    /**
+     * Keeps a session whose rate is below 100% from changing rows that it cannot see, or by what it reads of a table. It may insert the
+     * estimates of a query, but not rows, which would be a copy with most of them missing.
+     *
+     * @param isOwn whether the table is the user's own and has no sample, so that they see all of it and may fill it as they like
+     */
+    public static void check(BoundWrite write, @Nullable Rate sample, boolean isOwn) {
+        if (sample == null || sample.isWhole()) {
+            return;
+        }
+        if (readsTable(write, false)
+                || (!isOwn
+                        && condition(write)
                                 .filter(condition -> !namesKeys(write, condition))
                                 .isPresent())) {
             throw refusal();
         }
+        if (!isOwn && write.action() instanceof BoundWrite.Insert insert && listsRows(insert.source())) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                    "an INSERT can take aggregates of a table, but not its rows, while minitable.sample is set",
+                    "SET minitable.sample = 'off'. TABLESAMPLE then gives a sample's rows.");
+        }
+    }
+
+    private static boolean listsRows(Relation query) {
+        return scansTable(Trees.rewrite(
+                query,
+                operator -> operator instanceof Relation.Aggregation groups
+                                && !groups.aggregates().isEmpty()
+                        ? new Values(groups.columns(), List.of())
+                        : operator));
+    }
+
+    private static boolean scansTable(Relation query) {
+        return Trees.scans(query).stream().anyMatch(scan -> scan.table() instanceof Table.Stored);
     }
 
     /**
@@ -40,7 +65,7 @@ public final class WriteGuard {
      * serializable. Any other may not be: {@code UPDATE … WHERE id = 1 AND (SELECT count(*) …) > 1} allows write skew.
      */
     public static boolean isOfOneRow(BoundWrite write) {
-        return !readsTable(write)
+        return !readsTable(write, true)
                 && (write.action() instanceof BoundWrite.Insert insert
                         ? hasOneRow(insert.source())
                         : condition(write)
@@ -68,13 +93,13 @@ public final class WriteGuard {
     }
 
     /** Whether it reads a table other than for the row that it changes. */
-    private static boolean readsTable(BoundWrite write) {
+    private static boolean readsTable(BoundWrite write, boolean countsInsertedRows) {
         List<Scalar> scalars =
                 new ArrayList<>(write.returning().stream().map(Binding::value).toList());
         Relation source = Values.ONE_ROW;
         switch (write.action()) {
             case BoundWrite.Insert insert -> {
-                source = insert.source();
+                source = countsInsertedRows ? insert.source() : source;
                 BoundWrite.OnConflict onConflict = insert.onConflict();
                 if (onConflict != null) {
                     scalars.add(onConflict.condition());
@@ -92,7 +117,7 @@ public final class WriteGuard {
                 scalars.stream()
                         .map(scalar -> write.variables().bind("value", scalar))
                         .toList());
-        return Trees.scans(everything).stream().anyMatch(scan -> scan.table() instanceof Table.Stored);
+        return scansTable(everything);
     }
 
     private static boolean namesKeys(BoundWrite write, Scalar condition) {

@@ -6,6 +6,8 @@ import io.minitable.sql.parse.ExpressionParser.Level;
 import io.minitable.sql.parse.Token.Kind;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Name;
+import io.minitable.sql.syntax.Query;
+import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.syntax.Statement.AddColumn;
 import io.minitable.sql.syntax.Statement.AlterRole;
 import io.minitable.sql.syntax.Statement.AlterTable;
@@ -51,8 +53,16 @@ final class DefinitionParser {
     }
 
     Definition create() {
-        if (tokens.accept("table")) {
-            return createTable();
+        boolean isScoped = tokens.acceptAny("local", "global");
+        if (tokens.acceptAny("temp", "temporary")) {
+            if (!tokens.accept("table")) {
+                throw unsupported("CREATE TEMPORARY");
+            }
+            return createTable(true);
+        } else if (isScoped) {
+            throw tokens.unexpected();
+        } else if (tokens.accept("table")) {
+            return createTable(false);
         }
         boolean replace = tokens.accept("or", "replace");
         if (tokens.accept("view")) {
@@ -180,9 +190,22 @@ final class DefinitionParser {
     }
 
     Definition grant(boolean revoke) {
+        if (tokens.accept("create", "on", "schema")
+                || tokens.accept("usage", ",", "create", "on", "schema")
+                || tokens.accept("all", "on", "schema")
+                || tokens.accept("all", "privileges", "on", "schema")) {
+            String schema = tokens.identifier();
+            if (!schema.equals("public")) {
+                throw new SqlState("3F000").error("schema \"" + schema + "\" cannot hold tables");
+            }
+            tokens.expect(revoke ? "from" : "to");
+            return new Statement.GrantCreate(tokens.list(tokens::identifier), revoke);
+        }
         String role = tokens.label();
         if (!tokens.accept(revoke ? "from" : "to")) {
-            throw Errors.unsupported("a privilege on an object", "Grant one of the roles analyst, writer and admin.");
+            throw Errors.unsupported(
+                    "a privilege on an object",
+                    "Grant CREATE ON SCHEMA public, or one of the roles analyst, writer and admin.");
         }
         return new GrantRole(role, tokens.identifier(), revoke);
     }
@@ -201,10 +224,39 @@ final class DefinitionParser {
         return Errors.unsupported(context + " " + tokens.expect(Kind.WORD).toUpperCase(Locale.ROOT));
     }
 
-    private Definition createTable() {
+    private static Name temporary(Name table) {
+        if (table.schema() != null && !table.schema().equals(Name.TEMPORARY)) {
+            throw SqlState.INVALID_TABLE_DEFINITION.error("cannot create temporary relation in non-temporary schema");
+        }
+        return new Name(Name.TEMPORARY, table.name());
+    }
+
+    private void onCommit() {
+        if (!tokens.accept("on", "commit", "preserve", "rows") && tokens.at("on", "commit")) {
+            throw Errors.unsupported("ON COMMIT other than PRESERVE ROWS", "Drop the table when you are done.");
+        }
+    }
+
+    private Definition createTableAs(Name table, boolean ifNotExists) {
+        List<String> columns = tokens.optionalColumnList();
+        onCommit();
+        tokens.expect("as");
+        tokens.refuse("CREATE TABLE AS", "execute");
+        Query query = queries.query();
+        boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+        return new Statement.CreateTableAs(table, ifNotExists, columns, query, withData);
+    }
+
+    private Definition createTable(boolean isTemporary) {
         boolean ifNotExists = tokens.accept("if", "not", "exists");
-        Name table = tokens.name();
-        tokens.refuse("CREATE TABLE", "as", "partition", "of");
+        Name table = isTemporary ? temporary(tokens.name()) : tokens.name();
+        if (tokens.atAny("as", "on")
+                || (tokens.at("(")
+                        && !tokens.peek(1).is(")")
+                        && (tokens.peek(2).is(",") || tokens.peek(2).is(")")))) {
+            return createTableAs(table, ifNotExists);
+        }
+        tokens.refuse("CREATE TABLE", "with", "partition", "of");
         List<ColumnDefinition> columns = new ArrayList<>();
         List<String> key = new ArrayList<>();
         tokens.expect("(");
@@ -219,6 +271,7 @@ final class DefinitionParser {
         }
         tokens.expect(")");
         List<TableOption> options = tokens.accept("with") ? tokens.parenthesizedList(this::tableOption) : List.of();
+        onCommit();
         tokens.refuse("CREATE TABLE", "partition", "inherits", "tablespace", "using");
         return new CreateTable(table, ifNotExists, columns, key, options);
     }

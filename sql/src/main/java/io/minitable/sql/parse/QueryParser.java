@@ -150,7 +150,9 @@ final class QueryParser {
                 tokens.accept("distinct", "on") ? tokens.parenthesized(expressions::list) : List.of();
         boolean distinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accept("distinct");
         List<Item> items = tokens.atAny("from", "where", ")") || tokens.atStatementEnd() ? List.of() : items();
-        tokens.refuse("SELECT", "into");
+        if (tokens.at("into")) {
+            throw Errors.unsupported("SELECT INTO", "Use CREATE TABLE … AS SELECT.");
+        }
         List<FromItem> sources = tokens.accept("from") ? tokens.list(from::item) : List.of();
         Expression where = optionalClause("where");
         List<Expression> groupBy = List.of();

@@ -90,6 +90,10 @@ public sealed interface Statement
             List<TableOption> options)
             implements Definition {}
 
+    /** {@code columns} are the names given to the query's first columns. */
+    record CreateTableAs(Name table, boolean ifNotExists, List<String> columns, Query query, boolean withData)
+            implements Definition {}
+
     /** One entry of {@code WITH (name = value)}. */
     record TableOption(String name, String value) {}
 
@@ -145,6 +149,9 @@ public sealed interface Statement
 
     /** {@code GRANT role TO member}, or {@code REVOKE role FROM member}. */
     record GrantRole(String role, String member, boolean revoke) implements Definition {}
+
+    /** {@code GRANT CREATE ON SCHEMA public TO members}, or the {@code REVOKE} of that. */
+    record GrantCreate(List<String> members, boolean revoke) implements Definition {}
 
     /** A statement about the session: its settings, transaction, prepared statements and cursors. */
     sealed interface Control extends Statement {}

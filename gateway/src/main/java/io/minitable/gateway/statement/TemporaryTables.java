@@ -1,0 +1,165 @@
+package io.minitable.gateway.statement;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.minitable.client.Write;
+import io.minitable.control.ControlClient;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.NodeListing;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.Loop;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.TemporaryName;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The temporary tables of a gateway's sessions. Each is an ordinary table under a {@link TemporaryName}, which only its session can spell.
+ *
+ * <p>No session drops its own when it ends, since that could fail. Instead every gateway keeps dropping those that are nobody's: its own
+ * whose session it no longer has, and those of gateways that the controllers have long missed.
+ */
+public final class TemporaryTables {
+    private static final int MAX_TABLES_A_SESSION = 32;
+
+    /** What one session may write to them, unless its user could as well fill a lasting table. */
+    private static final long MAX_BYTES_WITHOUT_RIGHTS = 256 << 20;
+
+    private static final Duration SWEEP_PERIOD = Duration.ofSeconds(2);
+
+    /** A gateway that was only paused keeps its sessions, and so for a while their tables. */
+    private static final int SWEEPS_OF_GRACE = 10;
+
+    private final long gatewayId;
+    private final Cluster cluster;
+    private final ControlClient controllers;
+    private final Loop loop;
+    private final SecureRandom random = new SecureRandom();
+    private final Set<Long> openSessions = ConcurrentHashMap.newKeySet();
+
+    // On the loop.
+    private final Multiset<Long> sweepsMissed = HashMultiset.create();
+    private boolean isSweeping;
+
+    public TemporaryTables(Environment environment, Cluster cluster) {
+        this.gatewayId = environment.self().getId();
+        this.cluster = cluster;
+        this.controllers = new ControlClient(environment, cluster);
+        this.loop = environment.loop();
+        loop.every(SWEEP_PERIOD, this::sweep);
+    }
+
+    private void sweep() {
+        List<TemporaryName> all = cluster.catalog().tables().stream()
+                .flatMap(table -> TemporaryName.parse(table.name()).stream())
+                .toList();
+        if (all.isEmpty() || isSweeping) {
+            return;
+        }
+        isSweeping = true;
+        var _ = controllers
+                .listNodes()
+                .thenCompose(nodes -> Futures.all(abandoned(all, nodes)
+                        .map(table -> controllers.dropTable(table.toString()))
+                        .toList()))
+                .whenComplete((_, _) -> loop.execute(() -> isSweeping = false));
+    }
+
+    private Stream<TemporaryName> abandoned(List<TemporaryName> tables, List<NodeListing> nodes) {
+        Set<Long> missing =
+                tables.stream().map(TemporaryName::gatewayId).collect(Collectors.toCollection(HashSet::new));
+        nodes.stream()
+                .filter(node -> !node.getState().matches("down|gone"))
+                .forEach(node -> missing.remove(node.getNode().getNode().getId()));
+        sweepsMissed.retainAll(missing);
+        sweepsMissed.addAll(missing);
+        return tables.stream()
+                .filter(table -> table.gatewayId() == gatewayId
+                        ? !openSessions.contains(table.session())
+                        : sweepsMissed.count(table.gatewayId()) > SWEEPS_OF_GRACE);
+    }
+
+    /** One session's tables. Only its thread uses it. */
+    public final class OfSession {
+        /** A name stays here if its table is lost, and so never comes to mean the lasting table that it hid. */
+        private final Set<String> names = new HashSet<>();
+
+        private long session = random.nextLong();
+        private long writtenBytes;
+
+        public boolean isEmpty() {
+            return names.isEmpty();
+        }
+
+        public boolean has(String name) {
+            return names.contains(name);
+        }
+
+        /** What the catalog calls, or would call, the session's table of this name. */
+        public String inCatalog(String name) {
+            return new TemporaryName(gatewayId, session, name).toString();
+        }
+
+        /** What the session calls a table of the catalog, if that is one of its own. */
+        public Optional<String> nameOf(String inCatalog) {
+            return TemporaryName.parse(inCatalog)
+                    .filter(table -> table.gatewayId() == gatewayId && table.session() == session)
+                    .map(TemporaryName::name);
+        }
+
+        /** Runs a command that makes a table of this name in the catalog, which may be one of the session's. */
+        public void add(String inCatalog, Runnable command) {
+            Optional<String> name = nameOf(inCatalog);
+            if (name.isPresent()) {
+                if (names.size() >= MAX_TABLES_A_SESSION && !has(name.get())) {
+                    throw SqlState.LIMIT_EXCEEDED.error(
+                            "a session can have at most " + MAX_TABLES_A_SESSION + " temporary tables");
+                }
+                openSessions.add(session);
+            }
+            try {
+                command.run();
+            } catch (MinitableException failure) {
+                name.filter(_ -> failure.is(SqlState.OUTCOME_UNKNOWN)).ifPresent(names::add);
+                throw failure;
+            }
+            name.ifPresent(names::add);
+        }
+
+        /** Notes that no table of the catalog has this name any more. */
+        public void remove(String inCatalog) {
+            nameOf(inCatalog).ifPresent(names::remove);
+        }
+
+        void charge(List<Write> writes) {
+            writtenBytes += writes.stream()
+                    .mapToLong(write ->
+                            (long) write.key().bytes().length + write.value().size())
+                    .sum();
+            if (writtenBytes > MAX_BYTES_WITHOUT_RIGHTS) {
+                throw SqlState.LIMIT_EXCEEDED.error(
+                        "this session has written over " + (MAX_BYTES_WITHOUT_RIGHTS >> 20) + " MB to temporary tables",
+                        "An admin can lift the limit with GRANT CREATE ON SCHEMA public.");
+            }
+        }
+
+        /** Gives them all up. */
+        public void discard() {
+            names.clear();
+            writtenBytes = 0;
+            if (openSessions.remove(session)) {
+                session = random.nextLong();
+                loop.execute(TemporaryTables.this::sweep);
+            }
+        }
+    }
+}
