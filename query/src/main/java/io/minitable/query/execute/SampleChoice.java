@@ -18,14 +18,12 @@ import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -41,14 +39,14 @@ final class SampleChoice {
     private static final int MAX_REFUSALS = 50_000;
     private static final int FIRST_ROWS = 20;
 
-    private final Set<Attempt> refused = Collections.newSetFromMap(CacheBuilder.newBuilder()
+    private final Set<Attempt> refusedOnRows = Collections.newSetFromMap(CacheBuilder.newBuilder()
             .maximumSize(MAX_REFUSALS)
             .expireAfterWrite(REFUSALS_LAST)
             .<Attempt, Boolean>build()
             .asMap());
 
     /** It only changes the order in which forms are tried, so shapes may share a hash. */
-    private record Attempt(int shapeHash, ReadSettings settings, long catalogVersion, int form) {}
+    private record Attempt(int shapeHash, ReadSettings settings) {}
 
     /** The samples of a query's tables that its settings allow. */
     record Offer(List<Table.Stored> tables, ReadSettings settings, Catalog catalog, Dimensions dimensions)
@@ -111,40 +109,12 @@ final class SampleChoice {
             }
             answer.close();
         } catch (MinitableException failure) {
-            if (!mayAnotherDo(failure) || !isOutdated.getAsBoolean()) {
+            requireAnotherMayDo(failure);
+            if (!isOutdated.getAsBoolean()) {
                 throw failure;
             }
         }
         return choice.get();
-    }
-
-    /** The forms of a query in the order of their promise. Each is planned when it is asked for, and several may come out the same. */
-    static List<Supplier<BoundQuery>> formsOf(BoundQuery query, Offer offer) {
-        Function<Extent, BoundQuery> planned = extent -> {
-            Variables variables = query.variables().copy();
-            return SitePlanner.plan(query.relation(), variables, offer, extent)
-                    .map(relation -> new BoundQuery(relation, query.parameterTypes(), variables))
-                    .orElse(query);
-        };
-        BoundQuery mixed = planned.apply(Extent.WHERE_BETTER);
-        if (offer.settings.auto() != null) {
-            // Its trials measure each form's error. None would measure that of a list which lacks most sites.
-            return List.of(
-                    () -> mixed,
-                    () -> planned.apply(Extent.WHOLE_AGGREGATIONS),
-                    () -> query,
-                    () -> offer.lacksRows() ? planned.apply(Extent.LISTINGS_TOO) : query);
-        }
-        // Rows add up amounts better, where they are not refused. But they would extrapolate a distinct count instead.
-        boolean triesRowsFirst = SitePlanner.weighsSites(mixed.relation())
-                && !offer.lacksRows()
-                && !Trees.containsScalar(
-                        query.relation(), part -> part instanceof Aggregate figure && figure.distinct());
-        return List.of(
-                () -> triesRowsFirst ? query : mixed,
-                () -> mixed,
-                () -> query,
-                () -> planned.apply(Extent.LISTINGS_TOO));
     }
 
     /** The answer to the first form that has one. If none has, it fails as the first did that was refused. */
@@ -155,49 +125,58 @@ final class SampleChoice {
                 return answer;
             }
             answer.close();
-            return inTurn(List.of(() -> query, () -> form), runner, _ -> {});
+            return inTurn(List.of(() -> query, () -> form), runner);
         });
     }
 
-    /** The result for the first form that has one. */
+    /** The result for the first form that has one. Each is planned when its turn comes, and several may come out the same. */
     <T> T first(BoundQuery query, int shapeHash, Offer offer, Function<BoundQuery, T> runner) {
-        List<Supplier<BoundQuery>> forms = formsOf(query, offer);
-        Function<Supplier<BoundQuery>, Attempt> attempt =
-                form -> new Attempt(shapeHash, offer.settings, offer.catalog.version(), forms.indexOf(form));
-        return inTurn(
-                forms.stream()
-                        .sorted(Comparator.comparing(form -> refused.contains(attempt.apply(form))))
-                        .toList(),
-                runner,
-                form -> {
-                    // At a fixed rate, sites are always asked again: they may have become enough.
-                    if (offer.settings.auto() != null || form.get().equals(query)) {
-                        refused.add(attempt.apply(form));
-                    }
-                });
+        Function<Extent, BoundQuery> planned = extent -> {
+            Variables variables = query.variables().copy();
+            return SitePlanner.plan(query.relation(), variables, offer, extent)
+                    .map(relation -> new BoundQuery(relation, query.parameterTypes(), variables))
+                    .orElse(query);
+        };
+        BoundQuery mixed = planned.apply(Extent.WHERE_BETTER);
+        if (offer.settings.auto() != null) {
+            // Its trials measure each form's error. None would measure that of a list which lacks most sites.
+            return inTurn(
+                    List.of(
+                            () -> mixed,
+                            () -> planned.apply(Extent.WHOLE_AGGREGATIONS),
+                            () -> query,
+                            () -> offer.lacksRows() ? planned.apply(Extent.LISTINGS_TOO) : query),
+                    runner);
+        }
+        // Rows add up amounts better, where they are not refused. But they would extrapolate a distinct count instead.
+        var attempt = new Attempt(shapeHash, offer.settings);
+        if (!mixed.equals(query)
+                && SitePlanner.weighsSites(mixed.relation())
+                && !offer.lacksRows()
+                && !refusedOnRows.contains(attempt)
+                && !Trees.containsScalar(
+                        query.relation(), part -> part instanceof Aggregate figure && figure.distinct())) {
+            try {
+                return runner.apply(query);
+            } catch (MinitableException failure) {
+                requireAnotherMayDo(failure);
+                refusedOnRows.add(attempt);
+            }
+        }
+        return inTurn(List.of(() -> mixed, () -> query, () -> planned.apply(Extent.LISTINGS_TOO)), runner);
     }
 
-    private static <T> T inTurn(
-            List<Supplier<BoundQuery>> forms,
-            Function<BoundQuery, T> runner,
-            Consumer<Supplier<BoundQuery>> onRefusal) {
+    private static <T> T inTurn(List<Supplier<BoundQuery>> forms, Function<BoundQuery, T> runner) {
         Map<Relation, MinitableException> failures = new LinkedHashMap<>();
         for (Supplier<BoundQuery> form : forms) {
             BoundQuery query = form.get();
-            MinitableException failure = failures.get(query.relation());
-            if (failure == null) {
-                try {
+            try {
+                if (!failures.containsKey(query.relation())) {
                     return runner.apply(query);
-                } catch (MinitableException own) {
-                    if (!mayAnotherDo(own)) {
-                        throw own;
-                    }
-                    failure = own;
-                    failures.put(query.relation(), own);
                 }
-            }
-            if (isRefusal(failure)) {
-                onRefusal.accept(form);
+            } catch (MinitableException failure) {
+                requireAnotherMayDo(failure);
+                failures.put(query.relation(), failure);
             }
         }
         throw failures.values().stream()
@@ -206,8 +185,12 @@ final class SampleChoice {
                 .orElse(failures.values().iterator().next());
     }
 
-    private static boolean mayAnotherDo(MinitableException failure) {
-        return isRefusal(failure) || failure.is(SqlState.NOT_IN_PREREQUISITE_STATE) || failure instanceof ScanTooLarge;
+    private static void requireAnotherMayDo(MinitableException failure) {
+        if (!isRefusal(failure)
+                && !failure.is(SqlState.NOT_IN_PREREQUISITE_STATE)
+                && !(failure instanceof ScanTooLarge)) {
+            throw failure;
+        }
     }
 
     private static boolean isRefusal(MinitableException failure) {

@@ -123,7 +123,7 @@ class SitesTest {
                 "SELECT q, #count(*), min(n) FROM (SELECT count(*) n, ntile(4) OVER (ORDER BY count(*)) q FROM docs GROUP BY host) t GROUP BY 1",
                 "SELECT url, rank() OVER (PARTITION BY host ORDER BY bytes) FROM docs",
                 "SELECT host FROM docs GROUP BY 1 HAVING count(*) = 2",
-                "SELECT #count(DISTINCT a.host), #count(*) FROM docs a JOIN docs b ON a.host = b.host AND a.day < b.day",
+                "SELECT #count(DISTINCT a.host), #count(*) FROM docs a JOIN docs b ON a.host = b.host AND a.day < b.day WHERE length(a.host) > 3",
                 "SELECT #count(DISTINCT a.host) FROM docs a LEFT JOIN docs b ON a.host = b.host AND b.day < 2 WHERE b.host IS NULL",
                 "SELECT kind, #count(DISTINCT host) FROM docs JOIN owners USING (host) GROUP BY 1",
                 "SELECT lang, #count(*), #sum(bytes), avg(bytes::float8), max(day) FROM bare GROUP BY 1",
@@ -236,10 +236,18 @@ class SitesTest {
 
     @Test
     void aFewSitesAreNotScaled() {
-        assertThatThrownBy(
-                        () -> tables.choosing("SELECT count(*) FROM bare WHERE length(host) = 3 AND host < 'h4'", RATE))
+        assertThatThrownBy(() -> tables.choosing(
+                        "SELECT count(DISTINCT host) FROM bare WHERE length(host) = 3 AND host < 'h4'", RATE))
                 .isInstanceOfSatisfying(
                         Unsettled.class, refusal -> assertThat(refusal.reason()).isEqualTo(Refusal.FEW_SITES));
+    }
+
+    @Test
+    void aSumThatOneSampledSiteMakesIsNotScaled() {
+        assertThatThrownBy(() -> tables.choosing(
+                        "SELECT count(*) FROM docs a JOIN docs b ON a.host = b.host AND a.day < b.day", RATE))
+                .isInstanceOfSatisfying(
+                        Unsettled.class, refusal -> assertThat(refusal.reason()).isEqualTo(Refusal.GIANT_SITE));
     }
 
     @Test

@@ -83,6 +83,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         NOT_EMPTY_IF_TESTED,
         /** The estimates rest on enough sampled sites to be scaled. */
         ENOUGH_SITES,
+        /** No single site makes most of a sum. */
+        NO_GIANT,
         /** A lookup of many keys found enough of them to be scaled. */
         ENOUGH_KEYS,
         /** The same, where the keys are those of groups. The rows that it found may be aggregated, but not listed. */
@@ -234,6 +236,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                     EARNED_PLACES,
                     EARNED_PLACES_IN_HALVES -> "the groups that are picked stand out by more than noise";
             case ENOUGH_SITES -> "enough sites are sampled";
+            case NO_GIANT -> "no site makes most of a sum";
             case SEVERAL_KEYS -> "the groups hold several keys";
             case PLACES_FILLED -> "well-filled groups take all the top places";
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED -> "some group is sampled";
@@ -276,6 +279,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case EARNED_PLACES -> TopLists.judge(whole, List.of());
             case EARNED_PLACES_IN_HALVES -> TopLists.judge(whole, allHalves.get());
             case ENOUGH_SITES -> Optional.of(Refusal.FEW_SITES).filter(_ -> whole.total(0) + 1 < ThinGroups.ROWS);
+            case NO_GIANT -> Optional.of(Refusal.GIANT_SITE).filter(_ -> ThinGroups.haveGiant(whole));
             case SEVERAL_KEYS -> Optional.of(Refusal.LONE_ROWS).filter(_ -> LoneGroups.mislead(whole));
             case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->

@@ -35,6 +35,9 @@ public enum Refusal {
     FEW_SITES(
             "too few of the sampled sites match to stand for the others",
             "Select minitable_low() and minitable_high() beside the estimate, use a larger sample"),
+    GIANT_SITE(
+            "one sampled site makes most of a total or an average, and cannot stand for the others",
+            "Select minitable_low() and minitable_high() beside the estimate, leave that site out"),
     CLOSE_RIVALS(
             "the groups are so nearly equal that sampling noise decides which are the largest, the smallest or over a threshold",
             "List the groups with their bounds, use a larger sample or coarser groups"),

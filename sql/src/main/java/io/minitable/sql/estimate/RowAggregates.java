@@ -101,6 +101,20 @@ final class RowAggregates {
         return !areIndependent() && scaling.isBySite(input.relation());
     }
 
+    /** The input, with a test of each amount that is added up over whole sites. */
+    Relation withAmountsTested(Relation sites) {
+        Relation tested = sites;
+        List<Scalar> values =
+                keys.stream().map(Binding::value).filter(Trees::isMovable).toList();
+        for (Binding column : aggregates.bindings()) {
+            var figure = (Aggregate) column.value();
+            if (addsUpAmounts(figure) && Numbers.isNumber(figure.type()) && Trees.isMovable(figure) && !repeatSites()) {
+                tested = ThinGroups.withoutGiants(tested, values, figure);
+            }
+        }
+        return tested;
+    }
+
     /** The number of sites that have a row which passes the filter. */
     private Scalar sites(@Nullable Scalar filter) {
         if (site == null) {

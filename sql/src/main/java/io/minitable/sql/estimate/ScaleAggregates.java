@@ -107,6 +107,8 @@ final class ScaleAggregates {
         }
         reader.kinds().detach(Binding.variables(keys));
         Relation rows = withRivalsTested(doubted(Conditions.filter(ofRows.rows(), census)), aggregation);
+        boolean testsSites = support != null && needsEnoughSites(aggregation);
+        rows = testsSites ? ofRows.withAmountsTested(rows) : rows;
         Relation relation = !isPlain
                         && support != null
                         && scaling.groupingOf(support)
@@ -128,7 +130,7 @@ final class ScaleAggregates {
         if (isDistinct && !keys.isEmpty()) {
             scaling.note(Caveat.RARE_GROUPS);
         }
-        if (support != null && needsEnoughSites(aggregation)) {
+        if (support != null && testsSites) {
             relation = ThinGroups.withEnoughSites(relation, support);
         }
         return new Lineage(relation, shapeOf(keys), keyOf(aggregation), meanings, true, support);

@@ -9,6 +9,7 @@ import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -94,6 +95,24 @@ final class ThinGroups {
     static Relation withEnoughSites(Relation groups, Scalar support) {
         return Probe.of(Probe.Test.ENOUGH_SITES, groups, List.of(), List.of(Reals.minus(support, Reals.ONE)), List.of())
                 .attached();
+    }
+
+    /** Asks that a sum over sites is not mostly one site's. A giant that happens to be sampled would stand for as many as any other. */
+    static Relation withoutGiants(Relation sites, List<Scalar> keys, Aggregate sum) {
+        Scalar size = Reals.call("abs", sum.arguments().getFirst());
+        Scalar counted = sum.filter() == null ? size : Numbers.onlyIf(sum.filter(), size);
+        return Probe.of(Probe.Test.NO_GIANT, sites, keys, List.of(counted, Reals.squared(counted)), List.of())
+                .attached();
+    }
+
+    /** Judges what {@link #withoutGiants} asks. By Kish's rule, a sum's square over its sum of squares is the number of sites that it rests on. */
+    static boolean haveGiant(Summary summary) {
+        return 2
+                        * summary.buckets().stream()
+                                .filter(group -> Math.pow(summary.value(group, 0), 2) < 2 * summary.value(group, 1))
+                                .mapToDouble(group -> summary.value(group, 0))
+                                .sum()
+                > summary.total(0);
     }
 
     /** Asks that so many of the groups are not thin. */
