@@ -77,6 +77,7 @@ final class InPlace {
                 parts.note(position);
             }
         }
+        outcomes.codePending();
         declined.set(position, rows.length);
         return declined.stream().toArray();
     }

@@ -30,14 +30,19 @@ import org.jspecify.annotations.Nullable;
  * <p>A call to the engine costs as much as a thousand values do, so such a call also fills some entries that nobody wants yet.
  */
 final class LookupTable {
-    static final int BYTES_AN_ENTRY = Long.BYTES + 1;
+    static final int BYTES_AN_ENTRY = Integer.BYTES + Long.BYTES;
 
-    private static final byte VALUE = 0;
-    private static final byte NULL = 1;
-    private static final byte FAILED = 2;
-    private static final byte UNKNOWN = 4;
-    private static final byte CLAIMED = 8;
+    private static final int NULL = 1;
+    private static final int FAILED = 2;
+    private static final int UNKNOWN = 4;
+    private static final int CLAIMED = 8;
     private static final int MISSING = UNKNOWN | CLAIMED;
+    private static final int NO_VALUE = NULL | FAILED | MISSING;
+
+    /** The state of a value that is among {@link #largeWords}. Any other lies in its state, above these flags. */
+    private static final int LARGE = 16;
+
+    private static final int FLAG_BITS = 5;
 
     private static final int MIN_GUESSES = 1024;
     private static final int GUESSES_A_WANTED_ENTRY = 2;
@@ -51,8 +56,11 @@ final class LookupTable {
 
     private final Derivation derivation;
     private final int[] strides;
-    private final byte[] states;
-    private final long[] words;
+    private final int[] states;
+
+    /** Empty until a word needs it. Codes and truth values never do, so a row of a huge dictionary misses the cache once. */
+    private volatile long[] largeWords = {};
+
     private final Map<Integer, MinitableException> failures = new ConcurrentHashMap<>();
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition settled = lock.newCondition();
@@ -66,8 +74,7 @@ final class LookupTable {
         this.axes = axes;
         this.strides = new int[axes.size()];
         Arrays.setAll(strides, i -> (int) entriesOf(axes.subList(0, i)));
-        this.words = new long[(int) entriesOf(axes)];
-        this.states = new byte[words.length];
+        this.states = new int[(int) entriesOf(axes)];
         Arrays.fill(states, UNKNOWN);
     }
 
@@ -76,11 +83,26 @@ final class LookupTable {
     }
 
     long sizeBytes() {
-        return (long) BYTES_AN_ENTRY * words.length + (long) BYTES_A_FAILURE * failures.size();
+        return (long) Integer.BYTES * states.length
+                + (long) Long.BYTES * largeWords.length
+                + (long) BYTES_A_FAILURE * failures.size();
     }
 
     private int slot(int entry, int axis) {
         return entry / strides[axis] % (int) axes.get(axis).slots();
+    }
+
+    /** The state of an entry with a word, which it stores if that is large. */
+    private int stateOf(int entry, long word) {
+        int state = (int) word << FLAG_BITS;
+        if (state >> FLAG_BITS == word) {
+            return state;
+        }
+        if (largeWords.length == 0) {
+            largeWords = new long[states.length];
+        }
+        largeWords[entry] = word;
+        return LARGE;
     }
 
     /** A table over axes that cover these, with the entries that are filled by now. */
@@ -88,11 +110,11 @@ final class LookupTable {
         var grown = new LookupTable(derivation, wider);
         lock.lock();
         try {
-            for (int entry = 0; entry < words.length; entry++) {
+            for (int entry = 0; entry < states.length; entry++) {
                 if ((states[entry] & MISSING) == 0) {
                     int moved = entryIn(grown, entry);
-                    grown.states[moved] = states[entry];
-                    grown.words[moved] = words[entry];
+                    grown.states[moved] =
+                            states[entry] == LARGE ? grown.stateOf(moved, largeWords[entry]) : states[entry];
                 }
             }
             failures.forEach((entry, failure) -> grown.failures.put(entryIn(grown, entry), failure));
@@ -140,11 +162,7 @@ final class LookupTable {
         for (int i = 0; i < strides.length; i++) {
             axes.get(i).addSlots(inputs.get(i), selection, strides[i], index);
         }
-        int seen = VALUE;
-        for (int entry : index) {
-            seen |= states[entry];
-        }
-        int[] lacking = (seen & MISSING) == 0 ? new int[0] : lacking(index, selection);
+        int[] lacking = (flagsOf(index) & MISSING) == 0 ? new int[0] : lacking(index, selection);
         if (lacking.length > 0) {
             try {
                 fill(inputs, lacking, evaluator);
@@ -153,8 +171,16 @@ final class LookupTable {
             }
         }
         VarHandle.acquireFence();
-        BlockColumn column = finish(column(index, selection, seen != VALUE, memory), nulls);
+        BlockColumn column = finish(column(index, selection, memory), nulls);
         return failures.isEmpty() ? Computed.of(column) : withFailures(column, index, selection);
+    }
+
+    private int flagsOf(int[] entries) {
+        int flags = 0;
+        for (int entry : entries) {
+            flags |= states[entry];
+        }
+        return flags;
     }
 
     private BlockColumn finish(ColumnWriter column, long[] nulls) {
@@ -181,11 +207,10 @@ final class LookupTable {
         byte[] results = new byte[1 << Byte.SIZE];
         Arrays.fill(results, (byte) ColumnWriter.NO_BYTE);
         for (long cell = Math.max(cells.min(), axis.first()); cell <= Math.min(cells.max(), axis.last()); cell++) {
-            int entry = (int) (cell - axis.first()) + 1;
-            boolean hasValue = states[entry] == VALUE;
-            VarHandle.acquireFence();
-            if (hasValue && words[entry] >= least && words[entry] <= greatest) {
-                results[(int) (cell - cells.base())] = (byte) (words[entry] - least);
+            int state = states[(int) (cell - axis.first()) + 1];
+            int word = state >> FLAG_BITS;
+            if ((state & (NO_VALUE | LARGE)) == 0 && word >= least && word <= greatest) {
+                results[(int) (cell - cells.base())] = (byte) (word - least);
             }
         }
         var column = new ColumnWriter(derivation.result.form(), cells.rowCount(), least, greatest, memory::allocate);
@@ -204,18 +229,25 @@ final class LookupTable {
         return Arrays.copyOf(entries, count);
     }
 
-    private ColumnWriter column(int[] index, Selection selection, boolean hasNulls, Scratch memory) {
+    private ColumnWriter column(int[] index, Selection selection, Scratch memory) {
         var column = new ColumnWriter(derivation.result.form(), selection.rowCount, min, max, memory::allocate);
         long[] batch = new long[Math.min(index.length, Words.BATCH)];
         byte[] isNull = new byte[Words.BATCH];
+        long[] large = largeWords;
         for (int from = 0; from < index.length; from += batch.length) {
             int count = Math.min(batch.length, index.length - from);
+            int flags = 0;
             for (int i = 0; i < count; i++) {
-                batch[i] = words[index[from + i]];
+                int state = states[index[from + i]];
+                batch[i] = state >> FLAG_BITS;
+                flags |= state;
             }
-            if (hasNulls) {
+            for (int i = 0; large.length > 0 && i < count; i++) {
+                batch[i] |= large[index[from + i]];
+            }
+            if ((flags & NO_VALUE) != 0) {
                 for (int i = 0; i < count; i++) {
-                    isNull[i] = (byte) (-states[index[from + i]] >>> 31);
+                    isNull[i] = (byte) (-(states[index[from + i]] & NO_VALUE) >>> 31);
                 }
                 column.setNulls(selection.rows, from, count, isNull, batch);
             }
@@ -295,7 +327,7 @@ final class LookupTable {
                         ? Math.min(coded.dictionary().size() + 1L, axes.get(i).slots())
                         : axes.get(i).slots())
                 .toArray();
-        long end = strides.length == 1 ? slotsInUse[0] : words.length;
+        long end = strides.length == 1 ? slotsInUse[0] : states.length;
         for (int left = count; left > 0 && nextGuess < end && failedGuesses < MAX_FAILED_GUESSES; nextGuess++) {
             boolean exists = true;
             for (int i = 0; i < strides.length; i++) {
@@ -341,19 +373,24 @@ final class LookupTable {
     private void publish(ImmutableIntArray entries, Outcomes outcomes) {
         long least = min;
         long greatest = max;
-        for (int i = 0; i < outcomes.words.length; i++) {
+        int[] filled = new int[outcomes.words.length];
+        for (int i = 0; i < filled.length; i++) {
+            filled[i] = NULL;
             if (!outcomes.isNull(i)) {
-                words[entries.get(i)] = outcomes.words[i];
+                filled[i] = stateOf(entries.get(i), outcomes.words[i]);
                 least = Math.min(least, outcomes.words[i]);
                 greatest = Math.max(greatest, outcomes.words[i]);
             }
         }
         min = least;
         max = greatest;
-        outcomes.failures.forEach((position, failure) -> failures.put(entries.get(position), failure));
+        outcomes.failures.forEach((position, failure) -> {
+            failures.put(entries.get(position), failure);
+            filled[position] = FAILED;
+        });
         VarHandle.releaseFence();
-        for (int i = 0; i < outcomes.words.length; i++) {
-            states[entries.get(i)] = !outcomes.isNull(i) ? VALUE : outcomes.failures.containsKey(i) ? FAILED : NULL;
+        for (int i = 0; i < filled.length; i++) {
+            states[entries.get(i)] = filled[i];
         }
     }
 

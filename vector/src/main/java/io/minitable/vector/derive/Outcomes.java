@@ -6,6 +6,7 @@ import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.ByteValues;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Form;
+import io.minitable.vector.block.StringBatch;
 import io.minitable.vector.scan.Unsupported;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -35,6 +36,9 @@ final class Outcomes {
 
     /** Short strings that repeat, such as the values of a JSON field, need neither the dictionary's hash nor its lock. */
     private final ShortKeys recentCodes;
+
+    /** Once the dictionary is large, strings wait here for their codes, which are then found side by side and under one lock. */
+    private @Nullable StringBatch pending;
 
     private int lastCode = -1;
     private IntConsumer growthListener = _ -> {};
@@ -72,6 +76,13 @@ final class Outcomes {
             plain.set(plainRows[position], source, offset, length);
             plainBytes += length;
             words[position] = NO_CODE;
+        } else if (strings.isLarge()) {
+            words[position] = NO_CODE;
+            pending = pending == null ? new StringBatch() : pending;
+            pending.add(position, source, offset, length);
+            if (pending.isFull()) {
+                codePending();
+            }
         } else {
             words[position] = ShortKeys.takes(source, offset, length)
                     ? shortCode(source, offset, length)
@@ -81,6 +92,14 @@ final class Outcomes {
         if (untoldBytes >= BYTES_TO_TELL) {
             growthListener.accept(untoldBytes);
             untoldBytes = 0;
+        }
+    }
+
+    /** Call it after the last {@link #setString}. */
+    void codePending() {
+        if (pending != null) {
+            strings.addAll(pending, 0);
+            pending.drainTo(words);
         }
     }
 
@@ -111,6 +130,9 @@ final class Outcomes {
 
     /** Gives a position the word or the NULL of another. */
     void copy(int from, int to) {
+        if (words[from] == NO_CODE) {
+            codePending();
+        }
         words[to] = words[from];
         nulls[to >>> 6] |= ((nulls[from >>> 6] >>> from) & 1) << to;
     }

@@ -378,7 +378,22 @@ final class Compiler {
 
     /** A key of groups. Strings are numbered by the pool. */
     Expression key(Scalar scalar, StringPool pool) {
-        return Domain.of(scalar).isNumber() ? number(scalar) : string(scalar, pool);
+        if (Domain.of(scalar).isNumber()) {
+            return number(scalar);
+        }
+        // A pool that has numbered a constant adopts no dictionary, so a choice that may be derived whole is tried on
+        // another.
+        if (unrelabelled(scalar) instanceof Call call
+                && isChoice(call)
+                && Trees.variables(call).size() == 1) {
+            var trial = new Compiler();
+            Expression _ = trial.string(call, new StringPool());
+            if (trial.isBetterWhole(call, 0)) {
+                noteColumn(call);
+                return pool.numbersOf(call);
+            }
+        }
+        return string(scalar, pool);
     }
 
     private Expression string(Scalar scalar, StringPool pool) {

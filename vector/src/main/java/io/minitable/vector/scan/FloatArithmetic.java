@@ -177,7 +177,7 @@ final class FloatArithmetic implements Expression {
 
     /** A function of one double, with its name in SQL. */
     record Unary(String name, DoubleUnaryOperator function, Expression operand) implements Expression {
-        private static final Set<String> ROUNDINGS = Set.of("floor", "ceil", "round", "trunc", "sign");
+        static final Set<String> ROUNDINGS = Set.of("floor", "ceil", "round", "trunc", "sign");
 
         /** Whether it takes longer than a look-up. */
         boolean isDear() {

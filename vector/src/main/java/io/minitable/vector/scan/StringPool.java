@@ -96,7 +96,8 @@ final class StringPool {
 
     /** For each code after the {@link #ownCodes}, its number plus one, or 0 until a thread has needed it.  */
     private synchronized int[] translation(Dictionary dictionary, int maxCode) {
-        if (adopted == null && own == null) {
+        // A derived dictionary grows during its first scan.
+        if (own == null && (adopted == null || adopted == dictionary)) {
             adopted = dictionary;
             adoptedCount = dictionary.size();
         }

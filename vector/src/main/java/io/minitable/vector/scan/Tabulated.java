@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import com.google.common.primitives.Longs;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
@@ -51,7 +52,9 @@ final class Tabulated implements Expression {
             return null;
         }
         Supplier<List<Expression>> cells = () -> inputs.entrySet().stream()
-                .map(input -> cellsOf(compiler.number(input.getKey()), Grain.of(rest, input.getValue())))
+                .map(input -> Domain.of(input.getKey()) == Domain.FLOAT
+                        ? compiler.number(input.getKey()).index()
+                        : cellsOf(compiler.number(input.getKey()), Grain.of(rest, input.getValue())))
                 .toList();
         var tabulated = new Tabulated(cells, value, otherwise);
         compiler.countMemory(tabulated::sizeBytes);
@@ -64,13 +67,16 @@ final class Tabulated implements Expression {
      */
     private static @Nullable Scalar withInputs(Scalar scalar, boolean isGuarded, Map<Scalar, Variable> inputs) {
         Scalar rest = scalar instanceof Variable ? null : withInputsBelow(scalar, isGuarded, inputs);
-        if (rest == null
-                && Domain.of(scalar) == Domain.INTEGER
-                && !Limits.isWide(scalar.type())
-                && (!isGuarded || scalar instanceof Variable)) {
+        if (rest == null && isWhole(scalar) && (!isGuarded || scalar instanceof Variable)) {
             return inputs.computeIfAbsent(scalar, _ -> new Variable(inputs.size(), "input", scalar.type()));
         }
         return rest;
+    }
+
+    private static boolean isWhole(Scalar scalar) {
+        return Domain.of(scalar) == Domain.FLOAT
+                ? scalar instanceof Call call && FloatArithmetic.Unary.ROUNDINGS.contains(call.name())
+                : Domain.of(scalar) == Domain.INTEGER && !Limits.isWide(scalar.type());
     }
 
     private static @Nullable Scalar withInputsBelow(Scalar scalar, boolean isGuarded, Map<Scalar, Variable> inputs) {

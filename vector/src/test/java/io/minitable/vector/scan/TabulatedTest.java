@@ -88,6 +88,7 @@ class TabulatedTest {
                 "SELECT extract(day FROM age(date_trunc('day', at AT TIME ZONE 'Africa/Monrovia'), '1900-01-01')), sum(id) FROM t GROUP BY 1",
                 "SELECT ceil(ln(millis::float8)), count(*), sum(cbrt(millis)) FROM t GROUP BY 1",
                 "SELECT sum(CASE WHEN millis > 9 THEN ln(millis::float8 - 9) END) FROM t",
+                "SELECT power(2, ceil(ln(abs(measure)))), count(*), sum(cbrt(trunc(measure))) FROM t GROUP BY 1",
                 "SELECT floor(measure / 2.5) * 2.5, ceil(measure), count(*) FROM t GROUP BY 1, 2",
                 "SELECT extract(hour FROM at AT TIME ZONE zone), count(*), sum(id) FROM t GROUP BY 1",
                 "SELECT id, at AT TIME ZONE zone, at::timestamp AT TIME ZONE zone FROM t GROUP BY 1, 2, 3"
