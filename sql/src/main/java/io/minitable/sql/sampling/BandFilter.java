@@ -19,6 +19,6 @@ public final class BandFilter {
 
     /** The same, for a caller that has {@link Key#hash} at hand. */
     public boolean holds(Key key, long keyHash) {
-        return band.by().isRows() ? band.contains(keyHash) : holds(key);
+        return band.contains(hash.of(key, keyHash));
     }
 }

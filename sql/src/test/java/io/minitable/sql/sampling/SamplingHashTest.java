@@ -60,6 +60,15 @@ class SamplingHashTest {
     }
 
     @Test
+    void aRememberedAnswerIsNotGivenForAnotherKeyWithTheSameHash() {
+        SamplingHash bySource = SamplingHash.by(Sampling.of(LINKS, List.of("src")));
+        for (String source : List.of("a", "a", "b", "a")) {
+            assertThat(bySource.of(Key.of(source, 1, ""), 7))
+                    .isEqualTo(Key.of(source).hash());
+        }
+    }
+
+    @Test
     void theWholeKeyInItsOwnOrderIsTheSamplingOfRows() {
         assertThat(Sampling.of(LINKS, List.of("src", "crawl", "dst"))).isEqualTo(Sampling.ROWS);
         assertThat(Sampling.of(LINKS, List.of("dst", "crawl", "src")).isRows()).isFalse();
