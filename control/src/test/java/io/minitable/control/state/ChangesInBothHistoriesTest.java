@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Generation;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.AddColumn;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ClockState;
@@ -23,6 +25,7 @@ import io.minitable.protocol.SampleOfTable;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -227,6 +230,26 @@ class ChangesInBothHistoriesTest {
 
         assertThat(restored.catalog().requireTable("docs").descriptor().getSampleRatesList())
                 .containsExactly("2%", "10%");
+    }
+
+    @Test
+    void aForgottenSampleBySiteComesBackWithItsColumnThoughOneOfTheSameRateWasDropped() throws Exception {
+        Column site = Column.of("site", ColumnType.BIGINT).generatedAs(new Generation("id / 4", List.of("id")));
+        change(
+                lost,
+                CatalogChange.newBuilder()
+                        .setAddColumn(AddColumn.newBuilder().setTable("docs").setColumn(Messages.of(site))));
+        change(lost, CatalogChange.newBuilder().setCreateSample(sample("1%").addBy("site")));
+        change(restored, CatalogChange.newBuilder().setDropSample(sample("1%")));
+
+        recall(lost.catalog().state());
+
+        Catalog.Table docs = restored.catalog().requireTable("docs");
+        assertThat(docs.samples())
+                .extracting(sample -> sample.describe(docs.schema()))
+                .containsExactly("1% by site");
+        assertThat(Messages.extents(docs.descriptor().getBandsList()))
+                .containsExactly(docs.samples().getFirst().hashes());
     }
 
     @Test

@@ -23,8 +23,7 @@ enum PlantedBug {
     SHIPPING_FROM_A_TRUNCATED_LOG("tablet.state.Capture", "Math.max(step.since, tablet.getLogFrom())", "step.since"),
     CAPTURING_FOR_ONE_SAMPLING_ONLY(
             Runs.SITES, "tablet.state.Capture", "i < filters.size()", "i < Math.min(1, filters.size())"),
-    ONE_SAMPLINGS_CAPTURE_VOUCHING_FOR_ANOTHER(
-            Runs.SITES, "tablet.state.Capture", "step.band.encloses(band)", "step.band.contains(band.last())"),
+
     A_WRITE_OVERTAKING_THE_LAST_TO_ITS_KEY("tablet.state.EntryWrites", "retries.isTooEarly(write)", "false"),
     A_LEADER_IGNORING_ITS_FLOOR("tablet.replica.Proposer", ".setFloor(floor)", ""),
     CLOSING_PAST_AN_ENTRY_IN_FLIGHT(

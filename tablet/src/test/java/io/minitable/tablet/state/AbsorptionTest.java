@@ -9,14 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
+import io.minitable.core.Sampling;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.FrozenState;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.Messages;
 import io.minitable.tablet.Requests;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.storage.MemoryStore;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Two halves of a split, of which the left absorbs the right. */
@@ -64,6 +67,25 @@ class AbsorptionTest {
                 .extracting(Change::timestamp)
                 .containsExactlyInAnyOrder(100L, 5_000L, 5_001L);
         assertThat(merged.tablet.epoch(0)).isGreaterThan(right.tablet.epoch(0));
+    }
+
+    @Test
+    void sitesAreCompleteOnlyFromWhenBothHalvesCapturedThemWhateverRowsTheyCaptured() {
+        var sites = new HashBand(new Sampling(List.of(new Sampling.KeyPart(0, 0))), 0, 100);
+        assertThat(left.tablet.completeFrom(sites)).isEmpty();
+        left.tick(50);
+        left.apply(TabletCommand.newBuilder()
+                .setCapture(TabletCommand.Capture.newBuilder()
+                        .setCatalogVersion(2)
+                        .setLastHash(-1L)
+                        .addSiteHashes(Messages.of(sites))));
+        assertThat(left.tablet.completeFrom(HashBand.ALL)).hasValue(10);
+        assertThat(left.tablet.completeFrom(sites)).hasValue(50);
+        right.write(200, request(1, 1, put(MIDDLE, "a")));
+
+        absorb(freezeAndErase(Long.MAX_VALUE));
+
+        assertThat(StoredTablets.load(store).getFirst().completeFrom(sites)).hasValue(200);
     }
 
     @Test
