@@ -48,3 +48,23 @@ The sample servers are an eighth busy, so the limit is the length of single buil
 
 **Refusals.** Five panels have nearly all: `active_riders`, `business_accounts_pivot`, `fleets_canceling_above_average`, `demand_map` and `top_routes`. About nine in ten are on the two smaller samples.
 The automatic rate would move those up, but `workload` cannot ask for it yet.
+
+## The second unseen set, and the first run at full size
+
+`bench/fifth-corpus` has 43 panels on an API's request traces. It was written as the fourth was, by a model that had seen neither the engine nor the other panels.
+The first column is its first run as it was, on the code of e1e024f7: 40 million rows, and two sample servers of 8 cores. The second adds packed counts of values, and the wider survey of lone groups. Answers were not checked.
+
+| | e1e024f7 | 14305839 |
+| --- | --- | --- |
+| misses | 4; 4; 9 | 9; 13; 10 |
+| age p99 at 1% | 1,802; 1,409; 3,178 ms | 2,474; 1,188; 1,442 ms |
+| age p99 at 0.01% | 175; 185; 185 ms | 210; 143; 187 ms |
+| age p50 | 40; 39; 42 ms | 44; 40; 39 ms |
+| dashboard p99 | 35; 34; 40 s | 40 s, which is the client's timeout |
+| refused as biased | 10.7; 9.5; 10.5% | 9.5; 10.2; 10.1% |
+| busy cores: sample servers; gateways | 2.7 to 2.9; 6.2 to 6.3 | 2.5 to 3.3; 6.2 to 7.8 |
+
+So the fourth set had been lucky. Most panels took under 100 ms in the median, and three set the tail. `revenue_by_services_used` joins a sample to its own groups with `IS NOT DISTINCT FROM`, and had nearly all the misses.
+`feature_flag_latency` has a distinct count and percentiles over an unnested array, and took up to 20 s. `hottest_uncached_paths` ranks nearly unique paths, and took up to 17 s.
+
+Six panels have nine tenths of the refusals. Five of them ask about accounts: how many are quiet, their deciles, those with no request of some kind. A sample of rows cannot tell that at any of these rates. The account is the first column of the key, so they are questions for a sample by site.
