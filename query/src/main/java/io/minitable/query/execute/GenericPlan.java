@@ -12,11 +12,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link QueryShape}, prepared and planned once for all its times. The planner is given parameters in their places, so nothing that
+ * A {@link QueryShape}, prepared and planned once for all its {@link Literals}. The planner is given parameters in their places, so nothing that
  * it decides can rest on their values.
  *
  * <p>It might have done better with the values, as when a time narrows the range of keys. So a stage is kept only if it comes out
- * just as it does for a query with real times. The later stages are then made for each query.
+ * just as it does for a query with real values. The later stages are then made for each query.
  *
  * @param plan null unless it is kept
  */
@@ -24,16 +24,16 @@ record GenericPlan(PreparedQuery generic, @Nullable JoinedPlan plan, boolean isJ
     /**
      * Empty if not even the estimates can be kept.
      *
-     * @param example the same query with real times
+     * @param example the same query with real values
      */
-    static Optional<GenericPlan> of(Supplier<PreparedQuery> preparer, PreparedQuery example, Times times) {
+    static Optional<GenericPlan> of(Supplier<PreparedQuery> preparer, PreparedQuery example, Literals literals) {
         try {
             PreparedQuery generic = preparer.get();
             if (!generic.origins().equals(example.origins())
                     || !generic.estimates()
                             .conclusions()
                             .equals(example.estimates().conclusions())
-                    || !times.putInto(generic.digits().relation())
+                    || !literals.putInto(generic.digits().relation())
                             .equals(example.digits().relation())) {
                 return Optional.empty();
             } else if (!generic.estimates().inquiry().limitedColumns().isEmpty()) {
@@ -44,7 +44,7 @@ record GenericPlan(PreparedQuery generic, @Nullable JoinedPlan plan, boolean isJ
             JoinedPlan plan = joined.orElseGet(() -> new JoinedPlan(generic.plan(0L)));
             Optional<JoinedPlan> exampleJoined = example.joinedPlan(1);
             boolean isSame = joined.isPresent() == exampleJoined.isPresent()
-                    && times.putInto(plan).equals(exampleJoined.orElseGet(() -> new JoinedPlan(example.plan(1L))));
+                    && literals.putInto(plan).equals(exampleJoined.orElseGet(() -> new JoinedPlan(example.plan(1L))));
             return Optional.of(new GenericPlan(generic, isSame ? plan : null, joined.isPresent()));
         } catch (MinitableException failure) {
             if (!failure.is(SqlState.FEATURE_NOT_SUPPORTED)) {
@@ -55,22 +55,22 @@ record GenericPlan(PreparedQuery generic, @Nullable JoinedPlan plan, boolean isJ
         }
     }
 
-    /** A generic plan with one query's times. */
-    record Use(GenericPlan kept, Times times) {
+    /** A generic plan with one query's values. */
+    record Use(GenericPlan kept, Literals literals) {
         boolean hasPlan() {
             return kept.plan != null;
         }
 
         JoinedPlan plan() {
-            return times.putInto(requireNonNull(kept.plan));
+            return literals.putInto(requireNonNull(kept.plan));
         }
 
         Use withoutPlan() {
-            return new Use(new GenericPlan(kept.generic, null, false), times);
+            return new Use(new GenericPlan(kept.generic, null, false), literals);
         }
     }
 
-    PreparedQuery with(Times times, Function<Findings, PreparedQuery> withFindings) {
+    PreparedQuery with(Literals literals, Function<Findings, PreparedQuery> withFindings) {
         return new PreparedQuery(
                 generic.estimates(),
                 generic.digits(),
@@ -78,7 +78,7 @@ record GenericPlan(PreparedQuery generic, @Nullable JoinedPlan plan, boolean isJ
                 generic.origins(),
                 generic.columns(),
                 withFindings,
-                new Use(this, times),
+                new Use(this, literals),
                 generic.forPlans());
     }
 }

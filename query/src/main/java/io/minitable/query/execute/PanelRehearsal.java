@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import java.util.function.LongSupplier;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
@@ -42,7 +43,11 @@ final class PanelRehearsal {
     private static final long MOST_ROWS = 50_000;
     private static final int ROUNDS = 300;
     private static final int ROUNDS_A_SHAPE = 6;
-    private static final Duration LONGEST = Duration.ofSeconds(20);
+    private static final Duration LONGEST = Duration.ofMinutes(2);
+
+    /** It ends once analysts have had so many panels, which do the rest. */
+    private static final int REAL_PANELS = 20;
+
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     /** Columns of several types, made of the one that every table has. */
@@ -63,8 +68,8 @@ final class PanelRehearsal {
 
     private PanelRehearsal() {}
 
-    /** Takes a thread for some seconds, if the cluster has a large sample. */
-    static void beginIfWorthIt(Environment environment, WatermarkReader watermarks, QueryRunner runner) {
+    /** Takes a thread for some seconds, if the cluster has a large sample. {@code panels} counts those that the runner has run. */
+    static void beginIfWorthIt(Environment environment, WatermarkReader watermarks, QueryRunner runner, LongSupplier panels) {
         var _ = watermarks
                 .read(List.of(), TIMEOUT)
                 .thenCompose(first -> {
@@ -79,7 +84,7 @@ final class PanelRehearsal {
                                     .findFirst()
                                     .map(table -> environment
                                             .newWorker("gateway-rehearsal", 1)
-                                            .run(() -> rehearse(table, fewRowsOf(table, reading), runner)))
+                                            .run(() -> rehearse(table, fewRowsOf(table, reading), runner, panels)))
                                     .orElseGet(Futures::done));
                 })
                 .exceptionally(failure -> {
@@ -100,7 +105,7 @@ final class PanelRehearsal {
         return rate;
     }
 
-    private static void rehearse(Catalog.Table table, Rate rate, QueryRunner runner) {
+    private static void rehearse(Catalog.Table table, Rate rate, QueryRunner runner, LongSupplier panels) {
         var names = new FixedNamespace(
                 List.of(new Table.Stored("t", table.id(), table.schema())), ZoneOffset.UTC, Instant.EPOCH);
         Stopwatch time = Stopwatch.createStarted();
@@ -108,7 +113,7 @@ final class PanelRehearsal {
         IntStream.range(0, ROUNDS)
                 .boxed()
                 .flatMap(PanelRehearsal::panelsOf)
-                .takeWhile(_ -> time.elapsed().compareTo(LONGEST) < 0)
+                .takeWhile(_ -> time.elapsed().compareTo(LONGEST) < 0 && panels.getAsLong() < outcomes.size() + REAL_PANELS)
                 .forEach(panel -> outcomes.add(
                         outcomeOf(Binder.bindQuery(Parser.parseQuery(panel), names, Parameters.NONE), rate, runner)));
         LOG.info("Rehearsed panels for {}: {}", time, outcomes);

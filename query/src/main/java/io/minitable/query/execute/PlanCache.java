@@ -108,15 +108,20 @@ final class PlanCache {
                                 (Table.Stored table) -> dimensions.rowsOf(table).orElseThrow())
                         .thenComparing(Table.Stored::name))
                 .toList();
+        Function<QueryShape.Instance, Key> keys = each -> new Key(each.shape(), settings, catalog.version(), small, null);
+        // If the planner has made use of some filter's value, each set of filters gets a plan of its own.
+        QueryShape.Instance shared = query.withoutFilters();
+        Optional<GenericPlan> ofAll = plans.getIfPresent(keys.apply(shared));
+        QueryShape.Instance chosen = (ofAll == null || ofAll.map(GenericPlan::plan).isPresent()) ? shared : query;
         return prepare(
-                new Key(query.shape(), settings, catalog.version(), small, null),
+                keys.apply(chosen),
                 bound,
-                query.times(),
+                chosen.literals(),
                 catalog,
                 Findings.NONE);
     }
 
-    private PreparedQuery prepare(Key key, BoundQuery bound, Times times, Catalog catalog, Findings findings) {
+    private PreparedQuery prepare(Key key, BoundQuery bound, Literals literals, Catalog catalog, Findings findings) {
         BiFunction<Relation, Findings, PreparedQuery> anew = (relation, known) -> PreparedQuery.of(
                 new BoundQuery(
                         relation, bound.parameterTypes(), bound.variables().copy()),
@@ -138,7 +143,7 @@ final class PlanCache {
                                 key.dimensions,
                                 Map.copyOf(found.fewValues())),
                         bound,
-                        times,
+                        literals,
                         catalog,
                         found)
                 : anew.apply(bound.relation(), found);
@@ -146,7 +151,7 @@ final class PlanCache {
         Optional<GenericPlan> known = plans.getIfPresent(key);
         if (known != null && known.isPresent()) {
             kept.increment();
-            return known.get().with(times, informer);
+            return known.get().with(literals, informer);
         }
         made.increment();
         PreparedQuery fresh = anew.apply(bound.relation(), findings);
@@ -155,10 +160,10 @@ final class PlanCache {
                 && seen.getAndSet((hash ^ hash >>> 16) & (SEEN_SLOTS - 1), hash) == hash
                 && key.bytes() <= maxPlanBytes) {
             Optional<GenericPlan> generic =
-                    GenericPlan.of(() -> anew.apply(key.shape.relation(), findings), fresh, times);
+                    GenericPlan.of(() -> anew.apply(key.shape.relation(), findings), fresh, literals);
             plans.put(key, generic);
             if (generic.isPresent()) {
-                return generic.get().with(times, informer);
+                return generic.get().with(literals, informer);
             }
         }
         return new PreparedQuery(

@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param variables for what is computed beside the plan, such as surveys and probes
  * @param withFindings prepares it again, once what its bounds ask is answered
- * @param reused if it is not null, the trees have parameters in the places of their times
+ * @param reused if it is not null, the trees have parameters in the places of their {@link Literals}
  * @param forPlans is only ever copied, so that each attempt has an equal plan, and finds the sides and the final step of the last
  */
 record PreparedQuery(
@@ -137,7 +137,7 @@ record PreparedQuery(
      * its own copies. They are kept in a table that nothing reads.
      */
     private Relation withCommonTables() {
-        Relation query = reused == null ? digits.relation() : reused.times().putInto(digits.relation());
+        Relation query = reused == null ? digits.relation() : reused.literals().putInto(digits.relation());
         if (CommonUse.allIn(query).isEmpty()) {
             return query;
         }

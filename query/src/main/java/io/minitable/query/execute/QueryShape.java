@@ -1,5 +1,11 @@
 package io.minitable.query.execute;
 
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Table;
+import io.minitable.sql.rewrite.Conditions;
+import java.util.stream.Stream;
+import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
@@ -25,15 +31,17 @@ import org.jspecify.annotations.Nullable;
  * A bound query without its times, which is what a panel's refreshes have in common. Names, views, settings and parameters have been
  * resolved by then, so two queries of one shape compute the same but for those times.
  *
- * <p>{@code ts >= '2027-01-07' AND ts < '2027-01-08'} becomes {@code ts >= $1 AND ts < $2}. Times that are equal share a parameter.
+ * <p>{@code ts >= '2027-01-07' AND ts < '2027-01-08'} becomes {@code ts >= $1 AND ts < $2}. Literals that are equal share a parameter.
  * The order of the times and about how far apart they lie belong to the shape, so the last hour and the last month are two.
  */
 final class QueryShape {
     /** With more, they are a list of values and no window. The rest stay in the tree. */
     private static final int MAX_TIMES = 8;
 
+    private static final int MAX_PARAMETERS = 64;
     private static final int BYTES_A_PART = 64;
 
+    private static final Set<String> VALUE_TESTS = Set.of("=", "<>", "in");
     private static final Set<String> THRESHOLD_TESTS = Set.of("<", "<=", ">", ">=");
 
     /** Some tools leave the reading of a time to {@code to_timestamp}. */
@@ -41,25 +49,74 @@ final class QueryShape {
             Pattern.compile("(\\d{4})-(\\d\\d)-(\\d\\d)[ T](\\d\\d):(\\d\\d):(\\d\\d)[\\d.:+Z-]{0,16}");
 
     private final Relation relation;
-    private final List<Integer> distances = new ArrayList<>();
+    private final List<Integer> distances;
     private final List<Relation.Scan> scans;
     private final int hash;
     private final long size;
 
     /** A shape, and the times that one query has in the places of its parameters. */
-    record Instance(QueryShape shape, Times times) {}
+    record Instance(QueryShape shape, Literals literals) {
+        /**
+         * With parameters for the values of its filters too, as in {@code lang IN ($3, $4) AND bytes > $5}, so that all the analysts of a
+         * panel can share its plan. What a key is compared with stays, since that decides which rows are sampled.
+         */
+        Instance withoutFilters() {
+            Set<Variable> columns = shape.scans.stream().flatMap(QueryShape::valueColumnsOf).collect(toSet());
+            List<Constant> values = new ArrayList<>(literals.values());
+            Relation unfiltered = Trees.replaceAll(
+                    shape.relation,
+                    scalar -> scalar instanceof Scalar.Call test
+                                    && (THRESHOLD_TESTS.contains(test.name()) || VALUE_TESTS.contains(test.name()))
+                                    && isOf(columns, test.arguments().getFirst())
+                                    && values.size() + test.arguments().size() <= MAX_PARAMETERS
+                            ? test.map(operand -> parameterFor(operand, values))
+                            : scalar);
+            return new Instance(new QueryShape(unfiltered, shape.distances, shape.size), new Literals(values));
+        }
+    }
 
-    private QueryShape(Relation relation, List<Long> seconds, long size) {
+    private static Stream<Variable> valueColumnsOf(Relation.Scan scan) {
+        return scan.table() instanceof Table.Stored table
+                ? table.schema().valueColumns().stream()
+                        .filter(position -> !table.schema().columns().get(position).isGenerated())
+                        .map(scan.columns()::get)
+                : Stream.empty();
+    }
+
+    /** Whether it is a value of one row, computed from these columns alone. */
+    private static boolean isOf(Set<Variable> columns, Scalar value) {
+        Set<Variable> used = Trees.variables(value);
+        return !used.isEmpty()
+                && columns.containsAll(used)
+                && !Scalars.contains(value, part -> !(part instanceof Variable || part instanceof Constant || part instanceof Scalar.Call || part instanceof Scalar.Cast));
+    }
+
+    private static Scalar parameterFor(Scalar operand, List<Constant> values) {
+        if (!(operand instanceof Constant constant) || constant.value() == null) {
+            return operand;
+        } else if (!values.contains(constant)) {
+            values.add(constant);
+        }
+        return new Scalar.Parameter(values.indexOf(constant) + 1, constant.type());
+    }
+
+    private QueryShape(Relation relation, List<Integer> distances, long size) {
         this.size = size;
         this.relation = relation;
         this.scans = Trees.scans(relation);
+        this.distances = distances;
+        this.hash = 31 * relation.hashCode() + distances.hashCode();
+    }
+
+    private static List<Integer> distancesOf(List<Long> seconds) {
+        List<Integer> distances = new ArrayList<>();
         for (int i = 0; i < seconds.size(); i++) {
             for (int j = 0; j < i; j++) {
                 long distance = seconds.get(i) - seconds.get(j);
                 distances.add(Long.signum(distance) * (Long.SIZE - Long.numberOfLeadingZeros(Math.abs(distance))));
             }
         }
-        this.hash = 31 * relation.hashCode() + distances.hashCode();
+        return distances;
     }
 
     static Instance of(Relation query) {
@@ -79,7 +136,7 @@ final class QueryShape {
             int index = second.isPresent() ? times.indexOf(constant) : -1;
             return index < 0 ? scalar : new Scalar.Parameter(index + 1, constant.type());
         });
-        return new Instance(new QueryShape(timeless, seconds, size[0]), new Times(times));
+        return new Instance(new QueryShape(timeless, distancesOf(seconds), size[0]), new Literals(times));
     }
 
     private static long sizeOf(@Nullable Object value) {

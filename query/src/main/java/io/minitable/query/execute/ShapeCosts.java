@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.cache.CacheBuilder;
 import io.minitable.core.Rate;
 import io.minitable.engine.query.Lane;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class ShapeCosts {
     /** About 10 MB, with their families. */
     private static final int MAX_SHAPES = 25_000;
+
+    /** The first, and the two that a {@link MeasuredCost} remembers. */
+    private static final int RUNS_TO_PROVE_A_COST = 3;
 
     private final Map<Key, Shape> shapes = CacheBuilder.newBuilder()
             .maximumSize(MAX_SHAPES)
@@ -41,6 +45,7 @@ final class ShapeCosts {
     static final class Shape {
         private final Family family;
         private final MeasuredCost repeat = new MeasuredCost();
+        private final AtomicInteger unprovenRuns = new AtomicInteger(RUNS_TO_PROVE_A_COST);
 
         private Shape(Family family) {
             this.family = family;
@@ -56,8 +61,10 @@ final class ShapeCosts {
             return repeat.nanos().orElseGet(() -> family.repeat.nanos().orElse(0));
         }
 
+        /** Its first runs include the gateway's own build, and on a young JVM much else. Until those are past, a dear one queues as a build. */
         Lane repeatLane() {
-            return Lane.of(repeatNanos(), false);
+            Lane measured = Lane.of(repeatNanos(), false);
+            return measured == Lane.LIGHT ? measured : Lane.of(repeatNanos(), unprovenRuns.get() > 0);
         }
 
         /** A crowd of one dear family must not all pass for untried until the first of them has ended. */
@@ -91,7 +98,8 @@ final class ShapeCosts {
         void finished(ShardWork.Spent spent) {
             boolean isFirst = !isKnown();
             family.own.add(spent.ownNanos());
-            if (isFirst && spent.hasBuilt()) {
+            unprovenRuns.updateAndGet(runs -> Math.max(0, runs - 1));
+            if (isFirst) {
                 repeat.add(Math.min(spent.repeatNanos(), family.repeat.nanos().orElse(Long.MAX_VALUE)));
             } else {
                 repeat.add(spent.totalNanos());

@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import com.google.common.collect.Iterators;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.minitable.core.Column;
@@ -65,6 +66,11 @@ record Dashboards(Path folder) {
 
     /** The same, when the clock is so far past the last row. */
     Map<String, String> panels(Duration elapsed) throws IOException {
+        return panels(elapsed, 0);
+    }
+
+    /** The same with the value of this number for each filter, or else its last. */
+    Map<String, String> panels(Duration elapsed, int choice) throws IOException {
         JsonNode holes =
                 new ObjectMapper().readTree(folder.resolve("holes.json").toFile());
         OffsetDateTime end =
@@ -83,9 +89,7 @@ record Dashboards(Path folder) {
                 case "step" -> "86400";
                 case "grain" -> "day";
                 default ->
-                    holes.requiredAt("/filters/" + hole + "/values")
-                            .fieldNames()
-                            .next();
+                    Iterators.getLast(Iterators.limit(holes.requiredAt("/filters/" + hole + "/values").fieldNames(), choice + 1));
             });
         });
         return panels;

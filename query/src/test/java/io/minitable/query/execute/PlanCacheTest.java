@@ -1,5 +1,10 @@
 package io.minitable.query.execute;
 
+import io.minitable.sql.plan.JoinedPlan;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.Function;
+import java.util.ArrayList;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -24,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Kept plans against fresh ones. {@code -Dqueries=2000} runs more. */
 class PlanCacheTest {
-    /** {@code <} and {@code >} in quotes stand for the ends of a window. */
+    /** {@code <} and {@code >} in quotes stand for the ends of a window, and {@code ?} for any value. */
     private static final List<String> FILTERS = List.of(
             "fetched BETWEEN '<' AND '>'",
             "fetched >= TIMESTAMP '<' AND fetched < TIMESTAMP '>' AND lang = 'en'",
@@ -33,6 +38,8 @@ class PlanCacheTest {
             "fetched::date >= TIMESTAMP '<'::date",
             "(fetched < '<' OR fetched > '>')",
             "TIMESTAMPTZ '<' < '2026-01-01 12:00:00' AND fetched < '>'",
+            "lang IN ('?', 'de') AND bytes > ? AND (score <= ? OR lang <> '?')",
+            "fetched > '<' AND lang = '?' AND bytes BETWEEN ? AND ?000",
             "host < '>' OR fetched IN ('<', '>') OR ok");
 
     /** {@code #} stands for a filter. */
@@ -90,8 +97,9 @@ class PlanCacheTest {
         }
     }
 
-    private PreparedQuery thirdRefresh(String panel, String rate) {
+    private PreparedQuery fourthRefresh(String panel, String rate) {
         tables.surveyed(plans, at(panel, 0), rate);
+        tables.surveyed(plans, at(panel, 30), rate);
         tables.surveyed(plans, at(panel, 60), rate);
         return tables.surveyed(plans, at(panel, 120), rate);
     }
@@ -104,7 +112,9 @@ class PlanCacheTest {
         String rate = random.nextBoolean() ? "50%" : "100%";
 
         for (int refresh = 0; refresh < 4; refresh++) {
-            String sql = at(panel, refresh == 1 ? 0 : random.nextInt(2 * 86_400));
+            String sql = at(panel, refresh == 1 ? 0 : random.nextInt(2 * 86_400))
+                    .replace("'?'", List.of("'en'", "'fr'", "'de'", "''").get(refresh))
+                    .replace("?", String.valueOf(random.nextInt(-9, 90)));
             assertThat(outcome(sql, () -> tables.surveyed(plans, sql, rate)))
                     .as(sql)
                     .isEqualTo(outcome(sql, () -> tables.surveyed(sql, rate, 2)));
@@ -115,7 +125,7 @@ class PlanCacheTest {
     void ordinaryPanelsAreNotPlannedAgain() {
         for (String panel : PANELS.subList(0, 9)) {
             for (String filter : FILTERS.subList(0, 4)) {
-                assertThat(thirdRefresh(panel.replace("#", filter), "50%").reused())
+                assertThat(fourthRefresh(panel.replace("#", filter), "50%").reused())
                         .as("%s with %s", panel, filter)
                         .matches(use -> use != null && use.hasPlan());
             }
@@ -124,8 +134,8 @@ class PlanCacheTest {
 
     @Test
     void aPlanThatReadsItsTimesOrItsWatermarkIsMadeAgain() {
-        assertThat(thirdRefresh(PANELS.getLast(), "50%").reused().hasPlan()).isFalse();
-        assertThat(thirdRefresh("SELECT minitable_watermark(), count(*) FROM docs", "50%")
+        assertThat(fourthRefresh(PANELS.getLast(), "50%").reused().hasPlan()).isFalse();
+        assertThat(fourthRefresh("SELECT minitable_watermark(), count(*) FROM docs", "50%")
                         .reused()
                         .hasPlan())
                 .isFalse();
@@ -133,8 +143,8 @@ class PlanCacheTest {
 
     @Test
     void anotherRateLiteralOrDimensionIsAnotherPlan() {
-        String join = "SELECT count(*) FROM docs JOIN ranks USING (url) WHERE rank < 500";
-        assertThat(thirdRefresh(join, "50%").reused()).isNotNull();
+        String join = "SELECT count(*) FROM docs JOIN ranks USING (url) WHERE 0 > rank - 500";
+        assertThat(fourthRefresh(join, "50%").reused()).isNotNull();
 
         assertThat(tables.surveyed(plans, join, "25%").reused()).isNull();
         assertThat(tables.surveyed(plans, join + "0", "50%").reused()).isNull();
@@ -155,7 +165,7 @@ class PlanCacheTest {
     @Test
     void plansThatAreNotAskedForMakeRoom() {
         for (int i = 0; i < 1_000; i++) {
-            assertThat(thirdRefresh("SELECT count(*) FROM docs WHERE bytes > " + i, "50%")
+            assertThat(fourthRefresh("SELECT count(*) FROM docs WHERE 0 < bytes - " + i, "50%")
                             .reused())
                     .isNotNull();
         }
@@ -171,5 +181,26 @@ class PlanCacheTest {
             assertThat(query.joinedPlan(1)).as(panel).isEqualTo(query.joinedPlan(1));
             assertThat(query.plan(1L)).as(panel).isEqualTo(query.plan(1L));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"second-corpus", "third-corpus"})
+    void aPanelsPlanServesFiltersThatNobodyHasUsedAndEqualsTheirOwn(String name, @TempDir Path directory) throws IOException {
+        var roomy = new PlanCache(256 << 20, new SimpleMeterRegistry());
+        Function<PreparedQuery, Object> planned = query -> List.of(query.joinedPlan(1).orElseGet(() -> new JoinedPlan(query.plan(1L))), query.estimates().conclusions());
+        List<String> plannedAgain = new ArrayList<>();
+        try (LocalTables corpus = Dashboards.named(name).load(directory, 400)) {
+            for (int choice = 0; choice < 4; choice++) {
+                plannedAgain.clear();
+                Dashboards.named(name).panels(Duration.ZERO, choice).forEach((panel, sql) -> {
+                    PreparedQuery query = corpus.surveyed(roomy, sql, "50%");
+                    assertThat(planned.apply(query)).as(panel).isEqualTo(planned.apply(corpus.surveyed(new PlanCache(0, new SimpleMeterRegistry()), sql, "50%")));
+                    if (query.reused() == null || !query.reused().hasPlan()) {
+                        plannedAgain.add(panel);
+                    }
+                });
+            }
+        }
+        assertThat(plannedAgain).hasSizeLessThanOrEqualTo(Dashboards.named(name).panels().size() / 4);
     }
 }

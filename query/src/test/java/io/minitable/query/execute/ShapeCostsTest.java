@@ -58,7 +58,12 @@ class ShapeCostsTest {
     }
 
     @Test
-    void aShapeThatIsNotKeptIsDearAtOnce() {
+    void aShapeThatIsNotKeptIsDearAtOnceButCountsAsARepeatOnlyOnceItsFirstRunIsForgotten() {
+        panel("en").finished(repeat(500));
+        assertThat(panel("en").repeatLane()).isEqualTo(Lane.LONG_BUILD);
+        assertThat(panel("de").repeatLane()).isEqualTo(Lane.LIGHT);
+
+        panel("en").finished(repeat(500));
         panel("en").finished(repeat(500));
 
         assertThat(panel("en").repeatLane()).isEqualTo(Lane.LONG_REPEAT);

@@ -10,8 +10,8 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import java.util.List;
 
-/** The times of one query, which it puts in the places of the parameters in what was planned for its {@link QueryShape}. */
-record Times(List<Constant> values) {
+/** The times and filters' values of one query, which it puts in the places of the parameters in what was planned for its {@link QueryShape}. */
+record Literals(List<Constant> values) {
     Relation putInto(Relation generic) {
         return Trees.replaceIfAny(generic, this::valueOf);
     }
