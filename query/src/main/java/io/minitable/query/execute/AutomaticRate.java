@@ -57,6 +57,9 @@ final class AutomaticRate {
     private final boolean isOfPresent;
     private boolean mayReadSource;
 
+    /** Whether it was allowed and took too long, as it would for the query's kin. */
+    private boolean wasSourceSlow;
+
     /** Whether every sample that the choice could fall on was ready. */
     private boolean isLasting = true;
 
@@ -175,6 +178,7 @@ final class AutomaticRate {
             return climb(key.rates.getFirst(), maxError);
         }
         choices.put(key, kins);
+        mayReadSource &= kins.mayReadSource();
         return follow(kins, rate, GROWTH_BEYOND_KIN);
     }
 
@@ -342,6 +346,7 @@ final class AutomaticRate {
                 throw failure;
             }
             mayReadSource = false;
+            wasSourceSlow = failure instanceof Freshness.Outlasted;
             if (isOfPresent) {
                 choices.asMap().computeIfPresent(key, (_, kept) -> kept.withoutSource());
             }
@@ -355,7 +360,7 @@ final class AutomaticRate {
             var choice = new RateChoice(rate, precision, mayReadSource, System.nanoTime());
             choices.put(key, choice);
             if (rate != null && precision.kind() != Precision.Kind.SHORT) {
-                choices.put(key.ofKin(shape.kin(), mayReadSource), choice);
+                choices.put(key.ofKin(shape.kin(), mayReadSource || wasSourceSlow), choice);
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.minitable.query.execute;
 
-import java.util.function.LongSupplier;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
@@ -25,6 +24,7 @@ import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -69,7 +69,8 @@ final class PanelRehearsal {
     private PanelRehearsal() {}
 
     /** Takes a thread for some seconds, if the cluster has a large sample. {@code panels} counts those that the runner has run. */
-    static void beginIfWorthIt(Environment environment, WatermarkReader watermarks, QueryRunner runner, LongSupplier panels) {
+    static void beginIfWorthIt(
+            Environment environment, WatermarkReader watermarks, QueryRunner runner, LongSupplier panels) {
         var _ = watermarks
                 .read(List.of(), TIMEOUT)
                 .thenCompose(first -> {
@@ -113,7 +114,8 @@ final class PanelRehearsal {
         IntStream.range(0, ROUNDS)
                 .boxed()
                 .flatMap(PanelRehearsal::panelsOf)
-                .takeWhile(_ -> time.elapsed().compareTo(LONGEST) < 0 && panels.getAsLong() < outcomes.size() + REAL_PANELS)
+                .takeWhile(_ ->
+                        time.elapsed().compareTo(LONGEST) < 0 && panels.getAsLong() < outcomes.size() + REAL_PANELS)
                 .forEach(panel -> outcomes.add(
                         outcomeOf(Binder.bindQuery(Parser.parseQuery(panel), names, Parameters.NONE), rate, runner)));
         LOG.info("Rehearsed panels for {}: {}", time, outcomes);

@@ -108,17 +108,14 @@ final class PlanCache {
                                 (Table.Stored table) -> dimensions.rowsOf(table).orElseThrow())
                         .thenComparing(Table.Stored::name))
                 .toList();
-        Function<QueryShape.Instance, Key> keys = each -> new Key(each.shape(), settings, catalog.version(), small, null);
+        Function<QueryShape.Instance, Key> keys =
+                each -> new Key(each.shape(), settings, catalog.version(), small, null);
         // If the planner has made use of some filter's value, each set of filters gets a plan of its own.
         QueryShape.Instance shared = query.withoutFilters();
         Optional<GenericPlan> ofAll = plans.getIfPresent(keys.apply(shared));
-        QueryShape.Instance chosen = (ofAll == null || ofAll.map(GenericPlan::plan).isPresent()) ? shared : query;
-        return prepare(
-                keys.apply(chosen),
-                bound,
-                chosen.literals(),
-                catalog,
-                Findings.NONE);
+        QueryShape.Instance chosen =
+                (ofAll == null || ofAll.map(GenericPlan::plan).isPresent()) ? shared : query;
+        return prepare(keys.apply(chosen), bound, chosen.literals(), catalog, Findings.NONE);
     }
 
     private PreparedQuery prepare(Key key, BoundQuery bound, Literals literals, Catalog catalog, Findings findings) {

@@ -1,16 +1,15 @@
 package io.minitable.query.execute;
 
-import io.minitable.sql.function.Scalars;
-import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.tree.Table;
-import io.minitable.sql.rewrite.Conditions;
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +61,8 @@ final class QueryShape {
          * panel can share its plan. What a key is compared with stays, since that decides which rows are sampled.
          */
         Instance withoutFilters() {
-            Set<Variable> columns = shape.scans.stream().flatMap(QueryShape::valueColumnsOf).collect(toSet());
+            Set<Variable> columns =
+                    shape.scans.stream().flatMap(QueryShape::valueColumnsOf).collect(toSet());
             List<Constant> values = new ArrayList<>(literals.values());
             Relation unfiltered = Trees.replaceAll(
                     shape.relation,
@@ -78,7 +79,8 @@ final class QueryShape {
     private static Stream<Variable> valueColumnsOf(Relation.Scan scan) {
         return scan.table() instanceof Table.Stored table
                 ? table.schema().valueColumns().stream()
-                        .filter(position -> !table.schema().columns().get(position).isGenerated())
+                        .filter(position ->
+                                !table.schema().columns().get(position).isGenerated())
                         .map(scan.columns()::get)
                 : Stream.empty();
     }
@@ -88,7 +90,12 @@ final class QueryShape {
         Set<Variable> used = Trees.variables(value);
         return !used.isEmpty()
                 && columns.containsAll(used)
-                && !Scalars.contains(value, part -> !(part instanceof Variable || part instanceof Constant || part instanceof Scalar.Call || part instanceof Scalar.Cast));
+                && !Scalars.contains(
+                        value,
+                        part -> !(part instanceof Variable
+                                || part instanceof Constant
+                                || part instanceof Scalar.Call
+                                || part instanceof Scalar.Cast));
     }
 
     private static Scalar parameterFor(Scalar operand, List<Constant> values) {

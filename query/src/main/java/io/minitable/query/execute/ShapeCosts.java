@@ -1,12 +1,12 @@
 package io.minitable.query.execute;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.cache.CacheBuilder;
 import io.minitable.core.Rate;
 import io.minitable.engine.query.Lane;
 import io.minitable.engine.query.MeasuredCost;
 import io.minitable.query.fetch.ShardWork;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 

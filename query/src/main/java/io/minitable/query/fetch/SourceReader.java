@@ -1,5 +1,7 @@
 package io.minitable.query.fetch;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
@@ -7,6 +9,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletVersion;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.sql.fragment.Columns;
@@ -19,6 +22,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table.Stored;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -39,6 +43,16 @@ public final class SourceReader {
     private final Cluster cluster;
     private final MinitableClient client;
     private final ScanGuard guard;
+
+    /** Every new panel of one large tenant has the same range of keys, and must not read it again to learn that. */
+    private final Cache<Probed, Boolean> foundWide = CacheBuilder.newBuilder()
+            .expireAfterWrite(Duration.ofMinutes(5))
+            .maximumWeight(4 << 20)
+            .<Probed, Boolean>weigher((probed, _) -> probed.ranges.stream()
+                    .mapToInt(range -> 200 + Messages.of(range).getSerializedSize())
+                    .sum())
+            .build();
+
     private final Snapshots snapshots;
     private final TabletFetcher tablets;
     private final SourceRows rows;
@@ -51,6 +65,8 @@ public final class SourceReader {
     public record Options(OptionalLong readAt, @Nullable BlockSnapshot block, boolean allowLargeScans, Trace trace) {}
 
     /** What a read needs of the source. */
+    private record Probed(long tableId, List<KeyRange> ranges, long maxRows) {}
+
     private record Keys(Stored table, List<KeyRange> ranges) {
         static Optional<Keys> of(Read read) {
             return switch (read) {
@@ -227,6 +243,10 @@ public final class SourceReader {
         } else if (keys.ranges.contains(KeyRange.ALL) || keys.ranges.size() > maxRows / ROWS_FOR_A_SEEK) {
             return false;
         }
+        var asked = new Probed(keys.table.id(), keys.ranges, maxRows);
+        if (foundWide.getIfPresent(asked) != null) {
+            return false;
+        }
         var listing = new Fragment(
                 List.of(), List.of(), List.of(Columns.COMMIT_TIMESTAMP), false, List.of(), List.of(), null);
         var probe = new Read.Partial(
@@ -243,6 +263,9 @@ public final class SourceReader {
             long count = 0;
             for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = count > maxRows ? null : feed.next()) {
                 count += chunk.rowCount();
+            }
+            if (count > maxRows) {
+                foundWide.put(asked, true);
             }
             return count <= maxRows;
         }

@@ -1,8 +1,8 @@
 package io.minitable.query.execute;
 
-import com.google.common.collect.Iterators;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Iterators;
 import io.minitable.core.Column;
 import io.minitable.core.TableSchema;
 import io.minitable.sql.bind.Binder;
@@ -89,7 +89,8 @@ record Dashboards(Path folder) {
                 case "step" -> "86400";
                 case "grain" -> "day";
                 default ->
-                    Iterators.getLast(Iterators.limit(holes.requiredAt("/filters/" + hole + "/values").fieldNames(), choice + 1));
+                    Iterators.getLast(Iterators.limit(
+                            holes.requiredAt("/filters/" + hole + "/values").fieldNames(), choice + 1));
             });
         });
         return panels;

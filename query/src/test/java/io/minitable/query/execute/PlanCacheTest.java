@@ -1,22 +1,21 @@
 package io.minitable.query.execute;
 
-import io.minitable.sql.plan.JoinedPlan;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.Function;
-import java.util.ArrayList;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.sql.plan.JoinedPlan;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kept plans against fresh ones. {@code -Dqueries=2000} runs more. */
 class PlanCacheTest {
@@ -185,22 +185,29 @@ class PlanCacheTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"second-corpus", "third-corpus"})
-    void aPanelsPlanServesFiltersThatNobodyHasUsedAndEqualsTheirOwn(String name, @TempDir Path directory) throws IOException {
+    void aPanelsPlanServesFiltersThatNobodyHasUsedAndEqualsTheirOwn(String name, @TempDir Path directory)
+            throws IOException {
         var roomy = new PlanCache(256 << 20, new SimpleMeterRegistry());
-        Function<PreparedQuery, Object> planned = query -> List.of(query.joinedPlan(1).orElseGet(() -> new JoinedPlan(query.plan(1L))), query.estimates().conclusions());
+        Function<PreparedQuery, Object> planned = query -> List.of(
+                query.joinedPlan(1).orElseGet(() -> new JoinedPlan(query.plan(1L))),
+                query.estimates().conclusions());
         List<String> plannedAgain = new ArrayList<>();
         try (LocalTables corpus = Dashboards.named(name).load(directory, 400)) {
             for (int choice = 0; choice < 4; choice++) {
                 plannedAgain.clear();
                 Dashboards.named(name).panels(Duration.ZERO, choice).forEach((panel, sql) -> {
                     PreparedQuery query = corpus.surveyed(roomy, sql, "50%");
-                    assertThat(planned.apply(query)).as(panel).isEqualTo(planned.apply(corpus.surveyed(new PlanCache(0, new SimpleMeterRegistry()), sql, "50%")));
+                    assertThat(planned.apply(query))
+                            .as(panel)
+                            .isEqualTo(planned.apply(
+                                    corpus.surveyed(new PlanCache(0, new SimpleMeterRegistry()), sql, "50%")));
                     if (query.reused() == null || !query.reused().hasPlan()) {
                         plannedAgain.add(panel);
                     }
                 });
             }
         }
-        assertThat(plannedAgain).hasSizeLessThanOrEqualTo(Dashboards.named(name).panels().size() / 4);
+        assertThat(plannedAgain)
+                .hasSizeLessThanOrEqualTo(Dashboards.named(name).panels().size() / 4);
     }
 }
