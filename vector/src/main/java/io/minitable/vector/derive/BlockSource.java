@@ -1,9 +1,9 @@
 package io.minitable.vector.derive;
 
-import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.scan.Source;
 
 /** The rows of a stored block. */
 final class BlockSource extends DerivedSource {
@@ -26,9 +26,6 @@ final class BlockSource extends DerivedSource {
 
     @Override
     BlockColumn variable(Variable variable, long[] wanted) {
-        return block.column(
-                Columns.isStored(variable)
-                        ? variable.id()
-                        : variable.equals(Columns.HASH) ? Block.HASH : Block.COMMIT_TIMESTAMP);
+        return Source.stored(block, variable);
     }
 }

@@ -26,7 +26,7 @@ final class ColumnBounds {
         double unit =
                 column.type().isFixedNumeric() ? Math.pow(10, -column.type().scale()) : 1;
         return view.slices().stream()
-                .map(slice -> of(Frame.stored(slice.block(), column), unit))
+                .map(slice -> of(Source.stored(slice.block(), column), unit))
                 .reduce(Bounds::with)
                 .orElse(Bounds.UNKNOWN);
     }

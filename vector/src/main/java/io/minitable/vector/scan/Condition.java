@@ -91,7 +91,7 @@ interface Condition {
         public boolean mayKeep(Block block) {
             return !isNull
                     || !Frame.isStored(column.scalar())
-                    || Frame.stored(block, (Variable) column.scalar()).nulls().any();
+                    || Source.stored(block, (Variable) column.scalar()).nulls().any();
         }
     }
 }

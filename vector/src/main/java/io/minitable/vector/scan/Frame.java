@@ -88,19 +88,9 @@ final class Frame {
                         || variable.equals(Columns.COMMIT_TIMESTAMP));
     }
 
-    static BlockColumn stored(Block block, Variable variable) {
-        if (Columns.isStored(variable)) {
-            return block.column(variable.id());
-        }
-        if (variable.equals(Columns.KEY_HASH)) {
-            return block.keyHashes();
-        }
-        return variable.equals(Columns.HASH) ? block.hashes() : block.commits();
-    }
-
     Computed column(Scalar scalar) {
         if (block != null && isStored(scalar)) {
-            return Computed.of(stored(block, (Variable) scalar));
+            return Computed.of(Source.stored(block, (Variable) scalar));
         }
         return scalar.type().is(PgType.INTERVAL) && !(scalar instanceof Variable)
                 ? inPlace(scalar)

@@ -42,7 +42,7 @@ final class Membership extends BatchCondition {
         return !(operand instanceof ColumnValues values
                         && values.column().scalar() instanceof Variable variable
                         && Frame.isStored(variable)
-                        && Frame.stored(block, variable) instanceof IntegerColumn numbers)
+                        && Source.stored(block, variable) instanceof IntegerColumn numbers)
                 || set.hasAny(numbers.min(), numbers.max());
     }
 

@@ -38,7 +38,7 @@ final class Mending {
         if (time != null) {
             var bounds = new LongSummaryStatistics();
             for (Slice slice : slices) {
-                var times = (IntegerColumn) Frame.stored(slice.block(), time);
+                var times = (IntegerColumn) Source.stored(slice.block(), time);
                 bounds.accept(Math.max(times.min(), window.times().first(0)));
                 bounds.accept(Math.min(times.max(), window.times().last(0)));
             }

@@ -1,6 +1,9 @@
 package io.minitable.vector.scan;
 
+import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;
 import java.util.function.Function;
 
@@ -19,6 +22,17 @@ public interface Source {
                 return Computed.of(columns.apply(expression));
             }
         };
+    }
+
+    /** The column of a block that a variable names. */
+    static BlockColumn stored(Block block, Variable variable) {
+        if (Columns.isStored(variable)) {
+            return block.column(variable.id());
+        }
+        if (variable.equals(Columns.KEY_HASH)) {
+            return block.keyHashes();
+        }
+        return variable.equals(Columns.HASH) ? block.hashes() : block.commits();
     }
 
     int rowCount();

@@ -46,7 +46,7 @@ final class TimeIndexes {
     }
 
     private static IntegerColumn timesOf(Block block, Variable column) {
-        return (IntegerColumn) Frame.stored(block, column);
+        return (IntegerColumn) Source.stored(block, column);
     }
 
     /** Whether indexes would spare enough, and would all stay in the cache beside those of other columns. */

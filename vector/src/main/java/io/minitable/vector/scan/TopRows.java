@@ -83,7 +83,7 @@ final class TopRows implements Sink {
         private @Nullable IntegerColumn leadingColumn(Block block) {
             return order.getFirst().value() instanceof Variable variable
                             && Frame.isStored(variable)
-                            && Frame.stored(block, variable) instanceof IntegerColumn numbers
+                            && Source.stored(block, variable) instanceof IntegerColumn numbers
                     ? numbers
                     : null;
         }

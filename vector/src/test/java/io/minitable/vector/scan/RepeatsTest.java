@@ -270,6 +270,21 @@ class RepeatsTest {
     }
 
     @Test
+    void aListBehindAJoinLosesARowThatIsDeleted() {
+        var join = new Step.Join(
+                true,
+                List.of(new Step.Join.Key(column("id"), false)),
+                List.of(Columns.added(0, SqlType.BIGINT)),
+                Broadcast.of(List.of(RowBatches.of(List.of("BIGINT"), List.<Object[]>of(new Object[] {1L})))));
+        Fragment plain = RandomTable.fragmentOf("SELECT id FROM t ORDER BY id LIMIT 5");
+        var joined = new Fragment(List.of(), List.of(join), plain.outputs(), false, List.of(), List.of(), plain.top());
+        check(joined);
+        view = table.shard.delete(List.of(Key.of(1L))).view();
+        check(joined);
+        assertThat(reused).isTrue();
+    }
+
+    @Test
     void aSpareRowFailsNoQuery() {
         assertThat(run(RandomTable.fragmentOf("SELECT id, 10 / (id - 7) FROM t ORDER BY id LIMIT 5"), true))
                 .hasSize(5);
