@@ -1,6 +1,7 @@
 package io.minitable.query.execute;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
@@ -13,6 +14,7 @@ import io.minitable.sql.estimate.SitePlanner;
 import io.minitable.sql.estimate.SitePlanner.Extent;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
@@ -131,6 +133,15 @@ final class SampleChoice {
 
     /** The result for the first form that has one. Each is planned when its turn comes, and several may come out the same. */
     <T> T first(BoundQuery query, int shapeHash, Offer offer, Function<BoundQuery, T> runner) {
+        if (Rate.WHOLE.equals(offer.settings.sample())) {
+            // Any sample of 100% is the table, so the query need not change.
+            Relation whole = Trees.rewrite(
+                    query.relation(),
+                    operator -> operator instanceof Scan scan && scan.table() instanceof Table.Stored table
+                            ? scan.sampledBy(Iterables.getLast(offer.samplingsOf(table), Sampling.ROWS))
+                            : operator);
+            return runner.apply(new BoundQuery(whole, query.parameterTypes(), query.variables()));
+        }
         Function<Extent, BoundQuery> planned = extent -> {
             Variables variables = query.variables().copy();
             return SitePlanner.plan(query.relation(), variables, offer, extent)

@@ -40,6 +40,7 @@ import io.minitable.sql.estimate.ColumnTail;
 import io.minitable.sql.estimate.Estimates;
 import io.minitable.sql.estimate.Findings;
 import io.minitable.sql.estimate.Inquiry;
+import io.minitable.sql.estimate.SitePlanner;
 import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.fragment.ConstantFolder;
 import io.minitable.sql.fragment.FragmentSql;
@@ -71,6 +72,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -145,14 +147,43 @@ final class LocalTables implements AutoCloseable {
 
     /** As {@link #run}, on the samples that a gateway would choose. */
     List<List<@Nullable Object>> choosing(String sql, String rate) {
+        return chosen(sql, rate, form -> form);
+    }
+
+    /** The answer to one of a query's forms for samples by site, when it is given all the rows. */
+    List<List<@Nullable Object>> inForm(String sql, SitePlanner.Extent extent) {
         BoundQuery bound = bind(sql);
-        var offer = new SampleChoice.Offer(
+        Relation form = SitePlanner.plan(bound.relation(), bound.variables(), offerFor(bound, "1%"), extent)
+                .orElse(bound.relation());
+        return run(
+                PreparedQuery.of(
+                        new BoundQuery(form, bound.parameterTypes(), bound.variables()),
+                        ReadSettings.DEFAULTS,
+                        new Catalog(catalog.build()),
+                        dimensions,
+                        false),
+                2);
+    }
+
+    private SampleChoice.Offer offerFor(BoundQuery bound, String rate) {
+        return new SampleChoice.Offer(
                 Origins.storedTables(Trees.scans(bound.relation())),
                 ReadSettings.DEFAULTS.withSample(Rate.parse(rate)),
                 new Catalog(catalog.build()),
                 dimensions);
+    }
+
+    /** As {@link #choosing}, with the bounds that an automatic rate asks for. */
+    List<List<@Nullable Object>> trial(String sql, String rate) {
+        return chosen(sql, rate, Precision::trialOf);
+    }
+
+    private List<List<@Nullable Object>> chosen(String sql, String rate, UnaryOperator<BoundQuery> asked) {
+        BoundQuery bound = bind(sql);
+        SampleChoice.Offer offer = offerFor(bound, rate);
         return new SampleChoice().first(bound, 0, offer, form -> {
-            PreparedQuery query = PreparedQuery.of(form, offer.settings(), offer.catalog(), dimensions, false);
+            PreparedQuery query =
+                    PreparedQuery.of(asked.apply(form), offer.settings(), offer.catalog(), dimensions, false);
             if (query.origins().rates().keySet().stream()
                     .anyMatch(table -> !offer.samplingsOf(table).contains(table.by()))) {
                 throw SqlState.NOT_IN_PREREQUISITE_STATE.error("there is no such sample");

@@ -2,12 +2,14 @@ package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.TableSchema;
 import io.minitable.sql.estimate.Refusal;
+import io.minitable.sql.estimate.SitePlanner.Extent;
 import io.minitable.sql.estimate.Unsettled;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,12 +17,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which sample answers a query when a table has one by site, and what it answers. */
@@ -192,6 +196,28 @@ class SitesTest {
         }
     }
 
+    static Stream<String> randomQueries() {
+        return IntStream.range(0, Integer.getInteger("sites.queries", 12))
+                .mapToObj(seed -> new RandomSiteQueries(new SplittableRandom(seed)).query());
+    }
+
+    @ParameterizedTest
+    @MethodSource("randomQueries")
+    void aFormMeansWhatItsQueryDoesAndIsAnsweredOrRefused(String sql) {
+        List<String> truth = Crawl.comparable("", tables.unsplit(sql));
+        assertThat(Crawl.comparable("", tables.inForm(sql, Extent.WHERE_BETTER)))
+                .as(sql)
+                .isEqualTo(truth);
+        assertThat(Crawl.comparable("", tables.inForm(sql, Extent.LISTINGS_TOO)))
+                .as(sql)
+                .isEqualTo(truth);
+        assertThat(Stream.of(
+                        catchThrowable(() -> tables.choosing(sql, RATE)),
+                        catchThrowable(() -> tables.trial(sql, RATE))))
+                .as(sql)
+                .allMatch(failure -> failure == null || failure instanceof Unsettled);
+    }
+
     private static double[] numbers(List<List<@Nullable Object>> rows) {
         return rows.stream()
                 .flatMap(List::stream)
@@ -232,6 +258,12 @@ class SitesTest {
     void rowsThatAreGroupedBeforeAnOuterJoinAreStillPaddedAfterIt(String sql) {
         assertThat(Crawl.comparable(sql, tables.run(sql, "100%", 2)))
                 .isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
+    }
+
+    @Test
+    void allTheSitesAreTheTable() {
+        String sql = "SELECT host, avg(bytes) FROM bare GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 3";
+        assertThat(tables.choosing(sql, "100%")).isEqualTo(tables.run(sql, null, 2));
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
@@ -246,6 +247,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         Supplier<Optional<Followed>> below = () -> follow(rows.inputs().getFirst(), sample, tail, outer);
         return switch (rows) {
             case Scan scan when scan.equals(sample) -> Optional.of(tail.with(tail.relation, union(outer, tail.usable)));
+            case Filter _ when CommonUse.at(rows).isPresent() -> below.get();
             case Filter filter ->
                 below.get()
                         .map(input -> input.with(
