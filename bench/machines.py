@@ -35,7 +35,7 @@ FIRST_PORT = 7400
 PORTS_A_NODE = 3
 WATCH_SECONDS = 10
 LOG_END_BYTES = 100_000
-PAUSE = re.compile(r"\[(\d+)ms\].* Pause .* ([\d.]+)ms$", re.MULTILINE)
+PAUSE = re.compile(r"\[(\d+)ms\].* (?:Pause|Allocation Stall) .* ([\d.]+)ms$", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -140,7 +140,7 @@ class Machine:
             command += ["--listen=0.0.0.0", f"--advertise={node.host}", f"--port={node.port}", f"--sql-port={node.port + 2}"]
             command += [f"--certs={self.certs}", f"--join={self.plan.controllers()}"]
             command += [f"--set={setting}" for setting in settings + self.plan.settings]
-            gc_log = f"-Xlog:gc:file={self.data}/logs/{node.name}.gc:timemillis"
+            gc_log = f"-Xlog:gc,gc+phases:file={self.data}/logs/{node.name}.gc:timemillis"
             self.spawn(node.name, command, self.environment(node.kind, "-Xlog:async", gc_log, f"-Djava.io.tmpdir={self.data}/run"))
         if not self.pid("watch"):
             options = {"plan": self.plan_file, "index": self.index, "certs": self.certs, "data": self.data, "results": self.results}

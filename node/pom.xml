@@ -74,4 +74,16 @@
       <artifactId>caffeine</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../bin/jvm</directory>
+        <targetPath>io/minitable/node/jvm</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

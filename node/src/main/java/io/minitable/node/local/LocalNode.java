@@ -1,10 +1,13 @@
 package io.minitable.node.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.Resources;
 import io.minitable.core.Locality;
 import io.minitable.node.HttpPort;
 import io.minitable.node.NodeCommand;
@@ -46,32 +49,8 @@ public final class LocalNode {
             CacheBuilder.newBuilder().maximumSize(4).build(CacheLoader.from(LocalNode::newHttpClient));
 
     // A machine runs many of these JVMs, so none may size its helper threads as if it were alone.
-    private static final List<String> JVM_OPTIONS = List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "--add-modules=jdk.incubator.vector",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-XX:+UseCompactObjectHeaders",
-            "-XX:+UseG1GC",
-            "-XX:ParallelGCThreads=4",
-            "-XX:CICompilerCount=3",
-            "-XX:-UsePerfData",
-            "-Xms32m");
-
-    // Room for rare collections under load, given back when idle. Every answer waits out a tablet server's pauses.
-    // bin/minitable has the same for 'node'.
-    private static final List<String> TABLET_SERVER_OPTIONS = List.of(
-            "-XX:MinHeapFreeRatio=60",
-            "-XX:MaxHeapFreeRatio=70",
-            "-XX:-G1UseAdaptiveIHOP",
-            "-XX:G1PeriodicGCInterval=30000",
-            "-XX:MaxGCPauseMillis=8",
-            "-XX:TrimNativeHeapInterval=30000");
-
-    // Smaller units of compiled code halve the compiler's work, so new kinds of query are fast sooner. So has
-    // bin/minitable.
-    private static final List<String> SAMPLE_SERVER_OPTIONS =
-            List.of("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=120");
+    private static final List<String> SHARING_OPTIONS =
+            List.of("-XX:ParallelGCThreads=4", "-XX:CICompilerCount=3", "-XX:-UsePerfData", "-Xms32m");
 
     private final Path clusterDir;
     private final Layout layout;
@@ -162,16 +141,32 @@ public final class LocalNode {
         return Math.max(LEAST_QUERY_HEAP_BYTES, 2 * Runtime.getRuntime().maxMemory() / sharers);
     }
 
+    /** Those of a file that {@code bin/minitable} passes to the JVM too. */
+    private static List<String> jvmOptions(String name) {
+        try {
+            return Resources.readLines(Resources.getResource(NodeCommand.class, "jvm/" + name + ".options"), UTF_8).stream()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException unreadable) {
+            throw new UncheckedIOException(unreadable);
+        }
+    }
+
     private List<String> commandLine() {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(JVM_OPTIONS);
-        if (slot.role() == RoleName.TABLET) {
-            command.addAll(TABLET_SERVER_OPTIONS);
-        } else if (slot.role() == RoleName.SAMPLE) {
-            command.addAll(SAMPLE_SERVER_OPTIONS);
+        command.addAll(jvmOptions("all"));
+        command.addAll(jvmOptions("node"));
+        command.addAll(SHARING_OPTIONS);
+        if (runsQueries(slot)) {
+            command.addAll(jvmOptions("queries"));
+            command.add("-Xmx" + (queryHeapBytes() >> 20) + "m");
+        } else {
+            command.addAll(List.of("-XX:+UseG1GC", "-Xmx512m"));
         }
-        command.add(runsQueries(slot) ? "-Xmx" + (queryHeapBytes() >> 20) + "m" : "-Xmx512m");
+        if (slot.role() == RoleName.TABLET) {
+            command.addAll(jvmOptions("tablet"));
+        }
         command.add("-Djava.io.tmpdir=" + runDir());
         Arrays.stream(System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "").split(" "))
                 .filter(option -> !option.isEmpty())
