@@ -24,7 +24,8 @@ final class HeapGoal {
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
             if (collector.getName().equals("ZGC Major Cycles")) {
                 setFor(0);
-                ((NotificationEmitter) collector).addNotificationListener((cycle, _) -> setFor(bytesAfter(cycle)), null, null);
+                ((NotificationEmitter) collector)
+                        .addNotificationListener((cycle, _) -> setFor(bytesAfter(cycle)), null, null);
             }
         }
     }
@@ -40,7 +41,8 @@ final class HeapGoal {
     }
 
     private static void setFor(long liveBytes) {
-        long goalBytes = Math.min(2 * liveBytes + ROOM_BYTES, Runtime.getRuntime().maxMemory());
+        long goalBytes =
+                Math.min(2 * liveBytes + ROOM_BYTES, Runtime.getRuntime().maxMemory());
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(goalBytes));
     }

@@ -144,7 +144,8 @@ public final class LocalNode {
     /** Those of a file that {@code bin/minitable} passes to the JVM too. */
     private static List<String> jvmOptions(String name) {
         try {
-            return Resources.readLines(Resources.getResource(NodeCommand.class, "jvm/" + name + ".options"), UTF_8).stream()
+            return Resources.readLines(Resources.getResource(NodeCommand.class, "jvm/" + name + ".options"), UTF_8)
+                    .stream()
                     .filter(line -> line.startsWith("-"))
                     .toList();
         } catch (IOException unreadable) {

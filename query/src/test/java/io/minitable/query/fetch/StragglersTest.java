@@ -1,0 +1,263 @@
+package io.minitable.query.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.Rate;
+import io.minitable.core.Settings;
+import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.engine.query.Requester;
+import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.GroupsVersion;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.QueryPage;
+import io.minitable.protocol.SampleQueryRequest;
+import io.minitable.protocol.Subscription;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TableWatermark;
+import io.minitable.protocol.WatermarkReply;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.Method;
+import io.minitable.rpc.Rpc;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.plan.Read;
+import io.minitable.sql.tree.Table;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each shard has two servers of its own. They answer every probe, and hold back the queries that a test names. */
+@Timeout(60)
+class StragglersTest {
+    private static final int SHARDS = 6;
+    private static final int LATE_SHARD = 4;
+    private static final TableSchema SCHEMA = TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id");
+    private static final GroupsVersion NOTHING = GroupsVersion.getDefaultInstance();
+    private static final GroupsVersion KEPT =
+            GroupsVersion.newBuilder().setLineage(-1).build();
+
+    private final List<Asked> asked = new CopyOnWriteArrayList<>();
+    private final Semaphore probes = new Semaphore(0);
+    private volatile Predicate<Asked> isHeld = _ -> false;
+    private volatile Duration scanWork = Duration.ofMillis(1);
+    private SampleFetcher fetcher;
+
+    private record Asked(int server, SampleQueryRequest request, CompletableFuture<Void> turn) {
+        boolean isHedge() {
+            return request.getBeginWithinMillis() > 0;
+        }
+
+        boolean isFirstOfLateShard() {
+            return server / 2 == LATE_SHARD && !isHedge();
+        }
+
+        GroupsVersion version() {
+            return GroupsVersion.newBuilder().setLineage(server + 1L).build();
+        }
+    }
+
+    private final class Servers implements Rpc {
+        @Override
+        @SuppressWarnings("unchecked")
+        public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+                String address, Method<Q, R> method, Q request, Duration timeout) {
+            int server = Integer.parseInt(address);
+            if (!(request instanceof SampleQueryRequest query)) {
+                probes.release(server / 2 == LATE_SHARD ? 1 : 0);
+                return CompletableFuture.completedFuture((R) Empty.getDefaultInstance());
+            }
+            var one = new Asked(server, query, new CompletableFuture<>());
+            asked.add(one);
+            if (!isHeld.test(one)) {
+                one.turn.complete(null);
+            }
+            boolean isRefresh = query.getSubscription().getKnown().getLineage() != 0 && !one.isHedge();
+            var page = QueryPage.newBuilder()
+                    .setKeys(query.getKeys())
+                    .setReadAt(query.getWatermark())
+                    .setRefreshed(isRefresh)
+                    .setWorkNanos(isRefresh ? 0 : scanWork.toNanos());
+            page.getRowsBuilder().getChangesBuilder().setVersion(one.version());
+            return one.turn.thenApply(_ -> (R) page.build());
+        }
+
+        @Override
+        public <Q extends MessageLite> void send(String address, Method<Q, Empty> method, Q message) {}
+
+        @Override
+        public <Q extends MessageLite, R extends MessageLite> void serve(
+                Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    @BeforeEach
+    void start(@TempDir Path folder) {
+        var meters = new SimpleMeterRegistry();
+        var spools = new Spools(folder, new MemoryAccount(128 << 20), new Settings(Map.of()), meters);
+        fetcher = new SampleFetcher(new Servers(), spools, meters);
+    }
+
+    @Test
+    void theOtherReplicaScansForALateShardAndKeepsItsShape() {
+        ask(NOTHING);
+        isHeld = Asked::isFirstOfLateShard;
+        ask(KEPT);
+        Asked hedge = hedges().getFirst();
+        assertThat(hedge.request.getNoBuild()).isFalse();
+
+        isHeld = _ -> false;
+        asked.clear();
+        ask(hedge.version());
+        assertThat(asked.get(LATE_SHARD).server).isEqualTo(hedge.server);
+    }
+
+    @Test
+    void noScanOfAnUnknownPriceIsAskedFor() {
+        isHeld = Asked::isFirstOfLateShard;
+        ask(KEPT);
+        assertThat(hedges()).singleElement().matches(hedge -> hedge.request.getNoBuild());
+    }
+
+    @Test
+    void noShardIsLateWhenAllAreSlow() throws InterruptedException {
+        ask(NOTHING);
+        askAndHold(KEPT, _ -> true);
+        assertThat(hedges()).isEmpty();
+    }
+
+    @Test
+    void dearCountedValuesAreWaitedFor() throws InterruptedException {
+        scanWork = Duration.ofSeconds(20);
+        ask(NOTHING);
+        askAndHold(KEPT.toBuilder().addLogLengths(1).build(), Asked::isFirstOfLateShard);
+        assertThat(hedges()).isEmpty();
+    }
+
+    @Test
+    void hedgesStopAtTheirShareOfTheWorkAndResumeAfterMoreWork() throws InterruptedException {
+        scanWork = Duration.ofMillis(600);
+        ask(NOTHING);
+        isHeld = Asked::isFirstOfLateShard;
+        ask(KEPT);
+        ask(KEPT);
+        askAndHold(KEPT, Asked::isFirstOfLateShard);
+        assertThat(hedges()).hasSize(2);
+
+        ask(NOTHING);
+        isHeld = Asked::isFirstOfLateShard;
+        ask(KEPT);
+        assertThat(hedges()).hasSize(3);
+    }
+
+    @Test
+    void aFailedHedgeDoesNotFailTheQuery() {
+        ask(NOTHING);
+        isHeld = one -> {
+            if (one.isHedge()) {
+                one.turn.completeExceptionally(SqlState.OUT_OF_MEMORY.error("no room for a scan"));
+                probes.drainPermits();
+                Thread.startVirtualThread(() -> {
+                    probes.acquireUninterruptibly();
+                    release();
+                });
+            }
+            return one.isFirstOfLateShard();
+        };
+        assertThat(ask(KEPT)).isEqualTo(SHARDS);
+        assertThat(hedges()).hasSize(1);
+    }
+
+    private List<Asked> hedges() {
+        return asked.stream().filter(Asked::isHedge).toList();
+    }
+
+    /** Lets the queries go only after the gateway has looked at the late shard several times. */
+    private void askAndHold(GroupsVersion known, Predicate<Asked> held) throws InterruptedException {
+        isHeld = held;
+        probes.drainPermits();
+        CompletableFuture<Integer> answers =
+                CompletableFuture.supplyAsync(() -> ask(known), Thread::startVirtualThread);
+        probes.acquire(4);
+        release();
+        assertThat(answers.join()).isEqualTo(SHARDS);
+    }
+
+    private void release() {
+        isHeld = _ -> false;
+        asked.forEach(one -> one.turn.complete(null));
+    }
+
+    private int ask(GroupsVersion known) {
+        var fragment = new Fragment(List.of(), List.of(), List.of(), true, List.of(), List.of(), null);
+        var read = new Read.Partial(
+                "read",
+                new Table.Stored("t", 1, SCHEMA),
+                Rate.WHOLE,
+                List.of(KeyRange.ALL),
+                fragment,
+                Read.Enough.ALL,
+                null);
+        Map<Integer, Subscription> shards = new TreeMap<>();
+        IntStream.range(0, SHARDS)
+                .forEach(shard -> shards.put(
+                        shard, Subscription.newBuilder().setKnown(known).build()));
+        List<Feed> answers = fetcher.ask(read, shards, view(), new Cancellation());
+        answers.forEach(Feed::close);
+        return answers.size();
+    }
+
+    private static SampleView view() {
+        var table = TableDescriptor.newBuilder().setId(1).setSchema(Messages.of(SCHEMA));
+        for (long shard = 0; shard < SHARDS; shard++) {
+            var keys = new KeyRange(
+                    shard == 0 ? Key.EMPTY : Key.of(shard), shard == SHARDS - 1 ? Key.EMPTY : Key.of(shard + 1));
+            table.addShardsBuilder()
+                    .setId(shard)
+                    .setKeys(Messages.of(keys))
+                    .addReplicas(server(2 * shard))
+                    .addReplicas(server(2 * shard + 1));
+        }
+        var reading = new WatermarkReading(
+                WatermarkReply.newBuilder()
+                        .addTables(TableWatermark.newBuilder().setTableId(1))
+                        .build(),
+                new Catalog(CatalogState.newBuilder().addTables(table).build()),
+                null,
+                Set.of());
+        var work = new ShardWork(new ShardWork.Terms(true, Duration.ZERO, Duration.ZERO), new AtomicBoolean());
+        long giveUpNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        return new SampleView(reading, 1, giveUpNanos, Requester.UNKNOWN, Trace.NONE, work, () -> {});
+    }
+
+    private static NodeRef server(long number) {
+        return NodeRef.newBuilder()
+                .setId(number)
+                .setAddress(Long.toString(number))
+                .build();
+    }
+}
