@@ -95,6 +95,7 @@ final class Rehearsal {
             SELECT name, sum(CASE WHEN small >= 400 THEN 1 ELSE 0.0 END) FROM t WHERE whole > small GROUP BY 1 HAVING count(*) > 9 ORDER BY 2 DESC, 1 LIMIT 9
             SELECT extract(hour FROM at), coalesce(kind, name), sum(length(url)), stddev(score) FROM t WHERE small IN (1, 9, 99, 400) GROUP BY 1, 2
             SELECT flag, sum(id), sum(id / 3), sum(id / 900), avg(extract(epoch FROM '1970-03-01 00:mm' - at)) FROM t GROUP BY 1
+            SELECT floor(measure / 0.05), to_char(at, 'Dy'), sum(score::numeric), min(name) FROM t WHERE upper(kind) <> 'K3' GROUP BY 1, 2
             SELECT DISTINCT ON (kind) kind, id FROM t WHERE at > '1970-01-20 00:mm' ORDER BY kind, at DESC, id
             SELECT url, at, name, measure FROM t WHERE small = 7 OR score > 0.5 ORDER BY at DESC, url LIMIT 100
             """;

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.block.IntegerColumn;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.function.Scalars;
@@ -83,13 +84,19 @@ final class GroupLayout {
                 .toList();
     }
 
-    /** The greatest age is that of the earliest time, which is kept in its place since it does not change as time passes. */
+    /** The greatest age is that of the earliest time, which is kept in its place since it does not change as time passes.
+ * Likewise the longest span between two columns is kept as its microseconds.
+ */
     private static PartialAggregate ofTimeItself(PartialAggregate aggregate) {
         boolean least = aggregate.function() == PartialAggregate.Function.MIN;
         if (!least && aggregate.function() != PartialAggregate.Function.MAX) {
             return aggregate;
         }
         Scalar argument = unguarded(aggregate);
+        if (isBetweenColumns(argument)) {
+            Scalar micros = new Call("extract", List.of(Constant.text("epoch"), argument), SqlType.BIGINT);
+            return new PartialAggregate(aggregate.function(), List.of(micros), aggregate.filter());
+        }
         Affine affine = Affine.of(argument);
         if (!(affine.base() instanceof Variable time)
                 || !TimeCompiler.isTime(time.type())
@@ -111,6 +118,14 @@ final class GroupLayout {
                         && call.arguments().getFirst().equals(aggregate.filter())
                 ? call.arguments().get(1)
                 : argument;
+    }
+
+    private static boolean isBetweenColumns(Scalar span) {
+        return TimeCompiler.isElapsed(span) && span.children().stream().allMatch(end -> columnOf(end) instanceof Variable);
+    }
+
+    private static Scalar columnOf(Scalar time) {
+        return time instanceof Cast cast && NumberCompiler.changesNothing(cast) ? columnOf(cast.value()) : time;
     }
 
     private static boolean isComputedInPlace(Scalar value) {
@@ -135,8 +150,12 @@ final class GroupLayout {
         }
         long[] present = Bitmaps.all(held.rowCount());
         held.nulls().removeFrom(present);
-        return new Frame(Source.of(held.rowCount(), _ -> held), null, present)
-                .column(unguarded(wanted), Bitmaps.rows(present));
+        Scalar result = unguarded(wanted);
+        // What is held then stands for the span's end, and the epoch for its start.
+        Scalar start = isBetweenColumns(result) ? columnOf(result.children().getLast()) : null;
+        Source times = Source.of(
+                held.rowCount(), time -> time.equals(start) ? IntegerColumn.of(new long[held.rowCount()], null, held.rowCount()) : held);
+        return new Frame(times, null, present).column(result, Bitmaps.rows(present));
     }
 
     Fragment fragment() {

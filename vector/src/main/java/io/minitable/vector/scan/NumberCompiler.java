@@ -77,6 +77,9 @@ final class NumberCompiler {
         if (isExact(from) && from.scale() <= Limits.LONG_DIGITS && (to.is(PgType.FLOAT8) || to.isFloatingNumeric())) {
             return toDouble(compiler.number(value), from.scale());
         }
+        if (Domain.of(from) == Domain.FLOAT && !from.isFloatingNumeric() && to.isFloatingNumeric()) {
+            return new SignificantDigits(compiler.number(value), from.is(PgType.FLOAT4));
+        }
         return Domain.of(from) == Domain.FLOAT && !from.isFloatingNumeric() && to.isInteger()
                 ? new FloatArithmetic.ToInteger(compiler.number(value), Limits.of(to))
                 : null;

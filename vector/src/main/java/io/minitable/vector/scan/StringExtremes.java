@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.block.CodedColumn;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.vector.block.Bitmaps;
@@ -11,11 +12,20 @@ import org.jspecify.annotations.Nullable;
 /** As {@link Extremes}, for strings. */
 final class StringExtremes extends RunnersUp {
     private static final int ARRAY_BYTES = 24;
+    private static final int LOSER_BITS = 12;
 
     private final int direction;
     private byte[] @Nullable [] strings = new byte[0][];
     private byte[] @Nullable [] floors = new byte[0][];
     private long stringBytes;
+
+    /**
+     * By their hash, the complements of some pairs of a group and a code of {@link #coding} that did not reach the group's floor. While
+     * rows are only added, floors only rise, so such a row is passed over unread.
+     */
+    private long[] losers = {};
+
+    private long coding;
 
     /** The candidate lies in this, from one offset up to another. */
     private byte[] bytes = {};
@@ -32,6 +42,42 @@ final class StringExtremes extends RunnersUp {
         super.grow(groupCount);
         strings = Arrays.copyOf(strings, holders.length);
         floors = Arrays.copyOf(floors, groupCount);
+    }
+
+    @Override
+    public void add(Updates rows, Arguments arguments) {
+        if (rows.count() < Long.SIZE || !(requireNonNull(arguments.strings()).column() instanceof CodedColumn coded)) {
+            super.add(rows, arguments);
+            return;
+        }
+        if (losers.length == 0 || coding != coded.dictionary().id()) {
+            losers = new long[1 << LOSER_BITS];
+            coding = coded.dictionary().id();
+        }
+        int[] groups = rows.groups();
+        long[] codes = codesOf(coded, arguments.x(), rows.count());
+        for (int i = 0; i < codes.length; i++) {
+            long pair = ~((long) groups[i] << Integer.SIZE | codes[i]);
+            int slot = (int) (GroupTable.mix(pair) >>> (Long.SIZE - LOSER_BITS));
+            if (losers[slot] != pair) {
+                load(arguments, i);
+                if (reachesFloor(groups[i])) {
+                    offer(groups[i], 1);
+                } else {
+                    losers[slot] = pair;
+                }
+            }
+        }
+    }
+
+    private static long[] codesOf(CodedColumn column, long[] rows, int count) {
+        int[] narrow = new int[count];
+        for (int i = 0; i < count; i++) {
+            narrow[i] = (int) rows[i];
+        }
+        long[] codes = new long[count];
+        column.codes().gather(narrow, 0, count, codes);
+        return codes;
     }
 
     @Override
@@ -83,6 +129,7 @@ final class StringExtremes extends RunnersUp {
     @Override
     void removeFloor(int group) {
         put(floors, group, null);
+        coding = 0;
     }
 
     private void put(byte[] @Nullable [] into, int at, byte @Nullable [] string) {
@@ -112,10 +159,11 @@ final class StringExtremes extends RunnersUp {
     @Override
     public void trim() {
         bytes = new byte[0];
-    }
+ losers = new long[0];
+ }
 
     @Override
     public long sizeBytes() {
-        return 2L * Long.BYTES * holders.length + stringBytes;
+        return Long.BYTES * (2L * holders.length + losers.length) + stringBytes;
     }
 }

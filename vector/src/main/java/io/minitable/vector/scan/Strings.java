@@ -61,6 +61,11 @@ final class Strings implements Expression {
         return reader;
     }
 
+    /** The column that it has last moved to. */
+    BytesColumn column() {
+        return requireNonNull(column);
+    }
+
     /** A copy of the string of any row, which moves this to that row's column. */
     byte @Nullable [] copy(Frame ofRow, int row) {
         return open(ofRow.column(reference.scalar(), row)).nulls().get(row) ? null : copy(at(row));

@@ -1,5 +1,7 @@
 package io.minitable.vector.scan;
 
+import io.minitable.sql.tree.Scalar.Cast;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Micros;
@@ -118,7 +120,7 @@ final class TimeCompiler {
                         TIMESTAMPS);
     }
 
-    /** The microseconds of an interval without months: a constant, or the difference of two timestamps. */
+    /** The microseconds of an interval without months: a constant, a multiple of one, or the difference of two timestamps. */
     private @Nullable Expression span(Scalar interval) {
         if (interval instanceof Constant(Interval(int months, int days, long micros), var _)) {
             return months == 0 && Math.abs(days * (double) DAY) + Math.abs((double) micros) < Long.MAX_VALUE / 4.0
@@ -130,7 +132,19 @@ final class TimeCompiler {
             return NumberCompiler.arithmetic(
                     Operator.SUBTRACT, compiler.number(ends.getFirst()), compiler.number(ends.getLast()), TIMESTAMPS);
         }
-        return null;
+        return interval instanceof Call call && call.name().equals("*") ? multiple(call.arguments()) : null;
+    }
+
+    /** Of {@code n * interval '1 second'}. That is a product of doubles, which is exact for any {@code integer} and these units. */
+    private @Nullable Expression multiple(List<Scalar> factors) {
+        return factors.getFirst() instanceof Constant(Interval(int months, int days, long micros), var _)
+                        && months == 0
+                        && days == 0
+                        && Set.of(1L, SECOND / 1000, SECOND, MINUTE, HOUR).contains(micros)
+                        && factors.getLast() instanceof Cast(Scalar count, var _)
+                        && (count.type().is(PgType.INT4) || count.type().is(PgType.INT2))
+                ? linear(compiler.number(count), micros, 0)
+                : null;
     }
 
     /** Whether it is the difference of two timestamps. That has no months and under 24 hours, so its length determines it. */

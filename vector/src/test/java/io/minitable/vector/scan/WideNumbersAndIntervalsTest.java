@@ -59,6 +59,8 @@ class WideNumbersAndIntervalsTest {
                 "SELECT date_trunc('day', at - local), extract(hour FROM at - local), count(*) FROM t WHERE at - local < interval '3 days' GROUP BY 1, 2",
                 "SELECT max((at - local) / small) FILTER (WHERE small <> 0) FROM t WHERE id < 300",
                 "SELECT count(*) FROM t WHERE local + small * interval '1 month' > at OR age(at, local) > interval '1 month'",
+                "SELECT count(*) FROM t WHERE local + whole * interval '1 second' > at OR at - local < small * interval '1 hour'",
+                "SELECT count(*) FILTER (WHERE q >= 0.025), count(*) FILTER (WHERE NOT q < 1) FROM (SELECT least(price / nullif(small, 0), 1) AS q FROM t) s",
                 "SELECT id, at - local FROM t ORDER BY 2 DESC NULLS LAST, 1 LIMIT 20",
                 "SELECT date_trunc('hour', local)::time, min(at::time), count(*) FROM t WHERE local::time >= '09:00' GROUP BY 1",
             })
