@@ -1,6 +1,5 @@
 package io.minitable.vector.scan;
 
-import io.minitable.vector.block.IntegerColumn;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.function.Scalars;
@@ -15,6 +14,7 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.block.IntegerColumn;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -85,8 +85,8 @@ final class GroupLayout {
     }
 
     /** The greatest age is that of the earliest time, which is kept in its place since it does not change as time passes.
- * Likewise the longest span between two columns is kept as its microseconds.
- */
+     * Likewise the longest span between two columns is kept as its microseconds.
+     */
     private static PartialAggregate ofTimeItself(PartialAggregate aggregate) {
         boolean least = aggregate.function() == PartialAggregate.Function.MIN;
         if (!least && aggregate.function() != PartialAggregate.Function.MAX) {
@@ -121,7 +121,8 @@ final class GroupLayout {
     }
 
     private static boolean isBetweenColumns(Scalar span) {
-        return TimeCompiler.isElapsed(span) && span.children().stream().allMatch(end -> columnOf(end) instanceof Variable);
+        return TimeCompiler.isElapsed(span)
+                && span.children().stream().allMatch(end -> columnOf(end) instanceof Variable);
     }
 
     private static Scalar columnOf(Scalar time) {
@@ -154,7 +155,8 @@ final class GroupLayout {
         // What is held then stands for the span's end, and the epoch for its start.
         Scalar start = isBetweenColumns(result) ? columnOf(result.children().getLast()) : null;
         Source times = Source.of(
-                held.rowCount(), time -> time.equals(start) ? IntegerColumn.of(new long[held.rowCount()], null, held.rowCount()) : held);
+                held.rowCount(),
+                time -> time.equals(start) ? IntegerColumn.of(new long[held.rowCount()], null, held.rowCount()) : held);
         return new Frame(times, null, present).column(result, Bitmaps.rows(present));
     }
 

@@ -1,10 +1,11 @@
 package io.minitable.vector.scan;
 
-import java.util.stream.DoubleStream;
-import io.minitable.sql.type.SqlType;
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
+
 import io.minitable.sql.function.Folding;
+import io.minitable.sql.type.SqlType;
+import java.util.stream.DoubleStream;
 
 /** Casts a float to a floating numeric, which keeps 15 digits of a double and 6 of a {@code real}. Ordinary sizes need no decimal. */
 record SignificantDigits(Expression operand, boolean isReal) implements Expression {

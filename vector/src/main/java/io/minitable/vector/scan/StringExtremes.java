@@ -1,11 +1,11 @@
 package io.minitable.vector.scan;
 
-import io.minitable.vector.block.CodedColumn;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;
+import io.minitable.vector.block.CodedColumn;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -159,8 +159,8 @@ final class StringExtremes extends RunnersUp {
     @Override
     public void trim() {
         bytes = new byte[0];
- losers = new long[0];
- }
+        losers = new long[0];
+    }
 
     @Override
     public long sizeBytes() {

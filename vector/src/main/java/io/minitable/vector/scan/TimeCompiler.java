@@ -1,7 +1,5 @@
 package io.minitable.vector.scan;
 
-import io.minitable.sql.tree.Scalar.Cast;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.Micros;
@@ -10,6 +8,7 @@ import io.minitable.sql.compute.FieldBodies;
 import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
@@ -18,6 +17,7 @@ import io.minitable.vector.scan.IntegerArithmetic.Operator;
 import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;

@@ -148,7 +148,7 @@ class RepeatsTest {
                 "SELECT flag, avg(extract(epoch FROM :now - at)), min(extract(epoch FROM :now - at)), count(nullif(extract(epoch FROM :now - at), 0)) FROM t GROUP BY 1",
                 "SELECT flag, avg(extract(epoch FROM :now - at) / 86400), stddev(date_part('epoch', :now - local)) FROM t WHERE at > :from GROUP BY 1",
                 "SELECT flag, max(at - local), min(at - local), min(coded), max(coded) FROM t WHERE at > :from GROUP BY 1",
- "SELECT small, max(:now - at), min(:now - at) FROM t WHERE at > :from GROUP BY 1",
+                "SELECT small, max(:now - at), min(:now - at) FROM t WHERE at > :from GROUP BY 1",
                 "SELECT avg(:now - at), avg(CASE WHEN flag THEN extract(epoch FROM :now - local) END) FROM t",
                 "SELECT sum(CASE WHEN id < 300 THEN extract(epoch FROM :now - at) ELSE 0 END) FROM t",
                 "SELECT flag, max(date_part('epoch', :now - at) / 60), min(CASE WHEN flag THEN extract(epoch FROM :now - local) END) FROM t GROUP BY 1",

@@ -15,7 +15,9 @@ class SignificantDigitsTest {
     private static void check(double value) {
         for (double near : new double[] {value, -Math.nextUp(value), Math.nextDown(value)}) {
             assertThat(SignificantDigits.rounded(near, false)).as("%s", near).isEqualTo(byDecimals(near));
-            assertThat(SignificantDigits.rounded((float) near, true)).as("%s", near).isEqualTo(byDecimals((float) near));
+            assertThat(SignificantDigits.rounded((float) near, true))
+                    .as("%s", near)
+                    .isEqualTo(byDecimals((float) near));
         }
     }
 

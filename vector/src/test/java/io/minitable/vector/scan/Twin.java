@@ -94,11 +94,18 @@ final class Twin implements AutoCloseable {
     }
 
     List<List<Object>> expected(Fragment fragment) {
+        fragment.joins()
+                .forEach(join -> session.replace(
+                        join.side().name(), join.side().batches().getFirst()));
         return sorted(fragment, session.queryAll(FragmentSql.select(fragment, "shard")));
     }
 
     List<List<Object>> actual(Fragment fragment, boolean reuse) {
-        try (ScanExecutor.Query query = executor.open(view, NO_DERIVER, Requester.UNKNOWN, () -> {})) {
+        return actual(fragment, reuse, NO_DERIVER);
+    }
+
+    List<List<Object>> actual(Fragment fragment, boolean reuse, Deriver deriver) {
+        try (ScanExecutor.Query query = executor.open(view, deriver, Requester.UNKNOWN, () -> {})) {
             Results results = reuse ? query.runWithReuse(fragment, 0) : query.run(fragment);
             reused = results.reused();
             return rowsOf(fragment, results);

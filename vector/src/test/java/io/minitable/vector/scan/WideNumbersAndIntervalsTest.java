@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.sql.bind.Binder;
@@ -8,6 +9,8 @@ import io.minitable.sql.bind.LoneTable;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.digits.ExactDigits;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.plan.FirstRead;
 import io.minitable.sql.tree.SortKey;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,10 +69,20 @@ class WideNumbersAndIntervalsTest {
                 "SELECT date_trunc('hour', local)::time, min(at::time), count(*) FROM t WHERE local::time >= '09:00' GROUP BY 1",
             })
     void runsInPlace(String sql) {
+        twin.check(fragmentOf(sql), false);
+    }
+
+    private static Fragment fragmentOf(String sql) {
         BoundQuery query = Binder.bindQuery(
                 Parser.parseQuery(sql), new LoneTable(RandomTable.SCHEMA, Instant.EPOCH), Parameters.NONE);
-        twin.check(
-                FirstRead.of(ExactDigits.of(query.relation(), query.variables()).relation(), query.variables()), false);
+        return FirstRead.of(ExactDigits.of(query.relation(), query.variables()).relation(), query.variables());
+    }
+
+    @Test
+    void theLeastOfQuotientsInASubqueryNeedsItsDigitsOnlyNearTheBoundary() {
+        Fragment fragment =
+                fragmentOf("SELECT count(*) FROM (SELECT least(price / small, 1) AS q FROM t) s WHERE q >= 0.9");
+        assertThat(fragment.scalars()).anyMatch(scalar -> Scalars.contains(scalar, PlanFunction.DISTANCE::is));
     }
 
     @ParameterizedTest
