@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -224,6 +225,21 @@ class AutomaticRateTest {
 
             assertThat(TestCluster.metric(gateway, "minitable_gateway_sample_plans"))
                     .isEqualTo(plans + 3);
+        }
+    }
+
+    @Test
+    void keysThatASampleShowsToBeManyAreNotCountedAtTheSource() throws SQLException {
+        DoubleSupplier pages = () -> cluster.nodes(RoleName.TABLET).stream()
+                .mapToDouble(node -> TestCluster.metric(node, "minitable_tablet_query_page_seconds_count"))
+                .sum();
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            double before = pages.getAsDouble();
+            assertThat(rateOf(analyst, TOTAL + " WHERE id < 80000")).isEqualTo("10%");
+            assertThat(pages.getAsDouble()).isEqualTo(before);
+
+            assertThat(rateOf(analyst, TOTAL + " WHERE id < 50500")).isEqualTo("10%");
+            assertThat(pages.getAsDouble()).isGreaterThan(before);
         }
     }
 }

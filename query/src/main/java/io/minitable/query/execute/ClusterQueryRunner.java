@@ -184,6 +184,15 @@ public final class ClusterQueryRunner implements QueryRunner {
                 context));
     }
 
+    private boolean isNarrowRead(Read read, QueryContext context) {
+        var sizes = new RangeSizes(watermarks, samples, context);
+        return source.isNarrow(
+                read,
+                NARROW_ROWS,
+                (table, ranges) -> sizes.surelyExceed(table, ranges, NARROW_ROWS),
+                context.cancellation());
+    }
+
     private final class AutoReads implements AutomaticRate.Reads {
         private final BoundQuery written;
         private final BoundQuery bound;
@@ -239,8 +248,7 @@ public final class ClusterQueryRunner implements QueryRunner {
                                 case Read.Virtual _ -> false;
                             })
                             .toList();
-            boolean isNarrow =
-                    reads.stream().allMatch(read -> source.isNarrow(read, NARROW_ROWS, context.cancellation()));
+            boolean isNarrow = reads.stream().allMatch(read -> isNarrowRead(read, context));
             if (!isNarrow && !context.settings().allowLargeScans()) {
                 reads.forEach(read -> source.requireScannable(read, context.cancellation()));
             }

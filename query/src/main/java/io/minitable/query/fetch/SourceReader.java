@@ -1,7 +1,5 @@
 package io.minitable.query.fetch;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
@@ -9,7 +7,6 @@ import io.minitable.core.KeyRange;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletVersion;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.sql.fragment.Columns;
@@ -22,7 +19,6 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table.Stored;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,16 +40,6 @@ public final class SourceReader {
     private final Cluster cluster;
     private final MinitableClient client;
     private final ScanGuard guard;
-
-    /** Every new panel of one large tenant has the same range of keys, and must not read it again to learn that. */
-    private final Cache<Probed, Boolean> foundWide = CacheBuilder.newBuilder()
-            .expireAfterWrite(Duration.ofMinutes(5))
-            .maximumWeight(4 << 20)
-            .<Probed, Boolean>weigher((probed, _) -> probed.ranges.stream()
-                    .mapToInt(range -> 200 + Messages.of(range).getSerializedSize())
-                    .sum())
-            .build();
-
     private final Snapshots snapshots;
     private final TabletFetcher tablets;
     private final SourceRows rows;
@@ -65,8 +52,6 @@ public final class SourceReader {
     public record Options(OptionalLong readAt, @Nullable BlockSnapshot block, boolean allowLargeScans, Trace trace) {}
 
     /** What a read needs of the source. */
-    private record Probed(long tableId, List<KeyRange> ranges, long maxRows) {}
-
     private record Keys(Stored table, List<KeyRange> ranges) {
         static Optional<Keys> of(Read read) {
             return switch (read) {
@@ -235,16 +220,15 @@ public final class SourceReader {
                 cancellation);
     }
 
-    /** Whether a read is narrowed by its keys to at most so many rows. Unless it names each key, this reads up to that many to find out. */
-    public boolean isNarrow(Read read, long maxRows, Cancellation cancellation) {
+    /** Whether a read is narrowed by its keys to at most so many rows. Unless it names each key or is known to be wide, this reads up to that many to find out. */
+    public boolean isNarrow(
+            Read read, long maxRows, BiPredicate<Stored, List<KeyRange>> isWide, Cancellation cancellation) {
         Keys keys = Keys.of(read).orElse(null);
         if (keys == null || (read instanceof Read.Rows whole && whole.isPoints())) {
             return keys == null || keys.ranges.size() <= maxRows;
-        } else if (keys.ranges.contains(KeyRange.ALL) || keys.ranges.size() > maxRows / ROWS_FOR_A_SEEK) {
-            return false;
-        }
-        var asked = new Probed(keys.table.id(), keys.ranges, maxRows);
-        if (foundWide.getIfPresent(asked) != null) {
+        } else if (keys.ranges.contains(KeyRange.ALL)
+                || keys.ranges.size() > maxRows / ROWS_FOR_A_SEEK
+                || isWide.test(keys.table, keys.ranges)) {
             return false;
         }
         var listing = new Fragment(
@@ -263,9 +247,6 @@ public final class SourceReader {
             long count = 0;
             for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = count > maxRows ? null : feed.next()) {
                 count += chunk.rowCount();
-            }
-            if (count > maxRows) {
-                foundWide.put(asked, true);
             }
             return count <= maxRows;
         }
