@@ -12,12 +12,18 @@ import io.minitable.sql.plan.Read;
 import io.minitable.sql.plan.Side;
 import io.minitable.sql.tree.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import io.minitable.core.MinitableException;
 import java.util.stream.Collectors;
 
 /**
@@ -50,7 +56,8 @@ final class KeptSides {
         Object ofSample(Table.Stored table);
     }
 
-    private record Kept(Map<Origin, Object> versions, List<Broadcast> rows) {}
+    /** It is steady once a query has found its tables unchanged. */
+    private record Kept(Map<Origin, Object> versions, List<Broadcast> rows, AtomicBoolean isSteady) {}
 
     private record Origin(Table.Stored table, boolean isSource) {}
 
@@ -77,19 +84,89 @@ final class KeptSides {
     /** The rows of those of the plan's sides that can be kept, by name. */
     Map<String, Broadcast> rows(
             JoinedPlan plan, Versions versions, Function<Side, Broadcast> computer, Cancellation cancellation) {
+        Map<String, Broadcast> rows = new HashMap<>();
+        var query = new Query(versions, computer, cancellation);
+        keptTogether(plan, versions).forEach(sides -> name(sides, query.find(keyOf(sides), sides), rows));
+        return rows;
+    }
+
+    /** The same rows without a wait, if all are kept and steady. Their tables are asked meanwhile whether they have changed. */
+    Optional<Guess> guess(JoinedPlan plan, Versions versions, Cancellation cancellation) {
+        Map<String, Broadcast> rows = new HashMap<>();
+        List<Supplier<Boolean>> checks = new ArrayList<>();
+        for (List<Side> sides : keptTogether(plan, versions)) {
+            List<JoinedPlan> key = keyOf(sides);
+            Kept entry = kept.getIfPresent(key);
+            if (entry == null || !entry.isSteady.get()) {
+                return Optional.empty();
+            }
+            name(sides, entry.rows, rows);
+            checks.add(() -> confirms(entry, versionsOf(key, versions)));
+        }
+        return checks.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Guess(
+                        rows,
+                        checks.stream()
+                                .map(check -> CompletableFuture.supplyAsync(check, Thread::startVirtualThread))
+                                .toList(),
+                        cancellation));
+    }
+
+    /** Rows that are probably still those of their tables. */
+    record Guess(Map<String, Broadcast> rows, List<CompletableFuture<Boolean>> checks, Cancellation cancellation) {
+        /** Does work with the rows. If it gives false, a table has changed: the work must be dropped, and its failure means nothing. */
+        boolean provesRightAfter(Consumer<Map<String, Broadcast>> work) {
+            try {
+                work.accept(rows);
+            } catch (MinitableException failure) {
+                if (isRight()) {
+                    throw failure;
+                }
+            }
+            return isRight();
+        }
+
+        /** It awaits every check, so that none runs beside the query's next reads. */
+        private boolean isRight() {
+            return !checks.stream().map(cancellation::await).toList().contains(false);
+        }
+    }
+
+    private boolean confirms(Kept entry, Map<Origin, Object> now) {
+        boolean isUnchanged = entry.versions.equals(now);
+        entry.isSteady.set(isUnchanged);
+        reused.increment(isUnchanged ? 1 : 0);
+        return isUnchanged;
+    }
+
+    /** The sides that can be kept, with a list for each entry. */
+    private static List<List<Side>> keptTogether(JoinedPlan plan, Versions versions) {
+        if (plan.sides().isEmpty()) {
+            return List.of();
+        }
         Map<Boolean, List<Side>> bySource = plan.allSides().stream()
                 .filter(Side::isOfDimensions)
                 .collect(Collectors.partitioningBy(side -> sourceReads(side.plan()) > 0));
         List<Side> ofSource = bySource.getOrDefault(true, List.of());
-        Map<String, Broadcast> rows = new HashMap<>();
-        var query = new Query(versions, computer, cancellation, rows);
+        List<List<Side>> entries = new ArrayList<>();
         if (!ofSource.isEmpty()
                 && versions.isSourceCurrent()
                 && ofSource.stream().mapToLong(side -> sourceReads(side.plan())).sum() == sourceReads(plan)) {
-            query.add(ofSource);
+            entries.add(ofSource);
         }
-        bySource.getOrDefault(false, List.of()).forEach(side -> query.add(List.of(side)));
-        return rows;
+        bySource.getOrDefault(false, List.of()).forEach(side -> entries.add(List.of(side)));
+        return entries;
+    }
+
+    private static List<JoinedPlan> keyOf(List<Side> sides) {
+        return sides.stream().map(Side::plan).toList();
+    }
+
+    private static void name(List<Side> sides, List<Broadcast> rows, Map<String, Broadcast> byName) {
+        for (int i = 0; i < sides.size(); i++) {
+            byName.put(sides.get(i).name(), rows.get(i));
+        }
     }
 
     private static long sourceReads(JoinedPlan plan) {
@@ -104,24 +181,11 @@ final class KeptSides {
         private final Versions versions;
         private final Function<Side, Broadcast> computer;
         private final Cancellation cancellation;
-        private final Map<String, Broadcast> rows;
 
-        Query(
-                Versions versions,
-                Function<Side, Broadcast> computer,
-                Cancellation cancellation,
-                Map<String, Broadcast> rows) {
+        Query(Versions versions, Function<Side, Broadcast> computer, Cancellation cancellation) {
             this.versions = versions;
             this.computer = computer;
             this.cancellation = cancellation;
-            this.rows = rows;
-        }
-
-        void add(List<Side> sides) {
-            List<Broadcast> found = find(sides.stream().map(Side::plan).toList(), sides);
-            for (int i = 0; i < sides.size(); i++) {
-                rows.put(sides.get(i).name(), found.get(i));
-            }
         }
 
         /** A query that finds another at the same work waits for it, once, in the hope of sharing its result. */
@@ -131,9 +195,8 @@ final class KeptSides {
                 for (boolean hasWaited = false; ; hasWaited = true) {
                     // An entry that is older than all the answers held just before the first of them.
                     Kept entry = kept.getIfPresent(key);
-                    Map<Origin, Object> now = versionsOf(key);
-                    if (entry != null && entry.versions.equals(now)) {
-                        reused.increment();
+                    Map<Origin, Object> now = versionsOf(key, versions);
+                    if (entry != null && confirms(entry, now)) {
                         return entry.rows;
                     }
                     CompletableFuture<Boolean> other = underWay.putIfAbsent(key, mine);
@@ -153,13 +216,14 @@ final class KeptSides {
             computed.increment();
             List<Broadcast> made = sides.stream().map(computer).toList();
             if (before.keySet().stream().noneMatch(Origin::isSource)
-                    || versionsOf(key).equals(before)) {
-                kept.put(key, new Kept(before, made));
+                    || versionsOf(key, versions).equals(before)) {
+                kept.put(key, new Kept(before, made, new AtomicBoolean()));
             }
             return made;
         }
+    }
 
-        private Map<Origin, Object> versionsOf(List<JoinedPlan> plans) {
+    private static Map<Origin, Object> versionsOf(List<JoinedPlan> plans, Versions versions) {
             return plans.stream()
                     .flatMap(plan -> plan.allReads().stream())
                     .map(read -> new Origin(
@@ -172,5 +236,4 @@ final class KeptSides {
                                     ? versions.ofSource(origin.table)
                                     : versions.ofSample(origin.table)));
         }
-    }
 }

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Fetches the reads of a plan, after computing the sides that they join. A gateway has one. */
@@ -56,15 +58,24 @@ final class PlanReader {
             SourceReader.Reading source,
             Function<Read, Feed> fetcher,
             Cancellation cancellation) {
-        try (var reads = new ReadAhead(plan, fetcher, cancellation);
-                var room = new SideRoom(maxSideBytes, engines.spools().memory())) {
-            Function<Map<String, Broadcast>, Sides> sides =
-                    known -> new Sides(query, room, known, reads::fetch, work -> engines.start(cancellation, work));
-            Map<String, Broadcast> dimensions = plan.sides().isEmpty()
-                    ? Map.of()
-                    : kept.rows(plan, new Versions(source, fetcher), sides.apply(Map.of())::compute, cancellation);
-            sides.apply(dimensions).feed(execution, plan);
+        var versions = new Versions(source, fetcher);
+        Consumer<Function<Sides, Map<String, Broadcast>>> feeder = dimensions -> {
+            try (var reads = new ReadAhead(fetcher, cancellation);
+                    var room = new SideRoom(maxSideBytes, engines.spools().memory())) {
+                reads.expectUnjoined(plan);
+                Function<Map<String, Broadcast>, Sides> sides = known ->
+                        new Sides(query, room, known, reads::fetch, reads::expect, work -> engines.start(cancellation, work));
+                sides.apply(dimensions.apply(sides.apply(Map.of()))).feed(execution, plan);
+            }
+        };
+        Optional<KeptSides.Guess> guess = kept.guess(plan, versions, cancellation);
+        if (guess.isPresent()) {
+            if (guess.get().provesRightAfter(rows -> feeder.accept(_ -> rows))) {
+                return;
+            }
+            execution.closeFeeds();
         }
+        feeder.accept(sides -> kept.rows(plan, versions, sides::compute, cancellation));
     }
 
     private record Versions(SourceReader.Reading source, Function<Read, Feed> fetcher) implements KeptSides.Versions {

@@ -4,34 +4,52 @@ import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
 import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Read;
+import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Starts the reads of samples that wait for no side all at once, so that a query with several takes as long as its longest. */
+/**
+ * Overlaps a query's reads of samples, so that several take as long as the longest. Whenever the query's own thread fetches a read,
+ * those that are expected after it start too.
+ */
 final class ReadAhead implements AutoCloseable {
-    private static final int MAX_READS = 4;
+    private static final int MAX_READS_AHEAD = 7;
 
     private final Function<Read, Feed> fetcher;
     private final Cancellation cancellation;
+    private final Queue<Read> expected = new ArrayDeque<>();
     private final IdentityHashMap<Read, CompletableFuture<Feed>> started = new IdentityHashMap<>();
 
-    ReadAhead(JoinedPlan plan, Function<Read, Feed> fetcher, Cancellation cancellation) {
+    ReadAhead(Function<Read, Feed> fetcher, Cancellation cancellation) {
         this.fetcher = fetcher;
         this.cancellation = cancellation;
-        plan.plan().reads().stream()
-                .filter(read -> read instanceof Read.Partial partial
-                        && partial.rate() != null
-                        && partial.fragment().aggregated()
-                        && partial.fragment().joins().isEmpty())
-                // The query's own thread makes the first.
-                .skip(1)
-                .limit(MAX_READS)
-                .forEach(read -> started.put(
-                        read, CompletableFuture.supplyAsync(() -> fetcher.apply(read), Thread::startVirtualThread)));
     }
 
+    /** Expects the reads that wait for no side. Those of dimensions are left out, since their rows are mostly kept. */
+    void expectUnjoined(JoinedPlan plan) {
+        plan.sides().stream().filter(side -> !side.isOfDimensions()).forEach(side -> expectUnjoined(side.plan()));
+        plan.plan().reads().stream().filter(read -> !Sides.isJoined(read)).forEach(this::expect);
+    }
+
+    /** Says that this very object will be fetched. Rows that are not aggregated could be many, and so wait for their turn. */
+    void expect(Read read) {
+        if (read instanceof Read.Partial partial
+                && partial.rate() != null
+                && partial.fragment().aggregated()) {
+            expected.add(read);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Comparing reads would compare their sides.
     Feed fetch(Read read) {
+        expected.removeIf(each -> each == read);
+        while (started.size() < MAX_READS_AHEAD && !expected.isEmpty()) {
+            var _ = started.computeIfAbsent(
+                    expected.remove(),
+                    next -> CompletableFuture.supplyAsync(() -> fetcher.apply(next), Thread::startVirtualThread));
+        }
         CompletableFuture<Feed> ahead = started.get(read);
         if (ahead == null) {
             return fetcher.apply(read);

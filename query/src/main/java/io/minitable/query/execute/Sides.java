@@ -14,6 +14,7 @@ import io.minitable.sql.plan.Layers;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.plan.Side;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.function.Supplier;
  *
  * @param known the rows of some sides, by name
  * @param fetcher reads at the query's moment
+ * @param announcer is told of each read that joins a side before any of them is fetched, so that they can overlap
  * @param executions gives some work an execution of its own
  */
 record Sides(
@@ -34,6 +36,7 @@ record Sides(
         SideRoom room,
         Map<String, Broadcast> known,
         Function<Read, Feed> fetcher,
+        Consumer<Read> announcer,
         Function<Function<Execution, Broadcast>, Broadcast> executions) {
     /** The query must be planned without sides. */
     static final class Unfit extends MinitableException {
@@ -66,9 +69,10 @@ record Sides(
                 .filter(side -> side.onShards() == null)
                 .forEach(side -> execution.add(side.name(), requireNonNull(rows.get(side.name()))));
         try {
-            plan.plan()
-                    .reads()
-                    .forEach(read -> fetchJoined(execution, read, plan, name -> requireNonNull(rows.get(name))));
+            List<Runnable> fetches = plan.plan().reads().stream()
+                    .flatMap(read -> fetchesOf(execution, read, plan, name -> requireNonNull(rows.get(name))).stream())
+                    .toList();
+            fetches.forEach(Runnable::run);
         } catch (MinitableException failure) {
             boolean isUnfit =
                     failure.is(BroadcastCache.MISSING) || (failure.state().isDataException() && plan.computesAhead());
@@ -76,26 +80,30 @@ record Sides(
         }
     }
 
-    private void fetchJoined(Execution execution, Read read, JoinedPlan plan, Function<String, Broadcast> sides) {
-        if (!(read instanceof Read.Partial partial)
-                || partial.fragment().joins().isEmpty()) {
-            fetch(execution, read, plan);
-            return;
+    static boolean isJoined(Read read) {
+        return read instanceof Read.Partial partial && !partial.fragment().joins().isEmpty();
+    }
+
+    /** Binds a read to its sides, and announces the result. The steps that it returns give the execution the rows. */
+    private List<Runnable> fetchesOf(Execution execution, Read read, JoinedPlan plan, Function<String, Broadcast> sides) {
+        if (!(read instanceof Read.Partial partial) || !isJoined(read)) {
+            return List.of(() -> fetch(execution, read, plan));
         }
         List<Layers.Layer> layers = Layers.of(partial, plan.sides(), sides);
-        fetch(
-                execution,
-                layers.isEmpty()
-                        ? partial.with(BindSides.apply(partial.fragment(), sides))
-                        : layers.getFirst().read(),
-                plan);
+        Read first = layers.isEmpty()
+                ? partial.with(BindSides.apply(partial.fragment(), sides))
+                : layers.getFirst().read();
+        announcer.accept(first);
+        List<Runnable> fetches = new ArrayList<>(List.of(() -> fetch(execution, first, plan)));
         layers.stream().skip(1).forEach(layer -> {
             if (Probe.OTHER_HALVES.contains(layer.first())) {
-                execution.addForOtherHalves(read, () -> fetcher.apply(layer.read()));
+                fetches.add(() -> execution.addForOtherHalves(read, () -> fetcher.apply(layer.read())));
             } else {
-                execution.extend(read.name(), fetcher.apply(layer.read()));
+                announcer.accept(layer.read());
+                fetches.add(() -> execution.extend(read.name(), fetcher.apply(layer.read())));
             }
         });
+        return fetches;
     }
 
     private void fetch(Execution execution, Read read, JoinedPlan plan) {

@@ -71,6 +71,9 @@ record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, Set<ValueR
     /** A survey of a key with many values sends them all, and how often they repeat changes slowly. */
     private static final Duration SURVEYED_KEYS_LAST = Duration.ofMinutes(5);
 
+    /** So it does for a key with few values, once its survey has seen this many rows. */
+    private static final int SETTLED_KEY_ROWS = 5_000;
+
     private static final int MAX_KEPT_READS = 10_000;
 
     record ValueRead(long tableId, @Nullable Rate rate, HashCode fragment) {
@@ -247,7 +250,7 @@ record Surveyor(BiFunction<Table.Stored, Long, @Nullable Rate> rates, Set<ValueR
                 if (groups == null) {
                     groups = LoneGroups.of(
                             rowsByValue(fetcher.apply(read), Integer.MAX_VALUE).values());
-                    if (groups.groups() > FEW_VALUES) {
+                    if (groups.groups() > FEW_VALUES || groups.keys() >= SETTLED_KEY_ROWS) {
                         recent.put(name, groups);
                     }
                 }

@@ -402,6 +402,7 @@ final class LocalTables implements AutoCloseable {
                 new SideRoom(maxSideBytes, new MemoryAccount(Long.MAX_VALUE)),
                 Map.of(),
                 read -> feed(read, parts),
+                _ -> {},
                 work -> work.apply(execution()));
         return execute(
                 query,
