@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.core.MinitableException;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.plan.JoinedPlan;
@@ -16,14 +17,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import io.minitable.core.MinitableException;
 import java.util.stream.Collectors;
 
 /**
@@ -224,16 +224,14 @@ final class KeptSides {
     }
 
     private static Map<Origin, Object> versionsOf(List<JoinedPlan> plans, Versions versions) {
-            return plans.stream()
-                    .flatMap(plan -> plan.allReads().stream())
-                    .map(read -> new Origin(
-                            read instanceof Read.Rows whole ? whole.table() : ((Read.Partial) read).table(),
-                            isOfSource(read)))
-                    .distinct()
-                    .collect(Collectors.toMap(
-                            origin -> origin,
-                            origin -> origin.isSource
-                                    ? versions.ofSource(origin.table)
-                                    : versions.ofSample(origin.table)));
-        }
+        return plans.stream()
+                .flatMap(plan -> plan.allReads().stream())
+                .map(read -> new Origin(
+                        read instanceof Read.Rows whole ? whole.table() : ((Read.Partial) read).table(),
+                        isOfSource(read)))
+                .distinct()
+                .collect(Collectors.toMap(
+                        origin -> origin,
+                        origin -> origin.isSource ? versions.ofSource(origin.table) : versions.ofSample(origin.table)));
+    }
 }

@@ -63,8 +63,8 @@ final class PlanReader {
             try (var reads = new ReadAhead(fetcher, cancellation);
                     var room = new SideRoom(maxSideBytes, engines.spools().memory())) {
                 reads.expectUnjoined(plan);
-                Function<Map<String, Broadcast>, Sides> sides = known ->
-                        new Sides(query, room, known, reads::fetch, reads::expect, work -> engines.start(cancellation, work));
+                Function<Map<String, Broadcast>, Sides> sides = known -> new Sides(
+                        query, room, known, reads::fetch, reads::expect, work -> engines.start(cancellation, work));
                 sides.apply(dimensions.apply(sides.apply(Map.of()))).feed(execution, plan);
             }
         };

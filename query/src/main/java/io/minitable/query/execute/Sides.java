@@ -81,11 +81,13 @@ record Sides(
     }
 
     static boolean isJoined(Read read) {
-        return read instanceof Read.Partial partial && !partial.fragment().joins().isEmpty();
+        return read instanceof Read.Partial partial
+                && !partial.fragment().joins().isEmpty();
     }
 
     /** Binds a read to its sides, and announces the result. The steps that it returns give the execution the rows. */
-    private List<Runnable> fetchesOf(Execution execution, Read read, JoinedPlan plan, Function<String, Broadcast> sides) {
+    private List<Runnable> fetchesOf(
+            Execution execution, Read read, JoinedPlan plan, Function<String, Broadcast> sides) {
         if (!(read instanceof Read.Partial partial) || !isJoined(read)) {
             return List.of(() -> fetch(execution, read, plan));
         }

@@ -68,18 +68,25 @@ public final class SampleFetcher {
     private final BroadcastSender broadcasts;
     private final Spools spools;
     private final Hedges hedges = new Hedges();
-    private final Counter hedged;
+    private final Counter hedgedLate;
+    private final Counter hedgedGone;
     private final Counter failovers;
 
     public SampleFetcher(Rpc rpc, Spools spools, MeterRegistry meters) {
         this.servers = new Liveness(rpc, QueryMethods.SAMPLE_PAGING);
         this.broadcasts = new BroadcastSender(rpc, meters);
         this.spools = spools;
-        this.hedged = Counter.builder("minitable.gateway.sample.hedges")
-                .description("Partial queries sent to a second replica because the first was late, silent or stalled")
-                .register(meters);
+        this.hedgedLate = hedgeCounter("late", meters);
+        this.hedgedGone = hedgeCounter("gone", meters);
         this.failovers = Counter.builder("minitable.gateway.sample.failovers")
                 .description("Partial queries that a replica refused or failed")
+                .register(meters);
+    }
+
+    private static Counter hedgeCounter(String cause, MeterRegistry meters) {
+        return Counter.builder("minitable.gateway.sample.hedges")
+                .tag("cause", cause)
+                .description("Partial queries sent to a second replica because the first was late, or seemed gone")
                 .register(meters);
     }
 
@@ -238,13 +245,16 @@ public final class SampleFetcher {
                     .ifPresent(holder -> replicas.sort(Comparator.comparing(
                             replica -> !replica.getAddress().equals(holder))));
             Map<Boolean, List<NodeRef>> doubtful = replicas.stream()
-                    .collect(Collectors.partitioningBy(replica -> servers.of(replica.getAddress())
-                                    .isSilentFor(GONE)
+                    .collect(Collectors.partitioningBy(replica -> isGone(replica)
                             || view.reading()
                                     .isLagging(read.table().id(), part.shard().getId(), replica.getId())));
             return Stream.of(false, true)
                     .flatMap(isDoubtful -> doubtful.getOrDefault(isDoubtful, List.of()).stream())
                     .toList();
+        }
+
+        private boolean isGone(NodeRef replica) {
+            return servers.of(replica.getAddress()).isSilentFor(GONE);
         }
 
         Feed run(Cancellation cancellation) {
@@ -352,10 +362,11 @@ public final class SampleFetcher {
             Optional<NodeRef> other = inOrderOfPreference().stream()
                     .filter(replica ->
                             !replica.getAddress().equals(running.getFirst().address()))
+                    .filter(replica -> !isGone(replica))
                     .findFirst();
             if (other.isPresent()
                     && hedges.tryCharge(family, scan.map(Hedges.Scan::workNanos).orElse(0L))) {
-                hedged.increment();
+                hedgedLate.increment();
                 hedge = ask(other.get(), scan.isPresent(), HEDGE_BEGINS_WITHIN);
             }
         }
@@ -363,10 +374,10 @@ public final class SampleFetcher {
         private void watchSilence() {
             Duration silence = silence();
             boolean isImpatient = System.nanoTime() - view.giveUpNanos() > 0;
-            if (!untried.isEmpty()
-                    && (silence.compareTo(GONE) >= 0
-                            || running.getLast().stall().compareTo(STALLED) >= 0)) {
-                hedged.increment();
+            // Asking a replica that is just as silent would only double what waits for an overloaded team.
+            if ((silence.compareTo(GONE) >= 0 || running.getLast().stall().compareTo(STALLED) >= 0)
+                    && !untried.stream().allMatch(this::isGone)) {
+                hedgedGone.increment();
                 askNext();
             } else if (nanosUntilHedge() <= 0) {
                 startHedge();

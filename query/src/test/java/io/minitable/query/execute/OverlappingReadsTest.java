@@ -35,9 +35,6 @@ import org.junit.jupiter.api.Timeout;
 class OverlappingReadsTest implements KeptSides.Versions {
     private static final Table.Stored TABLE =
             new Table.Stored("t", 1, TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id"));
-    private static final Consumer<Map<String, Broadcast>> FAILING = _ -> {
-        throw new Sides.Unfit("division by zero");
-    };
 
     private final JoinedPlan plan = new JoinedPlan(
             planOf("first", "second"),
@@ -86,9 +83,10 @@ class OverlappingReadsTest implements KeptSides.Versions {
     void workOnAChangedDimensionIsDroppedWithItsFailure() {
         readDimensions();
         readDimensions();
-        assertThatThrownBy(() -> guess().orElseThrow().provesRightAfter(FAILING)).isInstanceOf(Sides.Unfit.class);
+        assertThatThrownBy(() -> guess().orElseThrow().provesRightAfter(this::fail))
+                .isInstanceOf(Sides.Unfit.class);
 
-        for (Consumer<Map<String, Broadcast>> work : List.<Consumer<Map<String, Broadcast>>>of(FAILING, _ -> {})) {
+        for (Consumer<Map<String, Broadcast>> work : List.<Consumer<Map<String, Broadcast>>>of(this::fail, _ -> {})) {
             version = () -> work;
             assertThat(guess().orElseThrow().provesRightAfter(work)).isFalse();
             assertThat(guess()).isEmpty();
@@ -96,6 +94,10 @@ class OverlappingReadsTest implements KeptSides.Versions {
             assertThat(guess()).isEmpty();
             readDimensions();
         }
+    }
+
+    private void fail(Map<String, Broadcast> rows) {
+        throw new Sides.Unfit("division by zero in " + rows.keySet());
     }
 
     private Optional<KeptSides.Guess> guess() {
