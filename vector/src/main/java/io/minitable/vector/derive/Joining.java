@@ -86,10 +86,13 @@ final class Joining {
 
     /** The array has each row's group, and is given its match instead. */
     private void matchOnce(DerivedSource input, Selection selection, int[] matches, BiConsumer<Source, long[]> output) {
+        int unmatched = side.unmatched();
+        int signs = -1;
         for (int i = 0; i < matches.length; i++) {
             matches[i] = side.firstRows[matches[i]];
+            signs &= matches[i] - unmatched;
         }
-        long[] matched = selection.wantedExcept(matches, side.unmatched());
+        long[] matched = signs < 0 ? selection.wanted : selection.wantedExcept(matches, unmatched);
         MatchedRows.SideValues values = (position, wanted) -> {
             Selection rows = selection.isDense ? new Selection(input.rowCount(), wanted) : selection;
             int[] from = selection.isDense ? Gather.at(matches, rows) : matches;

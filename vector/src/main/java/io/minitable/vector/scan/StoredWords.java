@@ -11,6 +11,8 @@ final class StoredWords {
     /** The rows that a minute or two replaces are further apart than this. Fetched one by one, their values are found in a cache. */
     private static final int SCATTERED_GAP = 160;
 
+    private static final int THIN_ROWS_A_WORD = 14;
+
     private StoredWords() {}
 
     /** Takes the words of a selection from one index up to another. The values of its word {@code w} lie at {@code origin + w * 64 * width}. */
@@ -42,6 +44,8 @@ final class StoredWords {
 
     /** Puts {@code base} plus the stored value of each row of a batch at the start of {@code out}. */
     static void read(Bytes stored, int width, long base, Selection batch, long[] out) {
+        // A loop over the few bits of a word ends where the processor does not expect it. One list of the rows serves every column.
+        boolean isThin = batch.count() < THIN_ROWS_A_WORD * batch.size;
         forEachWindow(stored, width, batch, new Visitor() {
             private int done;
 
@@ -49,13 +53,24 @@ final class StoredWords {
             public void visit(byte[] window, int origin, int from, int to) {
                 int at = done;
                 for (int i = from; i < to; i++) {
-                    Packing.unpack(
-                            window, origin + batch.words[i] * Long.SIZE * width, width, base, batch.bits[i], out, at);
+                    if (!isThin) {
+                        Packing.unpack(window, origin + batch.words[i] * Long.SIZE * width, width, base, batch.bits[i], out, at);
+                    }
                     at += Long.bitCount(batch.bits[i]);
+                }
+                if (isThin) {
+                    readListed(window, origin, width, base, batch.rows(), done, at, out);
                 }
                 done = at;
             }
         });
+    }
+
+    private static void readListed(byte[] window, int origin, int width, long base, int[] rows, int from, int to, long[] out) {
+        long bits = -1L >>> (Long.SIZE - width * Byte.SIZE);
+        for (int i = from; i < to; i++) {
+            out[i] = base + (Bytes.longAt(window, origin + rows[i] * width) & bits);
+        }
     }
 
     /** With more runs than this, it is quicker to look each value up. */
