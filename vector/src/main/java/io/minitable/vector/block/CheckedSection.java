@@ -17,19 +17,30 @@ import java.util.zip.CRC32C;
  */
 final class CheckedSection {
     static final int CHUNK_BYTES = 1024;
-    private static final int RECENT_CHUNKS = 32;
+
+    /** Each copy waits for memory once, however long it is. */
+    private static final int AHEAD_CHUNKS = 24;
+
     private static final AtomicLong NEXT_CHUNK_ID = new AtomicLong(1);
-    private static final ThreadLocal<Recent> RECENT = ThreadLocal.withInitial(Recent::new);
+    private static final ThreadLocal<Recent> RECENT = ThreadLocal.withInitial(() -> new Recent(32));
+
+    /** Has what a thread's scan has read ahead, in each of about ten columns. A chunk is dropped once it has been read to its end. */
+    private static final ThreadLocal<Recent> AHEAD = ThreadLocal.withInitial(() -> new Recent(256));
 
     private final MemorySegment stored;
     private final Function<String, RuntimeException> onDamage;
     private final int[] checksums;
     private final long firstChunkId;
 
-    /** The chunks that a thread has last checked for the sake of a few of their bytes. */
+    /** Some chunks that a thread has checked, a power of two of them. One that was dropped has the negative of its id. */
     private static final class Recent {
-        final long[] ids = new long[RECENT_CHUNKS];
-        final byte[] copies = new byte[RECENT_CHUNKS * CHUNK_BYTES];
+        final long[] ids;
+        final byte[] copies;
+
+        Recent(int chunks) {
+            this.ids = new long[chunks];
+            this.copies = new byte[chunks * CHUNK_BYTES];
+        }
     }
 
     /** {@code onDamage} is told what is wrong, now or at a later read, and gives the error for the reader. */
@@ -38,14 +49,16 @@ final class CheckedSection {
         this.onDamage = onDamage;
         this.checksums = new int[Math.ceilDiv(size(), CHUNK_BYTES)];
         this.firstChunkId = NEXT_CHUNK_ID.getAndAdd(checksums.length);
-        byte[] copy = new byte[Math.min(size(), CHUNK_BYTES)];
+        byte[] copy = new byte[Math.min(size(), AHEAD_CHUNKS * CHUNK_BYTES)];
         var whole = new CRC32C();
         try {
-            Arrays.setAll(checksums, chunk -> {
-                int ofChunk = copy(chunk, copy, 0);
-                whole.update(copy, 0, length(chunk));
-                return ofChunk;
-            });
+            for (int first = 0; first < checksums.length; first += AHEAD_CHUNKS) {
+                int count = Math.min(AHEAD_CHUNKS, checksums.length - first);
+                whole.update(copy, 0, copy(first, count, copy, 0));
+                for (int i = 0; i < count; i++) {
+                    checksums[first + i] = checksum(first + i, copy, i * CHUNK_BYTES);
+                }
+            }
             require((int) whole.getValue() == checksum);
         } catch (InternalError fault) {
             throw unreadable();
@@ -70,7 +83,11 @@ final class CheckedSection {
         }
         Objects.checkFromIndexSize(offset, width, size());
         Recent recent = RECENT.get();
-        return Bytes.longAt(recent.copies, startIn(recent, offset / CHUNK_BYTES) + within);
+        int chunk = offset / CHUNK_BYTES;
+        if (!has(recent, chunk)) {
+            copyAndCheck(recent, chunk, 1);
+        }
+        return Bytes.longAt(recent.copies, slotOf(recent, chunk) * CHUNK_BYTES + within);
     }
 
     /** Puts the unsigned values of some rows of a column of numbers, which starts at an offset, at the start of {@code out}. */
@@ -91,48 +108,81 @@ final class CheckedSection {
 
     void get(int offset, byte[] out, int outOffset, int length) {
         Objects.checkFromIndexSize(offset, length, size());
+        int last = (offset + length - 1) / CHUNK_BYTES;
+        boolean isLong = length >= CHUNK_BYTES / 2;
+        Recent recent = isLong ? AHEAD.get() : RECENT.get();
         for (int done = 0; done < length; ) {
             int chunk = (offset + done) / CHUNK_BYTES;
             int within = (offset + done) % CHUNK_BYTES;
-            int some = Math.min(length - done, length(chunk) - within);
-            if (some == length(chunk)) {
-                copyAndCheck(chunk, out, outOffset + done);
-            } else {
-                Recent recent = RECENT.get();
-                System.arraycopy(recent.copies, startIn(recent, chunk) + within, out, outOffset + done, some);
+            int chunks = chunk == last && has(recent, chunk) ? 1 : load(recent, chunk, last, isLong);
+            int some = Math.min(length - done, chunks * CHUNK_BYTES - within);
+            System.arraycopy(recent.copies, slotOf(recent, chunk) * CHUNK_BYTES + within, out, outOffset + done, some);
+            for (int i = 0; isLong && i < (within + some) / CHUNK_BYTES; i++) {
+                recent.ids[slotOf(recent, chunk + i)] *= -1;
             }
             done += some;
         }
     }
 
-    private int startIn(Recent recent, int chunk) {
-        long id = firstChunkId + chunk;
-        int slot = (int) (id % RECENT_CHUNKS);
-        if (recent.ids[slot] != id) {
-            recent.ids[slot] = 0;
-            copyAndCheck(chunk, recent.copies, slot * CHUNK_BYTES);
-            recent.ids[slot] = id;
-        }
-        return slot * CHUNK_BYTES;
+    private int slotOf(Recent recent, int chunk) {
+        return (int) (firstChunkId + chunk) & (recent.ids.length - 1);
     }
 
-    private void copyAndCheck(int chunk, byte[] out, int at) {
+    private boolean has(Recent recent, int chunk) {
+        return recent.ids[slotOf(recent, chunk)] == firstChunkId + chunk;
+    }
+
+    /**
+     * Makes a chunk a recent one, and says how many of those from it to {@code last} then lie side by side. A long read goes on beyond those if
+     * the thread has just read the chunk before, but not this one.
+     */
+    private int load(Recent recent, int chunk, int last, boolean isLong) {
+        int room = Math.min(recent.ids.length - slotOf(recent, chunk), checksums.length - chunk);
+        int wanted = Math.min(room, last + 1 - chunk);
+        int present = 0;
+        while (present < wanted && has(recent, chunk + present)) {
+            present++;
+        }
+        if (present > 0) {
+            return present;
+        }
+        boolean follows = isLong
+                && chunk > 0
+                && Math.abs(recent.ids[slotOf(recent, chunk - 1)]) == firstChunkId + chunk - 1
+                && recent.ids[slotOf(recent, chunk)] != -(firstChunkId + chunk);
+        copyAndCheck(recent, chunk, follows ? Math.clamp(AHEAD_CHUNKS, wanted, room) : wanted);
+        return wanted;
+    }
+
+    private void copyAndCheck(Recent recent, int first, int count) {
+        int slot = slotOf(recent, first);
+        Arrays.fill(recent.ids, slot, slot + count, 0);
         try {
-            require(copy(chunk, out, at) == checksums[chunk]);
+            copy(first, count, recent.copies, slot * CHUNK_BYTES);
+            for (int i = 0; i < count; i++) {
+                require(checksum(first + i, recent.copies, (slot + i) * CHUNK_BYTES) == checksums[first + i]);
+                recent.ids[slot + i] = firstChunkId + first + i;
+            }
         } catch (InternalError fault) {
             throw unreadable();
         }
     }
 
-    /** Gives the copy's checksum. The JVM survives a bad sector under a copy, but not one under a checksum. */
-    private int copy(int chunk, byte[] out, int at) {
-        int length = length(chunk);
+    /** Says how many bytes it has copied. The JVM survives a bad sector under a copy, but not one under a checksum. */
+    private int copy(int first, int count, byte[] out, int at) {
         // A copy that fails must not leave the right bytes of an earlier one.
-        out[at] ^= 1;
-        out[at + length - 1] ^= 2;
-        MemorySegment.copy(stored, JAVA_BYTE, (long) chunk * CHUNK_BYTES, out, at, length);
+        for (int i = 0; i < count; i++) {
+            out[at + i * CHUNK_BYTES] ^= 1;
+            out[at + i * CHUNK_BYTES + length(first + i) - 1] ^= 2;
+        }
+        int length = Math.min(count * CHUNK_BYTES, size() - first * CHUNK_BYTES);
+        MemorySegment.copy(stored, JAVA_BYTE, (long) first * CHUNK_BYTES, out, at, length);
+        return length;
+    }
+
+    private int checksum(int chunk, byte[] copy, int at) {
         var crc = new CRC32C();
-        crc.update(out, at, length);
+        crc.update(copy, at, length(chunk));
         return (int) crc.getValue();
     }
 

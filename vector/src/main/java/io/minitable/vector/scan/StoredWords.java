@@ -44,7 +44,8 @@ final class StoredWords {
 
     /** Puts {@code base} plus the stored value of each row of a batch at the start of {@code out}. */
     static void read(Bytes stored, int width, long base, Selection batch, long[] out) {
-        // A loop over the few bits of a word ends where the processor does not expect it. One list of the rows serves every column.
+        // A loop over the few bits of a word ends where the processor does not expect it. One list of the rows serves
+        // every column.
         boolean isThin = batch.count() < THIN_ROWS_A_WORD * batch.size;
         forEachWindow(stored, width, batch, new Visitor() {
             private int done;
@@ -54,7 +55,14 @@ final class StoredWords {
                 int at = done;
                 for (int i = from; i < to; i++) {
                     if (!isThin) {
-                        Packing.unpack(window, origin + batch.words[i] * Long.SIZE * width, width, base, batch.bits[i], out, at);
+                        Packing.unpack(
+                                window,
+                                origin + batch.words[i] * Long.SIZE * width,
+                                width,
+                                base,
+                                batch.bits[i],
+                                out,
+                                at);
                     }
                     at += Long.bitCount(batch.bits[i]);
                 }
@@ -66,7 +74,8 @@ final class StoredWords {
         });
     }
 
-    private static void readListed(byte[] window, int origin, int width, long base, int[] rows, int from, int to, long[] out) {
+    private static void readListed(
+            byte[] window, int origin, int width, long base, int[] rows, int from, int to, long[] out) {
         long bits = -1L >>> (Long.SIZE - width * Byte.SIZE);
         for (int i = from; i < to; i++) {
             out[i] = base + (Bytes.longAt(window, origin + rows[i] * width) & bits);
