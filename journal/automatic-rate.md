@@ -23,9 +23,44 @@ A listing, a `DISTINCT` and a maximum have no interval. They go to the source if
 The source is ahead of its samples. Giving a connection's later reads a floor would keep the promise on that connection alone, and it holds across gateways. So the answer waits until the table's watermark has reached its timestamp,
 which takes about a tick. The price is that a look-up by key fails under `auto` while the table's samples are stuck. A block whose first read was of a sample reads the source at that watermark if it is unchanged, and otherwise not at all.
 
-A key range is judged by reading up to 50,001 of its rows. A count on a sample would cost less, but a read of a sample has one range, which for a list of prefixes spans the table.
+A key range was at first judged by reading up to 50,001 of its rows. `bench/fourth-corpus` is keyed by city, so every new panel of a dashboard did that, and on a crowded machine those panels all timed out. Remembering the result (660b7e67)
+did not help, since they all ask before the first has it. Now a sample counts up to four of the ranges, and the source is asked only if that leaves a doubt. A scan that the guard will refuse no longer pins every tablet first.
+
+## Paying for a choice once
+
+A trial is dear: nine aggregates for each sum, a survey and a tail. In the first run under load trials were 64% of a gateway's profile, and a refused panel had been repeating its own at every refresh.
+
+| who shares a measure | verdict |
+| --- | --- |
+| One shape | Each refresh has a new threshold or range, so each would wait for up to three trials. |
+| All shapes that differ in their constants | `kind = 'video'` can have outliers that `kind = 'text'` lacks, and no count of rows shows it. |
+| **Those that differ in their times, and in thresholds between the same powers of 4** | Chosen. The new shape's own rows still scale the error. |
+
+A refusal is a measure like any other. The refused panel runs as at a fixed rate, and gets a new trial when its rows have grown by a quarter, or after five minutes. Refusing from memory alone would be cheaper, but would not notice a table that has filled.
+
+Each gateway still measures for itself, so two may differ on a panel that is near the limit.
+
+## Which refusals were needless
+
+These are the errors in percent of some panels of `bench/third-corpus` on 10 million sampled rows: the best, the median and the worst of the leading rows. All were refused.
+
+| panel | the column that leads | another column | now |
+| --- | --- | --- | --- |
+| `moderation_delay` | count: 1, 1, 1 | median: 3, 7, 8 | would pass |
+| `top_titles_by_country` | hours: 3, 7, 8 | | would pass |
+| `platform_pivot` | count: 2, 3, 3 | average: 3, 5, 6 | would pass |
+| `startup_percentiles` | median: 2, 3, 3 | 99th percentile: 17, 44, 99 | refused |
+| `watch_tiers` | count: 0, 0, 0 | distinct viewers: 149, 207, 259 | refused |
+| `starts` | count: 12, 16, 21 | | refused |
+
+Holding every figure to the limit is right while a larger sample exists. It is wrong as the test for a refusal, since the first three answers are plainly useful. So the last resort is judged by its headline. Judging it by that alone would pass `watch_tiers`,
+with a column of noise. Hence each column's median must be within five times the limit: a half-width of 25% is a typical error of 9%.
+
+What remains is not needless. A bucket of 200 sampled rows is ±14% by any rule, and the bounds of a distinct count of mostly single values are wide on any sample of rows. Those want a larger `max_error`, or a sample by that column.
 
 ## Measured
+
+### Before the headline
 
 The 40 panels of `bench/third-corpus`, for one analyst, three times a minute apart, with scans of the source refused and the default of 5% (04ddda7e). The largest sample has 4 million rows, a hundredth of the customer's.
 
@@ -39,4 +74,4 @@ The 40 panels of `bench/third-corpus`, for one analyst, three times a minute apa
 | refused as biased at 1% too | 2 |
 
 No panel changed its choice. Errors would be a tenth at the customer's size, so the eight should then be answered, and most of the thirteen not. Those are series with a few rows in each bucket, and distinct counts, whose intervals stay wide.
-**So dashboards at `auto` are far from the 2% of refusals that a fixed rate is allowed.** Their speed under load was not measured, nor was the share of useful answers to public queries.
+**So dashboards at `auto` are far from the 2% of refusals that a fixed rate is allowed.** 

@@ -14,13 +14,25 @@ estimated again after a survey. [Keeping plans had been rejected](gateway-cost.m
 | **Bind each time, key by the bound tree, and plan with parameters for the times** | Chosen. The tree has all that names and settings decide, so nothing is invalidated. The planner never sees a time, so it cannot depend on one. |
 
 A plan without values could be worse, as when a time is part of the key. So each stage is kept only if, with one query's times put in, it equals the stage that was made with them. Such a panel keeps its
-estimates and is planned again. A shape gets its plan when it comes a second time, since most never do. Other literals make another shape: the checks of estimates read numbers and words.
+estimates and is planned again. A shape gets its plan when it comes a second time, since most never do.
 
 Three smaller savings:
 
 - **One binding.** A query without parameters is bound for running when it is prepared. The questions that the binder asked of the session are noted, and put again at its run.
 - **Surveys.** That an expression has too many values to cap a distinct count is kept for 20 s. That it has few is not: an old cap could be below what the sample shows.
-- **A rehearsal.** A gateway of a cluster with a large sample plans 700 made-up panels at its start. Its gain was not measured.
+- **A rehearsal** at a gateway's start, which has [its own section](serving-many-panels.md#the-first-minute).
+
+## One plan for all filters
+
+At first every other literal made another shape, since the checks of estimates read numbers and words. With 300 analysts a gateway then made 1,036 plans and reused 189 in its first minute, and planning was a third of its profile.
+
+What a row's own values are compared with is now a parameter too. Keys and columns generated from them are left out, since their values decide membership. The same test of equality guards it, and a panel that fails that gets a plan for each set of filters as before.
+With the fourth value of each filter, 39 of `second-corpus`'s 40 panels and 34 of `third-corpus`'s find a plan, and each equals the one that is made anew (`PlanCacheTest`). The rest have patterns, functions of the value, or filters above a subquery. Its gain in time was not measured by itself.
+
+## A second attempt had another plan
+
+`JoinsTest` once counted one computation of a dimension too many. The guess was a late split of its tablet, but `split_tablet` waits. Printing the count after each query showed that on a crowded machine a third of them computed it twice.
+Planning drew its variables from a counter that the query's attempts shared. So the second run of a slow answer had another plan, and missed both the kept side and the kept final step. Each plan now starts from the same variables.
 
 ## Measured
 
