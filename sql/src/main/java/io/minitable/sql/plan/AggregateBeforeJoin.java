@@ -58,7 +58,7 @@ final class AggregateBeforeJoin {
             Aggregation whole, Predicate<Scan> isSampled, TimeGrids grids, Variables variables) {
         Aggregation groups = withoutProjections(whole);
         return sampleIn(groups.input(), isSampled)
-                .filter(rows -> !rows.equals(groups.input())
+                .filter(rows -> !rows.equals(groups.input()) && Collections.frequency(Trees.operators(groups), rows) == 1
                         && groups.scalars().stream().allMatch(Trees::isMovable))
                 .flatMap(rows -> new AggregateBeforeJoin(variables, rows, grids).rewrite(groups));
     }
@@ -81,7 +81,7 @@ final class AggregateBeforeJoin {
 
     /** The rows of the one sample under some joins and filters. */
     private static Optional<Relation> sampleIn(Relation relation, Predicate<Scan> isSampled) {
-        if (Trees.scans(relation).stream().filter(isSampled).count() != 1) {
+        if (listedSamples(relation, isSampled) != 1) {
             return Optional.empty();
         } else if (Pipeline.withSteps(relation).isPresent()) {
             return Optional.of(relation);
@@ -95,6 +95,15 @@ final class AggregateBeforeJoin {
                 .findFirst()
                 .filter(rows -> relation.inputs().stream()
                         .allMatch(input -> Collections.disjoint(Trees.outerVariables(input), rows.columns())));
+    }
+
+    /** How many samples it may have a row for each row of. */
+    static long listedSamples(Relation relation, Predicate<Scan> isSampled) {
+        return switch (relation) {
+            case Scan scan -> isSampled.test(scan) ? 1 : 0;
+            case Aggregation _, Relation.Limit _ -> 0;
+            default -> relation.inputs().stream().mapToLong(input -> listedSamples(input, isSampled)).sum();
+        };
     }
 
     /** Distinct counts and percentiles of one value are first made into a count for each value. */

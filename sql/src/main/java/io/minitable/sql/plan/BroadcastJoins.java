@@ -184,21 +184,12 @@ public final class BroadcastJoins {
                     .flatMap(both -> attach(both, kind, second, late, variants));
         }
         JoinKeys on = JoinKeys.of(conditions, other);
-        if (listsSample(other) || (kind == JoinKind.LEFT && !on.rest().isEmpty())) {
+        if (AggregateBeforeJoin.listedSamples(other, this::isSampled) > 0 || (kind == JoinKind.LEFT && !on.rest().isEmpty())) {
             return Optional.empty();
         }
         return drafts.join(rows, kind, other, on, variants)
                 .map(joined -> new JoinSubqueries(drafts, variables, variants, joined)
                         .apply(new Filter(joined, Scalars.and(on.rest()))));
-    }
-
-    /** Whether it may have a row for each of a sample's. */
-    private boolean listsSample(Relation relation) {
-        return switch (relation) {
-            case Scan scan -> isSampled(scan);
-            case Aggregation _, Limit _ -> false;
-            default -> relation.inputs().stream().anyMatch(this::listsSample);
-        };
     }
 
     /** Plans the sides that the reads join, with only the columns that they use. */
