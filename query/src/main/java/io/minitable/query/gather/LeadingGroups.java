@@ -94,7 +94,7 @@ final class LeadingGroups {
         this.wanted = wanted;
         this.rank = wanted.rank() instanceof Rank.Total own
                 ? own
-                : new Rank.Total(wanted.floors().getFirst().column(), Merge.SUM, 0, false);
+                : new Rank.Total(wanted.floors().getFirst().column(), Merge.SUM, 0, false, true);
         this.shards = shards;
         this.total = fragment.results().get(rank.column());
     }
@@ -110,7 +110,7 @@ final class LeadingGroups {
     }
 
     private Top top(int count) {
-        return new Top(List.of(), List.of(new SortKey(total, rank.merge() != Merge.MIN, true)), count);
+        return new Top(List.of(), List.of(new SortKey(total, rank.merge() != Merge.MIN, rank.nullsMayLead())), count);
     }
 
     /** The groups that have at least half an even share of the bar on some shard. */
@@ -133,7 +133,7 @@ final class LeadingGroups {
                         BigDecimal.valueOf(share).setScale(total.type().scale(), RoundingMode.FLOOR), total.type())
                 : share;
         Scalar reaches = Scalars.call(">=", total, new Constant(least, total.type()));
-        Scalar condition = Scalars.call("or", reaches, Scalars.call("is null", total));
+        Scalar condition = rank.nullsMayLead() ? Scalars.call("or", reaches, Scalars.call("is null", total)) : reaches;
         return Optional.of(new Bounds(
                 new Round(fragment.withHaving(List.of(condition)).withTop(top(MAX_LEADERS)), shards), share));
     }
@@ -159,7 +159,11 @@ final class LeadingGroups {
     private double reachedAmong(Collection<Group> groups) {
         return Round.reachedBy(
                 wanted.count(),
-                groups.stream().filter(group -> group.reaches(wanted.floors())).mapToDouble(this::scoreOf));
+                groups.stream()
+                        .filter(group -> group.reaches(wanted.floors()))
+                        .mapToDouble(this::scoreOf)
+                        // A score of 0 may stand for a NULL, which can be behind every number.
+                        .filter(score -> rank.nullsMayLead() || score > 0));
     }
 
     private double lowered(double score, double margins) {
@@ -168,7 +172,7 @@ final class LeadingGroups {
                 : score - Math.abs(score) * Gathering.MARGIN * margins;
     }
 
-    /** It is NaN if a part is NULL or NaN, which may sort first. */
+    /** It is NaN if a part is NaN, or a NULL that may sort first. */
     private double scoreOf(Group group) {
         double score = scoreOf(group.parts().getFirst());
         for (int i = 1; i < group.parts().size(); i++) {
@@ -181,7 +185,8 @@ final class LeadingGroups {
         double value = switch (part[rank.column()]) {
             case Number number -> number.doubleValue();
             case LocalDateTime time -> time.toEpochSecond(ZoneOffset.UTC) + time.get(ChronoField.MICRO_OF_SECOND) / 1e6;
-            case null, default -> Double.NaN;
+            case null -> rank.nullsMayLead() ? Double.NaN : 0;
+            default -> Double.NaN;
         };
         return rank.merge() == Merge.MIN ? -value : value;
     }

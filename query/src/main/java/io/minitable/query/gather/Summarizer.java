@@ -129,7 +129,7 @@ final class Summarizer {
     /** The distinct counts of the largest groups set a bar, and only the groups with enough rows can reach it. */
     private Optional<Copy> byDistinctCount(Gathering.Leaders leaders, Rank.Distinct rank) {
         var byRows = new Gathering.Leaders(
-                new Rank.Total(rank.rows(), Merge.SUM, 0, true), 2 * leaders.count(), leaders.floors());
+                new Rank.Total(rank.rows(), Merge.SUM, 0, true, true), 2 * leaders.count(), leaders.floors());
         if (!result.named.areKnown() && !name(byRows)) {
             return Optional.empty();
         }

@@ -34,6 +34,8 @@ class LeadingGroupsTest extends OnCrawlTables {
             "sum(bytes)::float / nullif(sum(bytes % 5 - 1), 0)",
             "coalesce(avg(bytes) FILTER (WHERE NOT ok), 1500)",
             "coalesce(sum(cost) FILTER (WHERE lang = 'ja'), 0)",
+            "coalesce(sum(score - 60) FILTER (WHERE lang = 'ja'), -5)",
+            "sum(score - 60) FILTER (WHERE lang = 'ja')",
             "round(sum(bytes) / 4000.0)",
             "sum(score - 30) * 2",
             "max(bytes) / 500",
@@ -124,6 +126,8 @@ class LeadingGroupsTest extends OnCrawlTables {
                 "SELECT bytes, round(avg(cost), 2) FROM docs GROUP BY 1 ORDER BY 2 LIMIT 2",
                 "SELECT bytes, sum(cost) / nullif(count(*), 0) FROM docs GROUP BY 1 ORDER BY 2 DESC NULLS LAST LIMIT 2",
                 "SELECT bytes, coalesce(sum(score), 0) FROM docs GROUP BY 1 HAVING count(*) > 2 ORDER BY 2 DESC LIMIT 2",
+                "SELECT bytes, coalesce(sum(score) FILTER (WHERE lang = 'de'), 0) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 2",
+                "SELECT bytes, sum(score) FILTER (WHERE lang = 'de') FROM docs GROUP BY 1 ORDER BY 2 DESC NULLS LAST LIMIT 2",
                 "SELECT CASE WHEN ok THEN host ELSE url END, count(DISTINCT bytes) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 1"
             })
     void mostGroupsStayOnTheShards(String sql) {

@@ -58,7 +58,8 @@ final class AggregateBeforeJoin {
             Aggregation whole, Predicate<Scan> isSampled, TimeGrids grids, Variables variables) {
         Aggregation groups = withoutProjections(whole);
         return sampleIn(groups.input(), isSampled)
-                .filter(rows -> !rows.equals(groups.input()) && Collections.frequency(Trees.operators(groups), rows) == 1
+                .filter(rows -> !rows.equals(groups.input())
+                        && Collections.frequency(Trees.operators(groups), rows) == 1
                         && groups.scalars().stream().allMatch(Trees::isMovable))
                 .flatMap(rows -> new AggregateBeforeJoin(variables, rows, grids).rewrite(groups));
     }
@@ -102,7 +103,10 @@ final class AggregateBeforeJoin {
         return switch (relation) {
             case Scan scan -> isSampled.test(scan) ? 1 : 0;
             case Aggregation _, Relation.Limit _ -> 0;
-            default -> relation.inputs().stream().mapToLong(input -> listedSamples(input, isSampled)).sum();
+            default ->
+                relation.inputs().stream()
+                        .mapToLong(input -> listedSamples(input, isSampled))
+                        .sum();
         };
     }
 

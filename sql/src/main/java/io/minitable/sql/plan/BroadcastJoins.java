@@ -184,7 +184,8 @@ public final class BroadcastJoins {
                     .flatMap(both -> attach(both, kind, second, late, variants));
         }
         JoinKeys on = JoinKeys.of(conditions, other);
-        if (AggregateBeforeJoin.listedSamples(other, this::isSampled) > 0 || (kind == JoinKind.LEFT && !on.rest().isEmpty())) {
+        if (AggregateBeforeJoin.listedSamples(other, this::isSampled) > 0
+                || (kind == JoinKind.LEFT && !on.rest().isEmpty())) {
             return Optional.empty();
         }
         return drafts.join(rows, kind, other, on, variants)

@@ -173,7 +173,8 @@ record CutGroups(Reads reads) {
                         merged.columnOf(total),
                         merge,
                         slack,
-                        merged.values.getFirst().equals(total)));
+                        merged.values.getFirst().equals(total),
+                        merge != Merge.SUM || (trend.fillsNulls() ? trend.filler() > 0 : order.nullsFirst())));
     }
 
     private static Optional<Rank> byDistinctCount(Merged merged) {

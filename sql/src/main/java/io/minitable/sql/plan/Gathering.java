@@ -52,8 +52,9 @@ public sealed interface Gathering {
          * A group is ahead if its sum or maximum is larger, or its minimum smaller.
          *
          * @param isBare whether the aggregate is compared as it is, with no arithmetic that could make two values equal
+         * @param nullsMayLead false for a sum whose NULL is no further ahead than 0, as in {@code coalesce(sum(x), 0)}
          */
-        record Total(int column, Merge merge, double slack, boolean isBare) implements Rank {}
+        record Total(int column, Merge merge, double slack, boolean isBare, boolean nullsMayLead) implements Rank {}
 
         /**
          * The quotient of two sums, such as an average or a rate.

@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param slack the most by which rounding moves the value
- * @param fillsNulls whether a NULL may have become a number
+ * @param filler a number with the sign of what a NULL has become, or NaN if it is still NULL
  */
-record Trend(Variable total, @Nullable Variable divisor, double factor, double slack, boolean fillsNulls) {
+record Trend(Variable total, @Nullable Variable divisor, double factor, double slack, double filler) {
     static Optional<Trend> of(Scalar value) {
         if (value instanceof Variable total) {
-            return Optional.of(new Trend(total, null, 1, 0, false));
+            return Optional.of(new Trend(total, null, 1, 0, Double.NaN));
         }
         Scalar unscaled = Numbers.unscaled(value);
         if (!unscaled.equals(value)) {
@@ -69,7 +69,14 @@ record Trend(Variable total, @Nullable Variable divisor, double factor, double s
                 of(operands.getFirst())
                         .filter(_ -> operands.size() == 2
                                 && number(operands.getLast()).isPresent())
-                        .map(trend -> new Trend(trend.total, trend.divisor, trend.factor, trend.slack, true));
+                        .map(trend -> trend.fillsNulls()
+                                ? trend
+                                : new Trend(
+                                        trend.total,
+                                        trend.divisor,
+                                        trend.factor,
+                                        trend.slack,
+                                        number(operands.getLast()).orElseThrow()));
             // The first branch is the second with all its digits.
             case "case" -> Recipe.isRounding(call) ? of(operands.getLast()) : Optional.empty();
             default -> Optional.empty();
@@ -94,9 +101,9 @@ record Trend(Variable total, @Nullable Variable divisor, double factor, double s
         return of(dividend)
                 .filter(Trend::isPlain)
                 .flatMap(above -> of(Trees.replace(divisor, Trend::unguarded))
-                        .filter(below -> below.isPlain() && !below.fillsNulls)
+                        .filter(below -> below.isPlain() && !below.fillsNulls())
                         .map(below ->
-                                new Trend(above.total, below.total, above.factor / below.factor, 0, above.fillsNulls)));
+                                new Trend(above.total, below.total, above.factor / below.factor, 0, above.filler)));
     }
 
     /** A divisor of zero leaves no quotient either way. */
@@ -114,12 +121,16 @@ record Trend(Variable total, @Nullable Variable divisor, double factor, double s
                 : Optional.empty();
     }
 
+    boolean fillsNulls() {
+        return !Double.isNaN(filler);
+    }
+
     boolean isPlain() {
         return divisor == null && slack == 0;
     }
 
     private Trend times(double more) {
-        return new Trend(total, divisor, factor * more, slack * more, fillsNulls);
+        return new Trend(total, divisor, factor * more, slack * more, filler);
     }
 
     private Trend heldAs(SqlType type) {
@@ -127,6 +138,6 @@ record Trend(Variable total, @Nullable Variable divisor, double factor, double s
     }
 
     private Trend roundedTo(double digits) {
-        return new Trend(total, divisor, factor, slack + Math.pow(10, -digits), fillsNulls);
+        return new Trend(total, divisor, factor, slack + Math.pow(10, -digits), filler);
     }
 }
