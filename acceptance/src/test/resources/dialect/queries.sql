@@ -361,3 +361,18 @@ select id from mixed m where array[s, id] > '{0}' and array[s, id] < '{9,9}' ord
 select '1e-45'::real::text, '3e-45'::real::text, '5e-324'::float8::text, '1e-323'::float8::text, '1.4e-44'::real::text, '-1e-45'::real::text
 select coalesce(array[n], array[n * 0.5])::numeric(20, 6)[]::text, (array[id]::numeric(10, 1)[] || 1.5)::text from mixed m order by id
 select x::text from (select array[n * 0.5] x from mixed m except select array[n] from mixed m) t
+select t ~ v from mixed
+select t ~ '(a)\1' from mixed
+select t ~ 'a(?=b)' from mixed
+select substring(t from 'a.*?b.*') from mixed
+select substring(t from '\w|\w+') from mixed
+select regexp_replace(t, '\yabc\y', '') from mixed
+select regexp_replace(t, 'x*', '-', 'g') from mixed
+select substring(t from 'a*(?:ab)?') from mixed
+select substring(t from '(a|ab)(c|bcd)') from mixed
+select substring(t from '(a+c?)+') from mixed
+select substring(t from 'c?(?:a?)([ab].)?') from mixed
+select regexp_match(t, '^(a?b?(?:ac)?)(.*)') from mixed
+select regexp_match(t, '(.??c*)?$') from mixed
+select * from jsonb_to_record('{"a": 1}') r(a int)
+select regexp_match(t, '.((c+.+))??c??$') from mixed

@@ -1,10 +1,4 @@
 -- PostgreSQL answers each line. Minitable could not give the same answer, and must refuse with 0A000.
-select t ~ v from mixed
-select t ~ '(a)\1' from mixed
-select t ~ 'a(?=b)' from mixed
-select substring(t from 'a.*?b.*') from mixed
-select substring(t from '\w|\w+') from mixed
-select regexp_replace(t, '\yabc\y', '') from mixed
 select date_trunc(case when ok then 'day' else 'hour' end, ts) from mixed
 select to_char(d, 'J') from mixed
 select to_char(i, 'RN') from mixed
@@ -17,22 +11,13 @@ select current_time
 select 'NaN'::numeric
 select 'infinity'::timestamp
 select url from docs for update
-select regexp_replace(t, 'x*', '-', 'g') from mixed
 select to_char(r, '9999999.9') from mixed
 select (f + 'nan')::numeric from mixed
 select to_char(d, 'FM') from mixed
-select substring(t from 'a*(?:ab)?') from mixed
-select substring(t from '(a|ab)(c|bcd)') from mixed
-select substring(t from '(a+c?)+') from mixed
-select substring(t from 'c?(?:a?)([ab].)?') from mixed
-select regexp_match(t, '^(a?b?(?:ac)?)(.*)') from mixed
-select regexp_match(t, '(.??c*)?$') from mixed
 with recursive g(n, v) as (select 1, 100.0 union all select n + 1, v * 1.05 from g where n < 6) select * from g order by 1
 select jsonb_agg(distinct props::jsonb) from hits
 select json_agg(e) from (select null::int) e
 select rank(100) within group (order by ms) from hits
-select * from jsonb_to_record('{"a": 1}') r(a int)
-select regexp_match(t, '.((c+.+))??c??$') from mixed
 select l.code, r.* from langs l, lateral (select random() < 2, count(*) from docs where lang = l.code group by rollup (1)) r
 select g::text from generate_series(0, 1, 0.25) g
 select x::text from (select coalesce(n, 0) x from mixed where id = 4 intersect select 0) y

@@ -5,22 +5,27 @@ import io.minitable.core.SqlState;
 import io.minitable.core.SystemError;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Gives DuckDB's errors the SQLSTATEs that PostgreSQL uses for them.
+ * Gives DuckDB's errors the SQLSTATEs that PostgreSQL uses for them, and messages that do not speak of SQL which the user never wrote.
  *
  * <p>DuckDB has no codes, only text, which often quotes a user's value. So only what comes before the value is read: the
  * kind of error, and the first words of its message.
  *
- * <p>SQL can raise any SQLSTATE of class 22, 21, 0A or 54 itself, with {@code error('22023: the message')}.
+ * <p>SQL can raise any SQLSTATE of class 22, 21, 0A, 42 or 54 itself, with {@code error('22023: the message')}.
  */
 final class EngineErrors {
     private static final Pattern KIND_AND_MESSAGE = Pattern.compile("([A-Za-z ]+?) Error: (.*)");
-    private static final Pattern RAISED = Pattern.compile("Invalid Input Error: ((?:22|21|0A|54)[0-9A-Z]{3}): (.*)");
+    private static final Pattern RAISED = Pattern.compile("Invalid Input Error: ((?:22|21|0A|42|54)[0-9A-Z]{3}): (.*)");
 
     /** A double becomes a decimal by way of its digits. */
     private static final Pattern HUGE_DOUBLE =
@@ -38,7 +43,36 @@ final class EngineErrors {
 
     private static final int MAX_MESSAGE_CHARACTERS = 1000;
 
-    /** An error whose first line matches; its message is replaced if PostgreSQL has a well-known one. */
+    private static final Logger LOG = LoggerFactory.getLogger(EngineErrors.class);
+
+    private static final String UNSUPPORTED = "this combination of clauses and functions is not supported";
+    private static final Pattern QUOTED_VALUE = Pattern.compile("(['\"])(.{0,100}?)\\1");
+    private static final Pattern TYPE = Pattern.compile("\\b(?:[A-Z]{4,}\\d*|INT\\d+)\\b");
+
+    private static final Map<String, String> TYPE_NAMES = Map.of(
+            "INT16",
+            "smallint",
+            "INT32",
+            "integer",
+            "INT64",
+            "bigint",
+            "DECIMAL",
+            "numeric",
+            "FLOAT",
+            "real",
+            "DOUBLE",
+            "double precision",
+            "DATE",
+            "date",
+            "TIMESTAMP",
+            "timestamp",
+            "INTERVAL",
+            "interval");
+
+    /**
+     * An error whose first line matches. Its message may have a place for the type and for the value that the line names. One without a
+     * message is about a file, and keeps the system's words.
+     */
     private record Rule(
             Pattern pattern, SqlState state, @Nullable String message) {}
 
@@ -49,42 +83,65 @@ final class EngineErrors {
                     "Invalid Input Error: More than one row returned",
                     "21000",
                     "more than one row returned by a subquery used as an expression"),
-            rule("Conversion Error: invalid (date|time|timestamp) field format", "22007"),
-            rule("(Conversion|Out of Range) Error: (?i:date|time|timestamp)\\b.* out of range", "22008"),
-            rule("Syntax Error: Like pattern", "22025"),
-            rule("Binder Error: PERCENTILEs can only", "22003"),
-            rule("Conversion Error: Could not convert string", "22P02"),
+            rule(
+                    "Conversion Error: invalid (date|time|timestamp) field format",
+                    "22007",
+                    "invalid input syntax for a date or a time{value}"),
+            rule(
+                    "(Conversion|Out of Range) Error: (?i:date|time|timestamp)\\b.* out of range",
+                    "22008",
+                    "date/time field value out of range{value}"),
+            rule("Syntax Error: Like pattern", "22025", "LIKE pattern must not end with escape character"),
+            rule("Binder Error: PERCENTILEs can only", "22003", "percentile value is not between 0 and 1"),
+            rule("Conversion Error: Could not convert string", "22P02", "invalid input syntax for {type}{value}"),
             rule(
                     "Conversion Error: .*(out of range|[Oo]verflow|Could not cast value|Casting value|Failed to cast decimal)",
-                    "22003"),
-            rule("Conversion Error", "22P02"),
-            rule("Out of Range Error: cannot take logarithm", "2201E"),
-            rule("[A-Za-z ]+ Error: (cannot take square root|zero raised to a negative)", "2201F"),
-            rule("Invalid Input Error: A(SIN|COS) is undefined", "22003"),
+                    "22003",
+                    "{type} out of range"),
+            rule("Conversion Error", "22P02", "a value cannot be converted to the wanted type"),
+            rule(
+                    "Out of Range Error: cannot take logarithm",
+                    "2201E",
+                    "cannot take logarithm of zero or a negative number"),
+            rule(
+                    "[A-Za-z ]+ Error: (cannot take square root|zero raised to a negative)",
+                    "2201F",
+                    "a negative number has no square root, and zero no negative power"),
+            rule("Invalid Input Error: A(SIN|COS) is undefined", "22003", "input is out of range"),
             rule(
                     "Out of Range Error: Overflow in (\\w+ of DECIMAL\\(38|HUGEINT|\\w+ of INT128)",
                     "22003",
                     "a numeric needs more than 38 digits: round its operands, or cast them to float8"),
-            rule("Out of Range Error", "22003"),
+            rule("Out of Range Error", "22003", "{type} out of range"),
             rule(
                     "Invalid Input Error: (missing |invalid (escape|character class|perl|rep)|no argument for|bad rep)",
-                    "2201B"),
+                    "2201B",
+                    "invalid regular expression"),
             // What is left of a shortage when the driver has dropped its message.
             rule(
                     "([A-Za-z ]+ Error: )?Invalid result set$|TransactionContext Error: Current transaction is aborted",
                     "53200",
                     "out of memory"),
             rule("([A-Za-z ]+ Error: )?std::bad_alloc", "53200", "out of memory"),
-            rule("Invalid Input Error: Cannot change configuration", "42501"),
-            rule("Invalid Input Error", "22023"),
-            rule("Out of Memory Error: .*max_temp_directory_size", "53100"),
-            rule("INTERRUPT Error", "57014"),
-            rule("Permission Error", "42501"),
-            rule("Parser Error: Max expression depth", "54001"),
-            rule("Not implemented Error", "0A000"),
-            rule("Binder Error: No function matches", "42883"),
-            rule("Binder Error|Parser Error|Syntax Error|Catalog Error", "0A000"),
-            rule("Out of Memory Error|.*(could not allocate|failed to (allocate|pin|offload))", "53200"),
+            rule("Invalid Input Error: Cannot change configuration", "42501", "permission denied"),
+            rule("Invalid Input Error", "22023", "a function is given an argument that it cannot take"),
+            rule(
+                    "Out of Memory Error: .*max_temp_directory_size",
+                    "53100",
+                    "the query needs too much room for temporary files"),
+            rule("INTERRUPT Error", "57014", "canceling statement"),
+            rule("Permission Error", "42501", "permission denied"),
+            rule("Parser Error: Max expression depth", "54001", "the statement is nested too deeply"),
+            rule("Not implemented Error", "0A000", UNSUPPORTED),
+            rule(
+                    "Binder Error: No function matches",
+                    "42883",
+                    "a function does not exist for these types of arguments"),
+            rule("Binder Error|Parser Error|Syntax Error|Catalog Error", "0A000", UNSUPPORTED),
+            rule(
+                    "Out of Memory Error|.*(could not allocate|failed to (allocate|pin|offload))",
+                    "53200",
+                    "out of memory"),
             rule(
                     SystemError.FULL_DISK.wordings().stream()
                             .map(words -> ".*" + Pattern.quote(words))
@@ -122,11 +179,30 @@ final class EngineErrors {
                 : FROM_FIRST_QUOTE.matcher(line).replaceFirst("");
         for (Rule rule : RULES) {
             if (rule.pattern().matcher(ownWords).lookingAt()) {
+                if (line.matches("(Binder|Parser|Catalog|Not implemented) Error.*")) {
+                    LOG.info("The engine refused a query: {}", line);
+                }
                 return new MinitableException(
-                        rule.state(), rule.message() == null ? message : rule.message(), hint(rule.state()), failure);
+                        rule.state(),
+                        rule.message() == null ? message : filled(rule.message(), message),
+                        hint(rule.state()),
+                        failure);
             }
         }
-        return new MinitableException(SqlState.INTERNAL_ERROR, line, null, failure);
+        LOG.error("The engine failed: {}", line);
+        return new MinitableException(
+                SqlState.INTERNAL_ERROR, "the query failed unexpectedly", "The server's log has the cause.", failure);
+    }
+
+    /** The type that a value is cast to comes last. */
+    private static String filled(String message, String original) {
+        String type = TYPE.matcher(original)
+                .results()
+                .map(MatchResult::group)
+                .flatMap(name -> Stream.ofNullable(TYPE_NAMES.get(name)))
+                .reduce("value", (_, last) -> last);
+        Matcher value = QUOTED_VALUE.matcher(original);
+        return message.replace("{type}", type).replace("{value}", value.find() ? ": \"" + value.group(2) + '"' : "");
     }
 
     private static @Nullable String hint(SqlState state) {

@@ -168,7 +168,10 @@ class EngineTest {
         session.load("mine", List.of("INTEGER"), List.<Object[]>of(new Object[] {1}));
 
         try (EngineSession other = engine.session()) {
-            assertThatThrownBy(() -> other.query("FROM mine")).hasMessageContaining("does not exist");
+            assertThatThrownBy(() -> other.query("FROM mine"))
+                    .hasMessageNotContaining("mine")
+                    .cause()
+                    .hasMessageContaining("does not exist");
         }
     }
 

@@ -23,7 +23,10 @@ final class RandomPatterns {
     }
 
     private static String sequence(Random random, int depth, boolean lazy) {
-        return Stream.generate(() -> atom(random, depth, lazy) + quantifier(random, lazy))
+        return Stream.generate(
+                        () -> (random.nextInt(25) == 0 ? pick(random, "(?=a)", "(?!b+c)", "(?<=a|bc)", "(?<!c)") : "")
+                                + atom(random, depth, lazy)
+                                + quantifier(random, lazy))
                 .limit(1 + random.nextInt(3))
                 .collect(joining());
     }

@@ -450,16 +450,12 @@ class SameAsPostgresTest {
     }
 
     @Test
-    void randomPatternsMatchTheSamePartsOrAreRefused() throws SQLException {
+    void randomPatternsMatchTheSameParts() throws SQLException {
         Random random = new Random(SEED);
         List<String> queries = Stream.generate(() -> RandomPatterns.query(random))
                 .limit(Integer.getInteger("dialect.patterns", RANDOM_QUERIES))
                 .toList();
-        List<Outcome> answered = ask(Reading.SOURCE, queries)
-                .filter(outcome -> !outcome.actual.state().equals("0A000"))
-                .toList();
-        assertThat(answered).hasSizeGreaterThan(queries.size() / 3);
-        assertThat(answered.stream().flatMap(outcome -> outcome.difference().stream()))
+        assertThat(ask(Reading.SOURCE, queries).flatMap(outcome -> outcome.difference().stream()))
                 .isEmpty();
     }
 

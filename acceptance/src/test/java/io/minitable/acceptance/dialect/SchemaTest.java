@@ -67,7 +67,7 @@ class SchemaTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"views", "alter", "types", "defaults", "generated", "percentiles", "saved"})
+    @ValueSource(strings = {"views", "alter", "types", "defaults", "generated", "percentiles", "saved", "functions"})
     void eachLineHasTheSameOutcome(String script) throws Exception {
         try (var file = SchemaTest.class.getResourceAsStream("/schema/" + script + ".sql")) {
             for (String line : new String(file.readAllBytes(), UTF_8).lines().toList()) {

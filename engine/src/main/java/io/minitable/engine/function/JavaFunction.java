@@ -46,7 +46,10 @@ public enum JavaFunction {
 
     /** The {@linkplain ZoneFunction#numberOf number} of a named time zone. */
     ZONE_NUMBER(given -> Integer.toString(ZoneFunction.numberOf(given[0]))),
-    READ_TIME(given -> TimeReader.PROVIDED.get().read(given[0], given[1], given[2])),
+    /** One of the {@link ProvidedFunctions}, whose name comes first. */
+    PROVIDED(given -> ProvidedFunctions.PROVIDED
+            .get()
+            .apply(given[0], Arrays.asList(given).subList(1, given.length))),
     /** The digits of a {@linkplain Recipes recipe}. */
     NUMERIC(given -> Recipes.evaluate(given[0]).toPlainString()),
     NUMERIC_SCALE(given -> Integer.toString(Recipes.evaluate(given[0]).scale())),
@@ -159,7 +162,7 @@ public enum JavaFunction {
             given[column] = columns[column].getString(row);
             if (given[column].length() > MAX_ARGUMENT_CHARACTERS) {
                 throw SqlState.LIMIT_EXCEEDED.error(
-                        "a JSON value or a numeric is longer than " + MAX_ARGUMENT_CHARACTERS + " characters");
+                        "a text, a JSON value or a numeric is longer than " + MAX_ARGUMENT_CHARACTERS + " characters");
             }
         }
         return body.apply(given);

@@ -60,6 +60,10 @@ public final class Definitions {
                 tables.command(rename.viewOnly() ? "ALTER VIEW" : "ALTER TABLE", () -> tables.rename(rename));
             case Statement.CreateView create -> tables.command("CREATE VIEW", () -> tables.createView(create));
             case Statement.DropView drop -> tables.command("DROP VIEW", () -> tables.dropViews(drop));
+            case Statement.CreateFunction create ->
+                tables.command("CREATE FUNCTION", () -> new Functions(context).create(create));
+            case Statement.DropFunction drop ->
+                tables.command("DROP FUNCTION", () -> new Functions(context).drop(drop));
             case Statement.CreateRole create -> tables.ofAdmin("CREATE ROLE", () -> roles.create(create));
             case Statement.AlterRole alter -> Plan.command("ALTER ROLE", () -> roles.alter(alter));
             case Statement.SetRoleSetting set -> tables.ofAdmin("ALTER ROLE", () -> roles.set(set));

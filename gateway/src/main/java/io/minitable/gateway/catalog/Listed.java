@@ -75,7 +75,7 @@ record Listed(
                 all.add(of(table, Schema.PUBLIC, table.name(), catalog));
             }
         }
-        catalog.views().all().forEach(view -> all.add(of(view, catalog)));
+        catalog.views().all().stream().filter(view -> !view.hasFunction()).forEach(view -> all.add(of(view, catalog)));
         return all;
     }
 
@@ -97,7 +97,7 @@ record Listed(
     }
 
     /** What an admin made, or a user who has been dropped, is shown as the built-in admin's. */
-    private static String nameOf(Owner owner, Catalog catalog) {
+    static String nameOf(Owner owner, Catalog catalog) {
         return Users.find(catalog, owner.getName())
                 .map(Ownership::ownerFor)
                 .filter(owner::equals)

@@ -1,5 +1,7 @@
 package io.minitable.gateway.catalog;
 
+import io.minitable.protocol.ViewDescriptor;
+import io.minitable.gateway.statement.TableOids;
 import static io.minitable.gateway.catalog.PgRelations.table;
 import static io.minitable.gateway.statement.Rows.row;
 
@@ -11,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of pg_catalog that describes types, and the functions that read them. Drivers know an array by those. */
-final class PgTypes {
+final class PgTypes { private static final long SQL_LANGUAGE = 14;
     private static final long FIRST_FUNCTION_OID = 9_000;
     private static final long INTERNAL_LANGUAGE = 12;
 
@@ -31,16 +33,28 @@ final class PgTypes {
           oid oid, proname name, pronamespace oid=11, proowner oid=10, prolang oid=12, prokind char=f,
           proretset bool=f, prosecdef bool=f, provolatile char=i, prorettype oid, pronargs int2, pronargdefaults int2=0,
           provariadic oid=0, proargtypes oidvector, proallargtypes _oid, proargmodes _char, proargnames _text,
-          prosrc text, proacl _text""", view -> Rows.map(FUNCTIONS, name -> row(oidOf(name), name))),
+          prosrc text, proacl _text""", PgTypes::functions),
             table(
                     "pg_language",
                     "oid oid, lanname name, lanowner oid=10, lanispl bool=f, lanpltrusted bool=f, lanacl _text",
-                    view -> List.<@Nullable Object[]>of(row(INTERNAL_LANGUAGE, "internal"))));
+                    view -> List.<@Nullable Object[]>of(row(INTERNAL_LANGUAGE, "internal"), row(SQL_LANGUAGE, "sql"))));
 
     private PgTypes() {}
 
     static Optional<Long> function(String name) {
         return FUNCTIONS.contains(name) ? Optional.of(oidOf(name)) : Optional.empty();
+    }
+
+    private static List<@Nullable Object[]> functions(SessionView view) {
+        List<@Nullable Object[]> rows = Rows.map(FUNCTIONS, name -> row(oidOf(name), name));
+        view.catalog().views().all().stream().filter(ViewDescriptor::hasFunction).forEach(defined -> {
+            ViewDescriptor.Function function = defined.getFunction();
+            rows.add(row(TableOids.of(defined), function.getName(), Schema.PUBLIC.oid(), PgServer.oidOf(Listed.nameOf(defined.getOwner(), view.catalog()), view),
+                    SQL_LANGUAGE, "f", false, false, "v", (long) function.getResultTypeOid(), (short) function.getParametersCount(), (short) 0, 0L,
+                    function.getParametersList().stream().map(each -> (long) each.getTypeOid()).toList(), null, null,
+                    function.getParametersList().stream().map(ViewDescriptor.Column::getName).toList(), defined.getSql()));
+        });
+        return rows;
     }
 
     private static long oidOf(String function) {
@@ -49,7 +63,7 @@ final class PgTypes {
 
     private static String functionPrefix(PgType type) {
         return switch (type) {
-            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, NUMERIC, UUID, JSON, JSONB, VOID ->
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, NUMERIC, UUID, JSON, JSONB, VOID, INET, CIDR ->
                 type.catalogName() + "_";
             default -> type.isArray() && !type.isVector() ? "array_" : type.catalogName();
         };
@@ -86,6 +100,7 @@ final class PgTypes {
             case TEXT, VARCHAR, BPCHAR, NAME -> "S";
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
             case INTERVAL -> "T";
+            case INET, CIDR -> "I";
             default -> type.isArray() ? "A" : "U";
         };
     }

@@ -71,7 +71,8 @@ public final class SessionNamespace implements Namespace {
         return catalogFor(name.name())
                 .views()
                 .named(name.name())
-                .filter(_ -> view.session().temporaryNamed(name).isEmpty())
+                .filter(found -> !found.hasFunction()
+                        && view.session().temporaryNamed(name).isEmpty())
                 .filter(_ -> view.schemasFor(name).stream()
                         .takeWhile(schema -> !SystemTables.BY_NAME.containsKey(new Name(schema.sqlName(), name.name())))
                         .anyMatch(Schema.PUBLIC::equals));
@@ -96,6 +97,15 @@ public final class SessionNamespace implements Namespace {
         if (Schema.MINITABLE.sqlName().equals(name.schema())) {
             return ClusterTables.routines(name.name(), view);
         }
+        return Stream.concat(
+                        ofSystem(name).stream(),
+                        catalog.views().functionsNamed(name.name()).stream()
+                                .filter(_ -> view.schemasFor(name).contains(Schema.PUBLIC))
+                                .map(Routine.Defined::new))
+                .toList();
+    }
+
+    private List<Routine> ofSystem(Name name) {
         Schema home = name.name().startsWith("_pg_") ? Schema.INFORMATION_SCHEMA : Schema.PG_CATALOG;
         if (!view.schemasFor(name).contains(home)) {
             return List.of();

@@ -22,6 +22,13 @@ public final class Views {
         views.forEach(view -> byName.put(view.getName(), view));
     }
 
+    public List<ViewDescriptor> functionsNamed(String name) {
+        return byName.values().stream()
+                .filter(each -> each.getFunction().getName().equals(name))
+                .toList();
+    }
+
+    /** With the functions, which are kept among them. */
     public Collection<ViewDescriptor> all() {
         return Collections.unmodifiableCollection(byName.values());
     }

@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Builtins;
@@ -98,13 +99,15 @@ final class CallBinder {
                 argument instanceof Aggregate aggregate && aggregate.side() == Scalar.Side.ESTIMATE
                         ? aggregate.withSide(name.name().equals("minitable_low") ? Scalar.Side.LOW : Scalar.Side.HIGH)
                         : scalar(name, List.of(typing.resolved(argument)));
+            case "json_value", "json_query", "json_exists" ->
+                name.schema() == null ? argument : scalar(name, List.of(argument));
             case "pg_typeof" -> {
                 if (Scalars.contains(argument, ArrayFunctions::returnsSet)) {
                     throw Errors.unsupported("pg_typeof of a set");
                 }
                 yield new Constant((long) argument.type().kind().oid(), SqlType.of(PgType.REGTYPE));
             }
-            case "date", "text", "bool", "int2", "int4", "int8", "float4", "float8", "timestamptz" ->
+            case "date", "text", "bool", "int2", "int4", "int8", "float4", "float8", "timestamptz", "inet", "cidr" ->
                 typing.convert(argument, PgType.ofCatalogName(name.name()).orElseThrow());
             default -> scalar(name, List.of(argument));
         };
@@ -123,7 +126,16 @@ final class CallBinder {
                             .map(each -> each.type().is(PgType.BPCHAR) ? TextFunctions.withPadding(each) : each)
                             .toList());
         }
-        Scalar call = typing.call(name.name(), arguments);
+        Scalar call;
+        try {
+            call = typing.call(name.name(), arguments);
+        } catch (MinitableException misfit) {
+            // A user's function may have the name of a built-in one for other types, as host(text) does.
+            if (context.namespace().routines(name).stream().noneMatch(Routine.Defined.class::isInstance)) {
+                throw misfit;
+            }
+            return new RoutineBinder(context).scalar(name, arguments);
+        }
         return name.name().matches("random|gen_random_uuid")
                 ? PlanFunction.DRAW.call(call.type(), call, Scalars.integer(context.nextDraw()))
                 : call;

@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import com.google.common.collect.Iterables;
 import io.minitable.core.SqlState;
 import io.minitable.sql.bind.Output.Named;
 import io.minitable.sql.function.ArrayFunctions;
@@ -34,6 +35,7 @@ import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.type.TypeNames;
 import io.minitable.sql.value.PgType;
@@ -281,7 +283,25 @@ final class ExpressionBinder {
         return result;
     }
 
+    /** There are no strings of bits, but {@code ('x' || md5(url))::bit(32)::int} is how a hash is made a number. */
+    private Scalar bitsAsInteger(Cast bits, TypeName target) {
+        Scalar text = typing.resolved(bind(bits.value()));
+        SqlType type = TypeNames.resolve(target);
+        int count = Iterables.getFirst(bits.type().modifiers(), 1);
+        if (!Coercions.isString(text.type().kind()) || count < 1 || bits.type().array() || target.array()) {
+            return cast(bits);
+        } else if (count > type.kind().lengthBytes() * Byte.SIZE) {
+            throw SqlState.NUMERIC_OUT_OF_RANGE.error(type + " out of range");
+        }
+        return typing.call("bits as " + target.name(), text, Scalars.integer(count));
+    }
+
     private Scalar cast(Cast cast) {
+        if (cast.type().name().matches("int[48]")
+                && cast.value() instanceof Cast bits
+                && bits.type().name().equals("bit")) {
+            return bitsAsInteger(bits, cast.type());
+        }
         SqlType type = TypeNames.resolve(cast.type());
         if (cast.value() instanceof ArrayOf array && type.kind().isArray()) {
             TypeName element = new TypeName(

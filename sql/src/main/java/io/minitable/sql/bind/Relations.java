@@ -149,6 +149,14 @@ final class Relations {
         }
     }
 
+    void noteCall(ViewDescriptor function) {
+        if (recording && inside == null) {
+            sources.put(
+                    Name.of(function.getName()),
+                    Source.newBuilder().setWrittenName(function.getName()).setName(function.getName()));
+        }
+    }
+
     /** Gives back what a column's name was found to mean. */
     Scalar noteRead(Scalar value) {
         Origin origin = recording ? origins.get(value) : null;

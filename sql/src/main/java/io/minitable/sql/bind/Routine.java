@@ -1,7 +1,9 @@
 package io.minitable.sql.bind;
 
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,16 @@ public sealed interface Routine {
 
     /** A SQL expression that replaces the call, with {@code $1} for the first argument. */
     record Inlined(List<SqlType> parameters, SqlType result, String expression) implements Routine {}
+
+    /** A user's function, whose expression replaces the call. */
+    record Defined(ViewDescriptor definition) implements Routine {
+        @Override
+        public List<SqlType> parameters() {
+            return definition.getFunction().getParametersList().stream()
+                    .map(each -> SqlType.of(PgType.ofOid(each.getTypeOid()).orElseThrow()))
+                    .toList();
+        }
+    }
 
     /** For {@code FROM}: a table made from constant arguments. Its rows are asked for only when the query runs. */
     record ComputedRows(

@@ -30,7 +30,7 @@ final class RoutineBinder {
 
     Scalar scalar(Name name, List<Scalar> given) {
         Routine routine = choose(name, given);
-        List<Scalar> arguments = coerce(routine, given);
+        List<Scalar> arguments = routine instanceof Routine.Defined ? given : coerce(routine, given);
         var forEachRow = new Name(name.schema(), name.name() + Routine.FOR_EACH_ROW);
         return switch (routine) {
             case Computed _
@@ -46,6 +46,7 @@ final class RoutineBinder {
                                 new ExpressionBinder(context, Scope.ofRoutine(arguments))
                                         .bind(Parser.parseExpression(inlined.expression())),
                                 inlined.result());
+            case Routine.Defined defined -> FunctionBinder.call(context, defined, given);
             case ComputedRows _ ->
                 throw Errors.unsupported(name + " outside FROM", "Write SELECT * FROM " + name + "(…).");
         };

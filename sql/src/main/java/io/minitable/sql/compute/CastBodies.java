@@ -27,6 +27,8 @@ public final class CastBodies {
     static @Nullable JavaBody of(SqlType from, SqlType to) {
         if (from.equals(to)) {
             return row -> row.value(0);
+        } else if (from.kind().isNetwork()) {
+            return null;
         } else if (Coercions.isString(to.kind())) {
             return from.isFloating() || from.is(PgType.TIMESTAMPTZ) || from.is(PgType.TIMESTAMPTZ_ARRAY)
                     ? null

@@ -21,7 +21,7 @@ final class AggregateFunctions {
                 "count(any) int8",
                 "any_value(element) $0",
                 "array_agg(element) $0[]",
-                "min,max(T) $0 T=text|int2|int4|int8|numeric|float4|float8|date|time|timestamp|timestamptz|interval|bytea|oid|bool",
+                "min,max(T) $0 T=text|int2|int4|int8|numeric|float4|float8|date|time|timestamp|timestamptz|interval|bytea|oid|bool|inet",
                 "bool_and,bool_or(bool) bool",
                 "bit_and,bit_or,bit_xor(T) T T=int2|int4|int8",
                 SPREADS + "(T) numeric" + EXACT,

@@ -31,6 +31,7 @@ public final class ArrayFunctions {
                             CALENDAR_SERIES,
                             "generate_subscripts",
                             "regexp_matches",
+                            "jsonb_path_query",
                             "_pg_expandarray"),
                     Stream.of("array_elements", "array_elements_text", "object_keys", "each value", "each_text value")
                             .flatMap(name -> Stream.of("json_" + name, "jsonb_" + name)))

@@ -45,6 +45,9 @@ public final class Builtins {
         ArrayFunctions.register(REGISTRY);
         JsonFunctions.register(REGISTRY);
         JsonOperators.register(REGISTRY);
+        JsonPathFunctions.register(REGISTRY);
+        NetworkFunctions.register(REGISTRY);
+        TextDigests.register(REGISTRY);
         AggregateFunctions.register(REGISTRY);
         IntervalAggregates.register(REGISTRY);
         PlanFunction.register(REGISTRY);

@@ -97,6 +97,7 @@ public final class Casts {
             case DATE, TIMESTAMP ->
                 "CASE WHEN {0} >= DATE '0001-01-01' THEN CAST({0} AS VARCHAR) ELSE replace(CAST({0} AS VARCHAR), ' (BC)', '') || ' BC' END";
             case INTERVAL -> intervalText();
+            case INET, CIDR -> InWorker.NETWORK.sql(from.is(PgType.INET) ? "'shown inet'" : "'text of'", "{0}");
             case TIMESTAMPTZ -> throw unsupported(from, SqlType.TEXT);
             default -> from.kind().isArray() ? arrayText(from) : "CAST({0} AS VARCHAR)";
         };
@@ -189,7 +190,7 @@ public final class Casts {
 
     /** A template that reads a time as its literals are read, which is slow. The zone is SQL. */
     static String inAnyLayout(SqlType to, String zone) {
-        String read = JavaFunction.READ_TIME.sql(Template.text(to.kind().catalogName()), "{0}", zone);
+        String read = InWorker.READ_TIME.sql(Template.text(to.kind().catalogName()), "{0}", zone);
         return Literals.cast(to.is(PgType.INTERVAL) ? read : "make_timestamp(CAST(" + read + " AS BIGINT))", to);
     }
 

@@ -74,7 +74,7 @@ public final class Folding {
         Object value = requireNonNull(constant.value());
         PgType from = constant.type().kind();
         Object result;
-        if (type.is(PgType.JSON) || (from == PgType.JSONB && Coercions.isJsonScalar(type.kind()))) {
+        if (type.is(PgType.JSON) || from.isNetwork() || (from == PgType.JSONB && Coercions.isJsonScalar(type.kind()))) {
             result = null;
         } else if (Coercions.isString(type.kind())) {
             result = text(value, from, type.kind(), zone);

@@ -59,7 +59,7 @@ public final class JsonFunctions {
                 switch (type.kind()) {
                     case INT2, INT4, INT8, NUMERIC, BOOL, JSON, JSONB -> text;
                     case FLOAT4, FLOAT8, TIMESTAMP, TIMESTAMPTZ -> typing.call("json number or time", text);
-                    case BPCHAR -> typing.call("json string", TextFunctions.withPadding(value));
+                    case BPCHAR, INET -> typing.call("json string", TextFunctions.output(typing, value));
                     default -> typing.call("json string", text);
                 });
     }

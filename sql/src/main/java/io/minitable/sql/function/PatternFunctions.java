@@ -1,5 +1,6 @@
 package io.minitable.sql.function;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
@@ -7,16 +8,22 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
-/** {@code LIKE}, {@code SIMILAR TO} and regular expressions. The last two need a constant pattern. */
+/** {@code LIKE}, {@code SIMILAR TO} and regular expressions. {@code SIMILAR TO} needs a constant pattern. */
 final class PatternFunctions {
     private PatternFunctions() {}
 
     static void register(Registry registry) {
         registry.define("~~,~~*(text, text) bool", PatternFunctions::like);
-        registry.define("~(text, text) bool", call -> Regex.of(call.text(1), "").matches(call));
-        registry.define(
-                "~*(text, text) bool", call -> Regex.of(call.text(1), "i").matches(call));
+        define(
+                registry,
+                "~(text, text) bool",
+                call -> Regex.of(call.text(1), "").matches(call));
+        define(
+                registry,
+                "~*(text, text) bool",
+                call -> Regex.of(call.text(1), "i").matches(call));
         for (String operator : List.of("~~", "~~*", "~", "~*")) {
             registry.expand(
                     operator + "(bpchar, text) bool",
@@ -29,39 +36,95 @@ final class PatternFunctions {
         rewriting(registry, "like_escape", PatternFunctions::withBackslashEscapes);
         rewriting(registry, "similar_to_escape", PatternFunctions::similarToRegex);
         for (String flags : List.of("", ", text")) {
-            registry.define(
+            define(
+                    registry,
                     "regexp_like(text, text" + flags + ") bool",
                     call -> regex(call, 2).matches(call));
-            registry.define("regexp_replace(text, text, text" + flags + ") text", PatternFunctions::replace);
-            registry.define(
+            define(registry, "regexp_replace(text, text, text" + flags + ") text", PatternFunctions::replace);
+            define(
+                    registry,
                     "regexp_match(text, text" + flags + ") _text",
                     call -> call.fill(regex(call, 2).allGroups() + "[1]"));
-            registry.define(
+            define(
+                    registry,
                     "regexp_split_to_array(text, text" + flags + ") _text",
                     call -> call.fill(regex(call, 2).split()));
             registry.expand(
                     "regexp_split_to_table(text, text" + flags + ") text",
                     (typing, arguments) -> typing.call("unnest", typing.call("regexp_split_to_array", arguments)));
-            registry.define(
+            define(
+                    registry,
                     "regexp_matches(text, text" + flags + ") _text",
                     call -> call.fill(
                             call.textOr(2, "").contains("g")
                                     ? regex(call, 2).repeatedly().allGroups()
                                     : regex(call, 2).allGroups() + "[1:1]"));
         }
-        registry.define("substring(text, text) text", call -> {
+        define(registry, "substring(text, text) text", call -> {
             Regex regex = regex(call, 2);
             return call.fill(regex.first(Math.min(regex.groups(), 1)));
         });
-        registry.define(
+        define(
+                registry,
                 "regexp_substr(text, text) text",
                 call -> call.fill(regex(call, 2).first(0)));
         for (String rest : List.of("", ", text", ", text, int4")) {
-            registry.define("regexp_substr(text, text, int4, int4" + rest + ") text", PatternFunctions::occurrence);
+            define(registry, "regexp_substr(text, text, int4, int4" + rest + ") text", PatternFunctions::occurrence);
         }
-        registry.define(
+        define(
+                registry,
                 "regexp_count(text, text) int4",
                 call -> call.fill("len(" + regex(call, 2).repeatedly().all(0) + ")"));
+        for (String rest : List.of(
+                "",
+                ", int4",
+                ", int4, int4",
+                ", int4, int4, int4",
+                ", int4, int4, int4, text",
+                ", int4, int4, int4, text, int4")) {
+            registry.define("regexp_instr(text, text" + rest + ") int4", PatternFunctions::inWorker);
+        }
+        for (String rest : List.of("", ", int4", ", int4, text")) {
+            registry.define("nth regexp_replace(text, text, text, int4" + rest + ") text", PatternFunctions::inWorker);
+            registry.alias("regexp_replace(text, text, text, int4" + rest + ") text", "nth regexp_replace");
+        }
+        for (String signature : List.of(
+                "regexp_count(text, text, int4) int4",
+                "regexp_count(text, text, int4, text) int4",
+                "regexp_substr(text, text, int4) text")) {
+            registry.define(signature, PatternFunctions::inWorker);
+        }
+    }
+
+    /** RE2 is several times faster, and so takes each call whose SQL for it is not refused. */
+    private static void define(Registry registry, String signature, Function<Invocation, String> inRe2) {
+        registry.define(signature, written -> {
+            // The arguments are printed first, and once, since a refusal of theirs is final.
+            List<String> printed = written.sql();
+            var call = new Invocation(
+                    written.name(),
+                    written.arguments(),
+                    written.type(),
+                    argument -> printed.get(written.arguments().indexOf(argument)));
+            try {
+                return inRe2.apply(call);
+            } catch (MinitableException refusal) {
+                if (!refusal.is(SqlState.FEATURE_NOT_SUPPORTED)) {
+                    throw refusal;
+                }
+                return inWorker(call);
+            }
+        });
+    }
+
+    private static String inWorker(Invocation call) {
+        if (call.argument(1) instanceof Constant(String pattern, var _)) {
+            var _ = Regex.posix(pattern, "");
+        }
+        String sql = InWorker.PATTERN.call(call);
+        return call.name().equals("regexp_matches")
+                ? "list_transform(" + sql + ", lambda found: " + ArrayFunctions.ofStrings("found", "item") + ")"
+                : sql;
     }
 
     /** After the pattern come a start, an occurrence, flags and a group. */

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.sql.function.posix.PosixPattern;
 import io.minitable.sql.function.regex.LongestMatch;
 import io.minitable.sql.function.regex.RegexShape;
 import io.minitable.sql.function.regex.RegexTree;
@@ -27,7 +28,8 @@ import java.util.stream.IntStream;
  * A PostgreSQL regular expression, translated for DuckDB's RE2.
  *
  * <p>The two agree on whether text matches, but not always on which part: PostgreSQL takes the longest match, and RE2
- * the first that its alternatives find. So functions that use the matched part refuse patterns where that can differ.
+ * the first that its alternatives find. So a pattern is refused here if that can differ, or RE2 lacks a part of it. It is then
+ * matched as a {@link PosixPattern}.
  */
 public final class Regex {
     private static final int MAX_PATTERN_CHARACTERS = 32_768;
@@ -48,8 +50,9 @@ public final class Regex {
     private static final Pattern OPTIONS = Pattern.compile("\\(\\?([a-z]+)\\)");
     private static final Pattern TOKEN = Pattern.compile(
             "(?<escape>\\\\(?:u\\p{XDigit}{4}|x\\p{XDigit}{1,6}|.))|(?<set>\\[\\^?\\]?(?:\\[:[a-z]+:\\]|\\\\.|[^\\]])*+\\])"
-                    + "|(?<open>\\((?:\\?.)?)|(?<count>(?:[*+?]|\\{[0-9]+(?:,[0-9]*)?\\})\\??)|.",
+                    + "|(?<open>\\((?:\\?<?.)?)|(?<count>(?:[*+?]|\\{[0-9]+(?:,[0-9]*)?\\})\\??)|.",
             Pattern.DOTALL);
+    private static final Pattern BEYOND_RE2 = Pattern.compile("\\(\\?<?[=!]|\\\\[1-9Y]");
     private static final Pattern SET_PART = Pattern.compile(
             "\\[:([a-z]+):\\]|\\\\(?:u\\p{XDigit}{4}|x\\p{XDigit}{1,6}|.)|(?<!^)\\[[.=]", Pattern.DOTALL);
     private static final Pattern REPLACEMENT_ESCAPE = Pattern.compile("\\\\([1-9&\\\\]?)");
@@ -57,7 +60,11 @@ public final class Regex {
     private final String source;
     private final List<String> tokens = new ArrayList<>();
     private boolean ignoreCase;
+    /** Whether the anchors match at each line. */
     private boolean byLine;
+    /** Whether a dot and a negated set take no end of a line. */
+    private boolean stopsAtLines;
+
     private int groups;
 
     private Regex(String source) {
@@ -65,6 +72,20 @@ public final class Regex {
     }
 
     static Regex of(String pattern, String flags) {
+        Regex regex = read(pattern, flags);
+        if (regex.byLine != regex.stopsAtLines || regex.tokens.stream().anyMatch(BEYOND_RE2.asMatchPredicate())) {
+            throw Errors.unsupported("a lookaround or a back reference here");
+        }
+        return regex;
+    }
+
+    static PosixPattern posix(String pattern, String flags) {
+        Regex regex = read(pattern, flags);
+        regex.tokens.replaceAll(token -> regex.stopsAtLines && token.equals(".") ? "[^\\n]" : token);
+        return new PosixPattern(regex.tokens, regex.ignoreCase, regex.byLine);
+    }
+
+    private static Regex read(String pattern, String flags) {
         if (pattern.length() > MAX_PATTERN_CHARACTERS) {
             throw SqlState.LIMIT_EXCEEDED.error(
                     "regular expression is longer than " + MAX_PATTERN_CHARACTERS + " characters");
@@ -95,7 +116,10 @@ public final class Regex {
     private void setFlag(int flag) {
         switch (flag) {
             case 'i', 'c' -> ignoreCase = flag == 'i';
-            case 'n', 'm', 's' -> byLine = flag != 's';
+            case 'n', 'm', 's', 'p', 'w' -> {
+                byLine = flag != 's' && flag != 'p';
+                stopsAtLines = flag != 's' && flag != 'w';
+            }
             case 'g' -> {}
             default -> throw Errors.unsupported("the regular expression option \"" + Character.toString(flag) + "\"");
         }
@@ -104,12 +128,20 @@ public final class Regex {
     private void translate() {
         for (Matcher token = TOKEN.matcher(source); token.find(); ) {
             String text = token.group();
-            if (token.group("open") != null && !text.equals("(") && !text.equals("(?:")) {
-                throw Errors.unsupported("a lookahead, lookbehind or inner option in a regular expression");
+            if (token.group("open") != null
+                    && !text.equals("(")
+                    && !text.equals("(?:")
+                    && !BEYOND_RE2.matcher(text).matches()) {
+                throw Errors.unsupported("a comment, a name or an inner option in a regular expression");
+            }
+            if (token.group("escape") != null
+                    && source.substring(token.start(), Math.min(source.length(), token.end() + 1))
+                            .matches("\\\\\\d\\d")) {
+                throw Errors.unsupported("an octal escape, or a back reference above 9, in a regular expression");
             }
             groups += text.equals("(") ? 1 : 0;
             tokens.add(
-                    token.group("escape") != null
+                    token.group("escape") != null && !BEYOND_RE2.matcher(text).matches()
                             ? escape(text, false)
                             : token.group("set") != null ? set(text) : text);
         }
@@ -125,7 +157,7 @@ public final class Regex {
                             ? escape(part.group(), true)
                             : CLASSES.getOrDefault(part.group(1), part.group()));
         });
-        if (byLine && text.startsWith("[^")) {
+        if (stopsAtLines && text.startsWith("[^")) {
             return "[^"
                     + (members.startsWith("[^]")
                             ? "]\\n" + members.substring(3)

@@ -158,7 +158,7 @@ public final class Scalars {
     }
 
     /** The same for several values. */
-    static Scalar usingAll(List<Scalar> values, Function<List<Scalar>, Scalar> expression) {
+    public static Scalar usingAll(List<Scalar> values, Function<List<Scalar>, Scalar> expression) {
         if (values.stream().noneMatch(Scalars::isVolatile)) {
             return expression.apply(values);
         }

@@ -235,6 +235,9 @@ public final class Typing {
         } else if (from.isObjectName() && Coercions.isString(type.kind())) {
             return convert(session.callRoutine(from.catalogName() + "out", value), type);
         }
+        if (NetworkFunctions.converts(value, type)) {
+            return NetworkFunctions.convert(this, value, type);
+        }
         if (from == PgType.UNKNOWN && type.is(PgType.JSON)) {
             return new Scalar.Cast(resolved(value), type);
         }

@@ -42,6 +42,7 @@ final class CallParser {
             case "position" -> position();
             case "substring", "overlay" -> keywordArguments(name.name());
             case "trim" -> trim();
+            case "json_value", "json_query", "json_exists" -> new JsonCallParser(tokens, expressions).call(name.name());
             default -> ordinary(name);
         };
         tokens.expect(")");

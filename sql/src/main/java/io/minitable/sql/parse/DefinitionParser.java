@@ -67,6 +67,8 @@ final class DefinitionParser {
         boolean replace = tokens.accept("or", "replace");
         if (tokens.accept("view")) {
             return createView(replace);
+        } else if (tokens.accept("function")) {
+            return new FunctionParser(tokens, queries).create(replace);
         } else if (replace) {
             throw unsupported("CREATE OR REPLACE");
         }
@@ -81,6 +83,8 @@ final class DefinitionParser {
         } else if (tokens.accept("view")) {
             boolean ifExists = tokens.accept("if", "exists");
             return new DropView(tokens.list(tokens::name), ifExists, cascade());
+        } else if (tokens.accept("function")) {
+            return new FunctionParser(tokens, queries).drop();
         }
         expectRole("DROP");
         boolean ifExists = tokens.accept("if", "exists");

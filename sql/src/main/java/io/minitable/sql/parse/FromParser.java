@@ -10,6 +10,8 @@ import io.minitable.sql.syntax.FromItem.Join;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.syntax.FromItem.TableName;
 import io.minitable.sql.syntax.Name;
+import io.minitable.sql.syntax.Query;
+import io.minitable.sql.syntax.TypeName;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -62,8 +64,12 @@ final class FromParser {
         List<String> parts =
                 tokens.dottedAfter(tokens.at("current_schema", "(") ? tokens.label() : tokens.identifier());
         if (tokens.at("(")) {
-            FromItem rows = new FunctionRows(
-                    new CallParser(tokens, expressions).call(parts), tokens.accept("with", "ordinality"));
+            Expression.Call call = new CallParser(tokens, expressions).call(parts);
+            if (parts.getLast().matches("jsonb?_to_record(set)?")
+                    && call.arguments().size() == 1) {
+                return records(parts.getLast(), call.arguments().getFirst());
+            }
+            FromItem rows = new FunctionRows(call, tokens.accept("with", "ordinality"));
             return alias().apply(rows);
         }
         Name name = Tokens.name(parts);
@@ -72,6 +78,37 @@ final class FromParser {
         List<String> by =
                 percent != null && tokens.accept("by") ? tokens.parenthesizedList(tokens::identifier) : List.of();
         return alias.apply(new TableName(name, percent, by));
+    }
+
+    /** {@code jsonb_to_recordset(x) AS r (a int)} is {@code LATERAL (SELECT (e ->> 'a')::int AS a FROM jsonb_array_elements(x) e) r}. */
+    private FromItem records(String function, Expression document) {
+        String flavor = function.substring(0, function.indexOf('_'));
+        String alias = tokens.accept("as") && tokens.at("(") ? function : tokens.identifier();
+        Expression typed = new Expression.Cast(document, TypeName.of(flavor));
+        boolean isSet = function.endsWith("set");
+        Expression object = Expression.Operator.of("json record", isSet ? Expression.ColumnName.of("value") : typed);
+        List<Query.Item> fields = tokens.parenthesizedList(() -> {
+            String name = tokens.identifier();
+            TypeName type = TypeParser.parse(tokens);
+            if (type.array()) {
+                throw Errors.unsupported("an array as a field of " + function, "Take it as " + flavor + ".");
+            }
+            Expression text = Expression.Operator.of("->>", object, Expression.Literal.string(name));
+            Expression json = Expression.Operator.of("->", object, Expression.Literal.string(name));
+            var unlessNull =
+                    new Expression.When(Expression.Operator.of("not", Expression.Operator.of("is null", text)), json);
+            return new Query.Item(
+                    new Expression.Cast(
+                            type.name().startsWith("json")
+                                    ? new Expression.Case(null, List.of(unlessNull), null)
+                                    : text,
+                            type),
+                    name);
+        });
+        List<FromItem> from = isSet
+                ? List.of(new FunctionRows(Expression.Call.of(flavor + "_array_elements", typed), false))
+                : List.of();
+        return new Aliased(new Derived(Query.select(fields, from, null), true), alias, List.of());
     }
 
     private FromItem inParentheses(boolean lateral) {
@@ -94,8 +131,7 @@ final class FromParser {
     private String columnAlias() {
         String name = tokens.identifier();
         if (tokens.atIdentifier()) {
-            throw Errors.unsupported(
-                    "a list of columns with types, as for jsonb_to_record", "Take each field with ->>, and cast it.");
+            throw Errors.unsupported("a list of columns with types, other than for jsonb_to_record and its like,");
         }
         return name;
     }

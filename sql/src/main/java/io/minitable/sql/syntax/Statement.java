@@ -128,6 +128,23 @@ public sealed interface Statement
     /** {@code columns} are the names given to the query's first columns. */
     record CreateView(Name view, boolean replace, List<String> columns, String sql) implements Definition {}
 
+    /** The name is empty if it has none. */
+    record FunctionParameter(String name, TypeName type) {}
+
+    /** {@code sql} is an expression. */
+    record CreateFunction(
+            Name function,
+            boolean replace,
+            List<FunctionParameter> parameters,
+            TypeName result,
+            boolean strict,
+            String sql)
+            implements Definition {}
+
+    /** The parameters may be left out if only one function has the name. */
+    record DropFunction(Name function, @Nullable List<FunctionParameter> parameters, boolean ifExists, boolean cascade)
+            implements Definition {}
+
     record DropView(List<Name> views, boolean ifExists, boolean cascade) implements Definition {}
 
     /** {@code flags} are the bare words, such as {@code login}; {@code memberOf} is {@code IN ROLE}. */

@@ -24,13 +24,15 @@ public final class Coercions {
         STRING,
         DATETIME,
         TIMESPAN,
+        NETWORK,
         ARRAY,
         OTHER
     }
 
     private static final List<PgType> NUMBERS_BY_WIDTH = List.of(INT2, INT4, INT8, NUMERIC, FLOAT4, FLOAT8);
     private static final List<PgType> MOMENTS_BY_WIDTH = List.of(DATE, TIMESTAMP, TIMESTAMPTZ);
-    private static final Set<PgType> PREFERRED = EnumSet.of(BOOL, FLOAT8, OID, TEXT, TIMESTAMPTZ, INTERVAL);
+    private static final Set<PgType> PREFERRED =
+            EnumSet.of(BOOL, FLOAT8, OID, TEXT, TIMESTAMPTZ, INTERVAL, PgType.INET);
 
     private Coercions() {}
 
@@ -42,6 +44,7 @@ public final class Coercions {
             case TEXT, VARCHAR, BPCHAR, NAME, CHAR -> Category.STRING;
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> Category.DATETIME;
             case INTERVAL -> Category.TIMESPAN;
+            case INET, CIDR -> Category.NETWORK;
             default -> type.isArray() ? Category.ARRAY : Category.OTHER;
         };
     }
@@ -83,7 +86,7 @@ public final class Coercions {
     }
 
     private static Context betweenValues(PgType from, PgType to) {
-        for (List<PgType> chain : List.of(NUMBERS_BY_WIDTH, MOMENTS_BY_WIDTH)) {
+        for (List<PgType> chain : List.of(NUMBERS_BY_WIDTH, MOMENTS_BY_WIDTH, List.of(PgType.CIDR, PgType.INET))) {
             if (chain.contains(from) && chain.contains(to)) {
                 return chain.indexOf(from) < chain.indexOf(to) ? Context.IMPLICIT : Context.ASSIGNMENT;
             }

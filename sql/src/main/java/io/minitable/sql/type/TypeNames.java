@@ -19,6 +19,11 @@ public final class TypeNames {
     public static SqlType resolve(TypeName name) {
         if (name.name().equals("timetz")) {
             throw Errors.unsupported("time with time zone");
+        } else if (name.name().matches("bit|varbit")) {
+            throw Errors.unsupported(
+                    "a string of bits", "A text can be made a number, as in ('x' || md5(url))::bit(32)::int.");
+        } else if (name.name().equals("jsonpath") && !name.array()) {
+            return SqlType.TEXT;
         }
         PgType kind = PgType.ofCatalogName(name.name())
                 .orElseThrow(() -> SqlState.UNDEFINED_OBJECT.error("type \"" + name.name() + "\" does not exist"));

@@ -41,6 +41,7 @@ public final class BinaryValues {
             case JSONB -> (JSONB_VERSION + value).getBytes(UTF_8);
             case BOOL -> new byte[] {(byte) ((Boolean) value ? 1 : 0)};
             case BYTEA -> (byte[]) value;
+            case INET, CIDR -> Network.decode((String) value).toBinary(type);
             case INT2 -> room(type).putShort(((Number) value).shortValue()).array();
             case INT4, OID, REGPROC, REGCLASS, REGTYPE, REGNAMESPACE ->
                 room(type).putInt(((Number) value).intValue()).array();
@@ -122,6 +123,10 @@ public final class BinaryValues {
             }
             case BOOL -> in.get() != 0;
             case BYTEA -> rest(in);
+            case INET, CIDR ->
+                Network.ofBinary(rest(in))
+                        .orElseThrow(() -> malformed("invalid binary " + type.sqlName()))
+                        .encoded();
             case INT2 -> in.getShort();
             case INT4 -> in.getInt();
             case OID, REGPROC, REGCLASS, REGTYPE, REGNAMESPACE -> Integer.toUnsignedLong(in.getInt());

@@ -3,7 +3,6 @@ package io.minitable.sql.value;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.engine.function.Regions;
-import io.minitable.engine.function.TimeReader;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -13,12 +12,19 @@ import java.time.temporal.ChronoField;
 import java.util.regex.Pattern;
 
 /** Reads, for the engine, the texts of times that are not in ISO 8601. */
-public final class ComputedTimes implements TimeReader {
+public final class ComputedTimes {
+    private ComputedTimes() {}
+
     /** The server that has the row does not know when the transaction began. */
     private static final Pattern RELATIVE = Pattern.compile("(?i)\\s*(now|today|tomorrow|yesterday)\\s*");
 
-    @Override
-    public String read(String type, String text, String zone) {
+    /**
+     * The microseconds since 1970 or since midnight, or an interval in words that the engine reads.
+     *
+     * @param type its name in the catalog
+     * @param zone the id of the zone of an instant whose text names none
+     */
+    public static String read(String type, String text, String zone) {
         if (RELATIVE.matcher(text).matches()) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
                     "a computed text cannot be read as the time \"" + text.trim() + "\"");

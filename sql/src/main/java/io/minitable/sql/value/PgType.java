@@ -32,6 +32,8 @@ public enum PgType {
     TEXT(25, "text", -1),
     OID(26, "oid", 4),
     JSON(114, "json", -1),
+    CIDR(650, "cidr", -1),
+    INET(869, "inet", -1),
     FLOAT4(700, "real", 4),
     FLOAT8(701, "double precision", 8),
     UNKNOWN(705, "unknown", -2),
@@ -62,6 +64,8 @@ public enum PgType {
     TEXT_ARRAY(1009, TEXT),
     OID_ARRAY(1028, OID),
     JSON_ARRAY(199, JSON),
+    CIDR_ARRAY(651, CIDR),
+    INET_ARRAY(1041, INET),
     FLOAT4_ARRAY(1021, FLOAT4),
     FLOAT8_ARRAY(1022, FLOAT8),
     BPCHAR_ARRAY(1014, BPCHAR),
@@ -179,6 +183,11 @@ public enum PgType {
     /** Whether this is one of the {@code reg} types, which hold an OID and show a name. */
     public boolean isObjectName() {
         return this == REGCLASS || this == REGTYPE || this == REGNAMESPACE || this == REGPROC;
+    }
+
+    /** Whether its values are {@linkplain Network#encoded encoded networks}. */
+    public boolean isNetwork() {
+        return this == INET || this == CIDR;
     }
 
     public boolean isVector() {

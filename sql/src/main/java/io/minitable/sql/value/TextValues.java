@@ -52,6 +52,7 @@ public final class TextValues {
             case TIMESTAMPTZ -> DateTimeParser.instant(text, clock);
             case INTERVAL -> IntervalText.parse(text);
             case UUID -> parseUuid(text);
+            case INET, CIDR -> Network.parse(type, text).encoded();
             case INT2VECTOR, OIDVECTOR ->
                 WORD.matcher(text)
                         .results()
@@ -63,7 +64,7 @@ public final class TextValues {
 
     public static String format(PgType type, Object value, ZoneId zone) {
         return switch (value) {
-            case String text -> text;
+            case String text -> type.isNetwork() ? Network.decode(text).format(type) : text;
             case Boolean truth -> truth ? "t" : "f";
             case Double number -> NumberText.formatDouble(number);
             case Float number -> NumberText.formatFloat(number);

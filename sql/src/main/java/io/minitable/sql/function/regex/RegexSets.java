@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the tokens of RE2's syntax that take one character: a letter, an escape, a dot, or a set in brackets. */
-final class RegexSets {
+public final class RegexSets {
     private static final Pattern MEMBER =
             Pattern.compile("\\[:[a-z]+:\\]|\\\\[px]\\{\\w{1,6}\\}|\\\\p?.|.", Pattern.DOTALL);
     private static final Map<String, String> ASCII_CLASSES = Map.of(
@@ -32,7 +32,7 @@ final class RegexSets {
     private RegexSets() {}
 
     /** The characters of a token. Throws {@link Declined} unless it is plainly valid. */
-    static OneOf of(String token, boolean ignoreCase) {
+    public static OneOf of(String token, boolean ignoreCase) {
         if (token.equals(".")) {
             return OneOf.ANY;
         }

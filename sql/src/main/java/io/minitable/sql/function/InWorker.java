@@ -1,0 +1,55 @@
+package io.minitable.sql.function;
+
+import com.google.common.collect.ObjectArrays;
+import io.minitable.engine.function.JavaFunction;
+import io.minitable.engine.function.ProvidedFunctions;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.value.ComputedTimes;
+import io.minitable.sql.value.PgType;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The functions of this module that DuckDB calls, in its worker. Each takes and gives text, and gives NULL if an argument is NULL. */
+@SuppressWarnings("ImmutableEnumChecker") // The bodies have no state.
+public enum InWorker {
+    READ_TIME(given -> ComputedTimes.read(given.get(0), given.get(1), given.get(2))),
+    PATTERN(PosixFunctions::apply),
+    JSON_PATH(JsonPathFunctions::apply),
+    NETWORK(NetworkFunctions::apply),
+    DIGEST(TextDigests::apply);
+
+    private final Function<List<String>, @Nullable Object> body;
+
+    InWorker(Function<List<String>, @Nullable Object> body) {
+        this.body = body;
+    }
+
+    String sql(String... arguments) {
+        return JavaFunction.PROVIDED.sql(ObjectArrays.concat(Template.text(name()), arguments));
+    }
+
+    /** The SQL of a call. The body is given its name and then its arguments as text, and gives an array or a set as a JSON array of texts. */
+    String call(Invocation call) {
+        Stream<String> arguments = IntStream.range(0, call.arguments().size())
+                .mapToObj(
+                        index -> (call.argument(index).type().is(PgType.BYTEA) ? "hex({%d})" : "CAST({%d} AS VARCHAR)")
+                                .formatted(index));
+        String result = sql(
+                Stream.concat(Stream.of(Template.text(call.name())), arguments).toArray(String[]::new));
+        boolean isList = call.type().kind().isArray()
+                || ArrayFunctions.returnsSet(new Scalar.Call(call.name(), call.arguments(), call.type()));
+        return call.fill(isList ? ArrayFunctions.ofStrings(result, "item") : Literals.cast(result, call.type()));
+    }
+
+    /** Found by the engine as a service. */
+    public static final class Provider implements ProvidedFunctions {
+        @Override
+        public @Nullable String apply(String name, List<String> arguments) {
+            Object result = valueOf(name).body.apply(arguments);
+            return result == null ? null : result.toString();
+        }
+    }
+}
