@@ -61,10 +61,13 @@ final class CatalogFunctions {
         define("pg_get_serial_sequence", "text", NO_TEXT, "text text");
         define("pg_get_viewdef", "text", "(SELECT o.definition" + OBJECT + "0)", "regclass", "regclass bool");
         define("pg_get_triggerdef pg_get_ruledef", "text", NO_TEXT, "oid", "oid bool");
+        define("pg_get_partkeydef pg_get_statisticsobjdef_columns pg_tablespace_location", "text", NO_TEXT, "oid");
         define(
-                "pg_get_partkeydef pg_get_statisticsobjdef_columns pg_tablespace_location", "text", NO_TEXT, "oid");
- define("pg_get_function_result", "text", "(SELECT format_type(f.prorettype, NULL) FROM pg_catalog.pg_proc f WHERE f.oid = $1)", "oid");
- define("pg_get_function_arguments", "text", """
+                "pg_get_function_result",
+                "text",
+                "(SELECT format_type(f.prorettype, NULL) FROM pg_catalog.pg_proc f WHERE f.oid = $1)",
+                "oid");
+        define("pg_get_function_arguments", "text", """
         (SELECT coalesce(string_agg(ltrim(a.name || ' ' || t.typsqlname), ', ' ORDER BY a.place), '')
          FROM pg_catalog.pg_proc f, unnest(f.proargnames, f.proargtypes) WITH ORDINALITY a (name, type, place), pg_catalog.pg_type t
          WHERE f.oid = $1 AND t.oid = a.type)""", "oid");

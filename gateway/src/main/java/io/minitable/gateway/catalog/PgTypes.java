@@ -1,11 +1,11 @@
 package io.minitable.gateway.catalog;
 
-import io.minitable.protocol.ViewDescriptor;
-import io.minitable.gateway.statement.TableOids;
 import static io.minitable.gateway.catalog.PgRelations.table;
 import static io.minitable.gateway.statement.Rows.row;
 
 import io.minitable.gateway.statement.Rows;
+import io.minitable.gateway.statement.TableOids;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.value.PgType;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of pg_catalog that describes types, and the functions that read them. Drivers know an array by those. */
-final class PgTypes { private static final long SQL_LANGUAGE = 14;
+final class PgTypes {
+    private static final long SQL_LANGUAGE = 14;
     private static final long FIRST_FUNCTION_OID = 9_000;
     private static final long INTERNAL_LANGUAGE = 12;
 
@@ -47,13 +48,34 @@ final class PgTypes { private static final long SQL_LANGUAGE = 14;
 
     private static List<@Nullable Object[]> functions(SessionView view) {
         List<@Nullable Object[]> rows = Rows.map(FUNCTIONS, name -> row(oidOf(name), name));
-        view.catalog().views().all().stream().filter(ViewDescriptor::hasFunction).forEach(defined -> {
-            ViewDescriptor.Function function = defined.getFunction();
-            rows.add(row(TableOids.of(defined), function.getName(), Schema.PUBLIC.oid(), PgServer.oidOf(Listed.nameOf(defined.getOwner(), view.catalog()), view),
-                    SQL_LANGUAGE, "f", false, false, "v", (long) function.getResultTypeOid(), (short) function.getParametersCount(), (short) 0, 0L,
-                    function.getParametersList().stream().map(each -> (long) each.getTypeOid()).toList(), null, null,
-                    function.getParametersList().stream().map(ViewDescriptor.Column::getName).toList(), defined.getSql()));
-        });
+        view.catalog().views().all().stream()
+                .filter(ViewDescriptor::hasFunction)
+                .forEach(defined -> {
+                    ViewDescriptor.Function function = defined.getFunction();
+                    rows.add(row(
+                            TableOids.of(defined),
+                            function.getName(),
+                            Schema.PUBLIC.oid(),
+                            PgServer.oidOf(Listed.nameOf(defined.getOwner(), view.catalog()), view),
+                            SQL_LANGUAGE,
+                            "f",
+                            false,
+                            false,
+                            "v",
+                            (long) function.getResultTypeOid(),
+                            (short) function.getParametersCount(),
+                            (short) 0,
+                            0L,
+                            function.getParametersList().stream()
+                                    .map(each -> (long) each.getTypeOid())
+                                    .toList(),
+                            null,
+                            null,
+                            function.getParametersList().stream()
+                                    .map(ViewDescriptor.Column::getName)
+                                    .toList(),
+                            defined.getSql()));
+                });
         return rows;
     }
 

@@ -161,7 +161,10 @@ public final class TextFunctions {
     }
 
     /** A value as a result column would show it, which for a boolean is not what its cast gives. */
-    static Scalar output(Typing typing, Scalar value) { if (value.type().is(PgType.INET)) { return typing.call("shown inet", value); }
+    static Scalar output(Typing typing, Scalar value) {
+        if (value.type().is(PgType.INET)) {
+            return typing.call("shown inet", value);
+        }
         Scalar text = value.type().is(PgType.BPCHAR) ? withPadding(value) : typing.convert(value, SqlType.TEXT);
         return value.type().is(PgType.BOOL) ? typing.call("left", text, Scalars.integer(1)) : text;
     }
