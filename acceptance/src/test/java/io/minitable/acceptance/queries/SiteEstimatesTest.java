@@ -57,6 +57,11 @@ class SiteEstimatesTest {
             assertAnswer(analyst, "SELECT round(100 * avg(n)) FROM " + PER_HOST, 600, "10% by=host");
             assertAnswer(analyst, "SELECT count(*) FROM crawled JOIN crawled_links ON src = url", 6_000, "10% by=src");
             assertAnswer(analyst, HOSTS + " JOIN crawled_links ON src = url", 3_000, "10% by=host;site");
+            assertAnswer(
+                    analyst,
+                    HOSTS + " a WHERE NOT EXISTS (SELECT FROM crawled b WHERE b.url = a.host || '/' || (a.id + 1))",
+                    10_001,
+                    "10% by=host");
             assertThat(analyst.run("EXPLAIN " + HOSTS).toString()).contains("Sample 10% by host of crawled");
         }
     }

@@ -41,6 +41,10 @@ class SiteCoverageTest {
         EVEN,
         LOGNORMAL,
         PARETO,
+        /** Twenty-five hosts have a third of the pages, and the sample of rows has two or three of each. */
+        MIDDLING,
+        /** Fifteen hosts have a third of the pages, and the sample of rows has only a few of each. */
+        LARGE,
         /** Three hosts have half of the pages, and nothing in the others hints at them. */
         GIANTS;
 
@@ -49,6 +53,8 @@ class SiteCoverageTest {
                 case EVEN -> 1 + random.nextInt(5);
                 case LOGNORMAL -> 1 + (int) Math.exp(random.nextGaussian(0, 1.5));
                 case PARETO -> (int) Math.min(20 * HOSTS, Math.pow(1 - random.nextDouble(), -1 / 1.1));
+                case LARGE -> host < 15 ? HOSTS / 10 : 1 + random.nextInt(5);
+                case MIDDLING -> host < 25 ? HOSTS / 20 : 1 + random.nextInt(5);
                 case GIANTS -> host < 3 ? HOSTS : 1 + random.nextInt(5);
             };
         }
@@ -87,7 +93,8 @@ class SiteCoverageTest {
     }
 
     static Stream<String> sizes() {
-        return Stream.of(System.getProperty("sites.sizes", "PARETO,GIANTS").split(",", -1));
+        return Stream.of(
+                System.getProperty("sites.sizes", "PARETO,MIDDLING,GIANTS").split(",", -1));
     }
 
     @ParameterizedTest

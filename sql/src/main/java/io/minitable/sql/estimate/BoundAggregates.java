@@ -123,7 +123,8 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
                 aggregates.add(FollowTails.weights(value, aggregate.filter(), isOfWholeSites)),
                 sign,
                 Reals.times(sign, extreme),
-                reachesZero);
+                reachesZero,
+                isOfWholeSites);
     }
 
     private Scalar apply(Formula formula, Aggregate aggregate, List<Scalar> inputs) {

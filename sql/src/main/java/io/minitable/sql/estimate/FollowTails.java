@@ -68,7 +68,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
      * Rows of a tail, and the variables that may be used over them.
      *
      * @param rough those of the variables that may be wrong enough to fail a condition, as a site's count of rare errors is
-     * @param weight how many rows of the source each stands for
+     * @param weight how many rows of the source each stands for. A site stands for itself, and has the number of its sampled rows here.
      */
     private record Followed(Relation relation, Set<Variable> usable, Set<Variable> rough, Scalar weight) {
         Followed with(Relation rows, Set<Variable> columns) {
@@ -88,7 +88,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         return Aggregates.call(VALUES, filter, LIST, value, Logic.truth(isOfSites));
     }
 
-    /** Stands for the weights of those rows, in the same order. */
+    /** Stands for the weights of those rows, or the margins of those sites, in the same order. */
     static Aggregate weights(Scalar value, @Nullable Scalar filter, boolean isOfSites) {
         return Aggregates.call(WEIGHTS, filter, LIST, value, Logic.truth(isOfSites));
     }
@@ -140,9 +140,25 @@ record FollowTails(Inquiry inquiry, Variables variables) {
                                 groups,
                                 rows,
                                 lists.stream()
-                                        .map(list -> list(list, number, rows.weight, rows.decisive()))
+                                        .map(list -> list(
+                                                list,
+                                                number,
+                                                isOfSites ? marginOf(number, rows, groups) : rows.weight,
+                                                rows.decisive()))
                                         .toList())))
                 .findFirst();
+    }
+
+    /**
+     * How much less than its estimate a site's value may be, by Wilson and Hilferty's bound on the count of its rows. Where a key is
+     * left out, each group is given the sites of them all, so those must stand out by three standard errors instead of two.
+     */
+    private Scalar marginOf(Scalar value, Followed sites, Aggregation groups) {
+        double errors = groups.keys().stream().allMatch(key -> canUse(key.value(), sites.decisive())) ? 2 : 3;
+        Scalar root = Reals.minus(
+                Reals.minus(Reals.ONE, Reals.over(Numbers.real(1.0 / 9), sites.weight)),
+                Reals.over(Numbers.real(errors / 3), Reals.call("sqrt", sites.weight)));
+        return Reals.times(Reals.call("abs", value), Reals.minus(Reals.ONE, Reals.times(root, Reals.squared(root))));
     }
 
     /** The value, or else one that has all its outliers. */
@@ -280,7 +296,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
                 input.weight);
     }
 
-    /** The large sites, with estimates for their aggregates. Each stands for itself alone. */
+    /** The large sites, with estimates for their aggregates. */
     private Followed sites(Aggregation bySite, Followed input, Set<Variable> outer) {
         var aggregates = new Aggregates(variables);
         Variable size = aggregates.add(Aggregates.countRows(null));
@@ -312,7 +328,11 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         Relation large = new Filter(
                 new Aggregation(input.relation, keys, List.of(), aggregates.bindings()),
                 Scalars.call(">=", size, Numbers.whole(ROWS_OF_LARGE_SITE)));
-        return new Followed(new Project(large, columns), union(outer, Binding.variables(columns)), rough, Reals.ONE);
+        return new Followed(
+                new Project(large, Trees.append(columns, new Binding(size, size))),
+                union(outer, Binding.variables(columns)),
+                rough,
+                size);
     }
 
     /** The aggregate over all the rows that may count for it. */
@@ -337,7 +357,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
     private Optional<Followed> follow(Join join, Scan sample, Followed tail, Set<Variable> outer) {
         boolean isLeft = Trees.scans(join.left()).contains(sample);
         Relation other = isLeft ? join.right() : join.left();
-        boolean isOfSites = tail.weight instanceof Constant;
+        boolean isOfSites = tail.relation instanceof Scan rows && rows.samplePercent() != null;
         if (isOfSites && hasRowsOfSites(other)) {
             return Optional.empty();
         }

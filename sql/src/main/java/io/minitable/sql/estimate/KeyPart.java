@@ -151,7 +151,33 @@ record KeyPart(Set<Scalar> copies, Set<Scalar> labels, Set<Scalar> traces) {
         return Stream.concat(
                         partners(conditions).stream(),
                         expressionsOver(column -> of(column).partners(conditions).stream()))
-                .anyMatch(other::isHeldBy);
+                .anyMatch(value -> other.isHeldBy(value) || other.isCutOutBy(value));
+    }
+
+    /** Whether the value is the first part of a text that begins with this one: the host of {@code host || '/robots.txt'} is the host. */
+    private boolean isCutOutBy(Scalar value) {
+        String separator = separatorOf(value);
+        if (separator.length() != 1
+                || copies.stream().noneMatch(copy -> separatorOf(copy).equals(separator))) {
+            return false;
+        }
+        for (Scalar text = value.children().getFirst();
+                Logic.isCall(text, "||");
+                text = text.children().getFirst()) {
+            if (isHeldBy(text.children().getFirst())) {
+                return text.children().getLast() instanceof Constant(String rest, var _) && rest.startsWith(separator);
+            }
+        }
+        return false;
+    }
+
+    /** The {@code s} of {@code split_part(x, s, 1)}, and otherwise nothing. */
+    private static String separatorOf(Scalar value) {
+        return Logic.isCall(value, "split_part")
+                        && value.children().getLast().equals(Scalars.integer(1))
+                        && value.children().get(1) instanceof Constant(String separator, var _)
+                ? separator
+                : "";
     }
 
     private static Stream<Scalar> columnsOf(List<Binding> bindings, Predicate<Scalar> test) {

@@ -279,7 +279,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case EARNED_PLACES -> TopLists.judge(whole, List.of());
             case EARNED_PLACES_IN_HALVES -> TopLists.judge(whole, allHalves.get());
             case ENOUGH_SITES -> Optional.of(Refusal.FEW_SITES).filter(_ -> whole.total(0) + 1 < ThinGroups.ROWS);
-            case NO_GIANT -> Optional.of(Refusal.GIANT_SITE).filter(_ -> ThinGroups.haveGiant(whole));
+            case NO_GIANT ->
+                Optional.of(Refusal.GIANT_SITE).filter(_ -> ThinGroups.haveGiant(whole, totals.size() / 2));
             case SEVERAL_KEYS -> Optional.of(Refusal.LONE_ROWS).filter(_ -> LoneGroups.mislead(whole));
             case PLACES_FILLED -> Optional.of(Refusal.THIN_GROUPS).filter(_ -> !ThinGroups.fillPlaces(whole));
             case NOT_EMPTY, NOT_EMPTY_IF_TESTED ->

@@ -103,16 +103,16 @@ final class RowAggregates {
 
     /** The input, with a test of each amount that is added up over whole sites. */
     Relation withAmountsTested(Relation sites) {
-        Relation tested = sites;
-        List<Scalar> values =
-                keys.stream().map(Binding::value).filter(Trees::isMovable).toList();
-        for (Binding column : aggregates.bindings()) {
-            var figure = (Aggregate) column.value();
-            if (addsUpAmounts(figure) && Numbers.isNumber(figure.type()) && Trees.isMovable(figure) && !repeatSites()) {
-                tested = ThinGroups.withoutGiants(tested, values, figure);
-            }
-        }
-        return tested;
+        return ThinGroups.withoutGiants(
+                sites,
+                keys.stream().map(Binding::value).filter(Trees::isMovable).toList(),
+                aggregates.bindings().stream()
+                        .map(column -> (Aggregate) column.value())
+                        .filter(figure -> addsUpAmounts(figure)
+                                && Numbers.isNumber(figure.type())
+                                && Trees.isMovable(figure)
+                                && !repeatSites())
+                        .toList());
     }
 
     /** The number of sites that have a row which passes the filter. */

@@ -16,6 +16,18 @@ final class TailSums {
             "tail variance",
             "r[2] * (r[2] - 1) * pow(" + EXCESS + ", 2)",
             (weight, excess) -> weight * (weight - 1) * (excess * excess));
+    /** A site that only just stands out had an even chance of that, and counts twice. One that is far out counts once. */
+    private static final Builtin TOTAL_OF_SITES = sum(
+            "sites total",
+            "if(%1$s > r[2], %1$s + r[2] * r[2] / nullif(%1$s, 0), 0)".formatted(EXCESS),
+            (margin, excess) -> excess > margin ? excess + margin * margin / excess : 0);
+
+    /** A margin is up to three standard errors. */
+    private static final Builtin VARIANCE_OF_SITES = sum(
+            "sites variance",
+            "if(" + EXCESS + " > r[2], r[2] * r[2] / 9, 0)",
+            (margin, excess) -> excess > margin ? margin * margin / 9 : 0);
+
     private static final Builtin EXTREME = Builtin.ofFinalStep(
             "tail extreme",
             true,
@@ -27,13 +39,14 @@ final class TailSums {
 
     private TailSums() {}
 
-    /** Each value is multiplied by the sign. It counts by how far it then exceeds the sample's extreme, and zero if the sample reaches that. */
-    static List<Scalar> of(Scalar values, Scalar weights, Scalar sign, Scalar extreme, boolean reachesZero) {
+    /** Each value is multiplied by the sign. It counts by how far it then exceeds the sample's extreme, and zero if the sample reaches that. A site's value is an estimate, with a margin of error in place of a weight, and counts only if it exceeds the extreme by more than that. */
+    static List<Scalar> of(
+            Scalar values, Scalar weights, Scalar sign, Scalar extreme, boolean reachesZero, boolean isOfSites) {
         List<Scalar> operands =
                 List.of(values, weights, sign, reachesZero ? Reals.call("greatest", extreme, Reals.ZERO) : extreme);
         return List.of(
-                new Call(TOTAL, operands, SqlType.DOUBLE),
-                new Call(VARIANCE, operands, SqlType.DOUBLE),
+                new Call(isOfSites ? TOTAL_OF_SITES : TOTAL, operands, SqlType.DOUBLE),
+                new Call(isOfSites ? VARIANCE_OF_SITES : VARIANCE, operands, SqlType.DOUBLE),
                 Reals.call("coalesce", new Call(EXTREME, List.of(values, sign), SqlType.DOUBLE), extreme));
     }
 

@@ -14,7 +14,9 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,21 +100,28 @@ final class ThinGroups {
     }
 
     /** Asks that a sum over sites is not mostly one site's. A giant that happens to be sampled would stand for as many as any other. */
-    static Relation withoutGiants(Relation sites, List<Scalar> keys, Aggregate sum) {
-        Scalar size = Reals.call("abs", sum.arguments().getFirst());
-        Scalar counted = sum.filter() == null ? size : Numbers.onlyIf(sum.filter(), size);
-        return Probe.of(Probe.Test.NO_GIANT, sites, keys, List.of(counted, Reals.squared(counted)), List.of())
-                .attached();
+    static Relation withoutGiants(Relation sites, List<Scalar> keys, List<Aggregate> sums) {
+        List<Scalar> powers = new ArrayList<>();
+        for (Aggregate sum : sums) {
+            Scalar size = Reals.call("abs", sum.arguments().getFirst());
+            Scalar counted = sum.filter() == null ? size : Numbers.onlyIf(sum.filter(), size);
+            powers.addAll(List.of(counted, Reals.squared(counted)));
+        }
+        return sums.isEmpty()
+                ? sites
+                : Probe.of(Probe.Test.NO_GIANT, sites, keys, powers, List.of()).attached();
     }
 
     /** Judges what {@link #withoutGiants} asks. By Kish's rule, a sum's square over its sum of squares is the number of sites that it rests on. */
-    static boolean haveGiant(Summary summary) {
-        return 2
-                        * summary.buckets().stream()
-                                .filter(group -> Math.pow(summary.value(group, 0), 2) < 2 * summary.value(group, 1))
-                                .mapToDouble(group -> summary.value(group, 0))
+    static boolean haveGiant(Summary summary, int sums) {
+        return IntStream.range(0, sums)
+                .map(sum -> 2 * sum)
+                .anyMatch(column -> summary.buckets().stream()
+                                .filter(group -> Math.pow(summary.value(group, column), 2)
+                                        < 2 * summary.value(group, column + 1))
+                                .mapToDouble(group -> summary.value(group, column))
                                 .sum()
-                > summary.total(0);
+                        > summary.total(column) / 2);
     }
 
     /** Asks that so many of the groups are not thin. */
