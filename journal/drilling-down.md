@@ -34,3 +34,4 @@ I did not profile what is left. A range opens a cursor on each stratum, which is
 Constant lists of over 256 ranges used to be read as the one span around them, and are now read range by range.
 
 The scan limit counts how often the ranges cross into another tablet, not how many tablets they touch. That is an estimate of their volume, so a thousand small ranges pass and a list of all hosts does not.
+A lookup's budget is a `LIMIT`, which that limit lets pass. So at first a join of two whole large tables read up to a million rows, only to be refused. Beyond 5,000 rows a lookup now has to pass the limit as a whole scan would.

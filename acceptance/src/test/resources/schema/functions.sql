@@ -21,6 +21,11 @@ select id, hashtext(u), hashtextextended(u, id - 2), crc32(u::bytea), crc32c(con
 select id, ('x' || md5(u))::bit(32)::int, ('x' || left(md5(u), 8))::bit(32)::bigint, ('x' || md5(u))::bit(64)::bigint, ('x' || left(md5(u), 3))::bit(30)::int, '101'::bit(3)::int from urls
 select ('x' || u)::bit(32)::int from urls
 
+postgres: create extension fuzzystrmatch
+select id, levenshtein(u, 'http://bucher.example/aa'), levenshtein('twelve', u, 2, 3, 4) from urls
+select levenshtein(repeat(u, 30), 'a') from urls
+postgres: drop extension fuzzystrmatch
+
 -- Networks.
 select id, ip::inet, ip::inet::text, host(ip::inet), masklen(ip::inet), family(ip::inet), network(ip::inet), broadcast(ip::inet), netmask(ip::inet), ip::inet::cidr, set_masklen(ip::inet, 16), set_masklen(ip::inet::cidr, 7) from urls
 select id, ip::inet << '10/8', ip::inet <<= cidr '10', '192.168.0.0/16' >> ip::inet, ip::inet && '2001:db8::/32', ip::inet = '9.255.0.1', ip::inet <<= any (array['10.0.0.0/8', '::/0']::cidr[]) from urls

@@ -93,6 +93,7 @@ class SchemaTest {
                                 "select sum(mismatches), sum(rows_checked) > 0 from minitable.audit('" + rest + "')"))
                         .containsExactly(List.of("0", "t"));
             case "refused:" -> expect(line, "0A000", execute(source, rest));
+            case "postgres:" -> expect(line, "00000", execute(reference, rest));
             case "copy:" -> copyBothWays(rest);
             case "select", "with" -> query(line);
             case "scanned:" -> {

@@ -172,6 +172,7 @@ final class KeyLookups {
     private Optional<KeySelection> askedBy(Lookup lookup, WantedKeys wanted, QueryContext context) {
         try {
             return askedBy(lookup, LEAST_BUDGET, wanted, context).or(() -> {
+                requireScannable(lookup.query(), wanted, context);
                 long tablets = source.tabletsFilledBy(
                         (Table.Stored) lookup.target().table(),
                         wanted.of(lookup.target()).ranges(),
@@ -187,6 +188,15 @@ final class KeyLookups {
                 return Optional.empty();
             }
             throw failure;
+        }
+    }
+
+    /** A lookup's budget is a LIMIT, which the limit on scans would let pass. The query itself would be refused for the same scan. */
+    private void requireScannable(Relation rows, WantedKeys wanted, QueryContext context) {
+        if (!context.settings().allowLargeScans() && !Trees.contains(rows, Limit.class::isInstance)) {
+            Trees.scans(rows)
+                    .forEach(scan -> source.requireScannable(
+                            (Table.Stored) scan.table(), wanted.of(scan).ranges(), context.cancellation()));
         }
     }
 

@@ -257,17 +257,18 @@ public final class SourceReader {
         if (read instanceof Read.Partial scan
                 && scan.enough().equals(Read.Enough.ALL)
                 && !scan.ranges().isEmpty()) {
-            Table table = open(client, scan.table());
-            var cuts = new Cuts(table, scan.ranges(), cancellation);
-            if (cuts.tabletCount() <= guard.maxTablets()) {
-                cuts.refine(table, cancellation);
-            }
-            guard.check(
-                    scan.table(),
-                    cuts.pieces(scan.ranges()).size() - scan.ranges().size() + 1,
-                    false,
-                    cancellation);
+            requireScannable(scan.table(), scan.ranges(), cancellation);
         }
+    }
+
+    /** The same for a scan of these ranges to their ends. */
+    public void requireScannable(Stored table, List<KeyRange> ranges, Cancellation cancellation) {
+        int known = tabletsFilledBy(table, ranges, false, cancellation);
+        guard.check(
+                table,
+                known > guard.maxTablets() ? known : tabletsFilledBy(table, ranges, true, cancellation),
+                false,
+                cancellation);
     }
 
     /** Pins the keys that a query could read, for any number of queries that are made of its parts. It must scan a table. */
