@@ -127,6 +127,7 @@ class SitesTest {
                 "SELECT q, #count(*), min(n) FROM (SELECT count(*) n, ntile(4) OVER (ORDER BY count(*)) q FROM docs GROUP BY host) t GROUP BY 1",
                 "SELECT url, rank() OVER (PARTITION BY host ORDER BY bytes) FROM docs",
                 "SELECT host FROM docs GROUP BY 1 HAVING count(*) = 2",
+                "SELECT p, percentile_disc(p / 100.0) WITHIN GROUP (ORDER BY b) FROM (SELECT sum(bytes) b FROM docs GROUP BY host) t, unnest(ARRAY[50, 90]) p GROUP BY p",
                 "SELECT #count(DISTINCT a.host), #count(*) FROM docs a JOIN docs b ON a.host = b.host AND a.day < b.day WHERE length(a.host) > 3",
                 "SELECT #count(DISTINCT a.host) FROM docs a LEFT JOIN docs b ON a.host = b.host AND b.day < 2 WHERE b.host IS NULL",
                 "SELECT kind, #count(DISTINCT host) FROM docs JOIN owners USING (host) GROUP BY 1",
