@@ -8,73 +8,85 @@ import java.util.stream.LongStream;
 
 /** A bug, as a change to the text of one production class. Spaces and line breaks in that text do not matter. */
 enum PlantedBug {
-    APPLYING_CHANGES_AT_OR_BELOW_THE_FRONTIER("sample.replica.Coverage", "&& frontier < change.getTimestamp()", ""),
-    ACCEPTING_A_GAP("sample.replica.Coverage", "if (part.value() < from) {", "if (false) {"),
-    ACCEPTING_AN_OLD_SNAPSHOT("sample.replica.Coverage", "if (part.value() >= at) {", "if (false) {"),
-    FORGETTING_THE_FLOOR("sample.replica.Coverage", "floor = Math.max(floor, part.value());", "floor = 0;"),
+    APPLYING_CHANGES_AT_OR_BELOW_THE_FRONTIER(
+            232, "sample.replica.Coverage", "&& frontier < change.getTimestamp()", ""),
+    ACCEPTING_A_GAP(20, "sample.replica.Coverage", "if (part.value() < from) {", "if (false) {"),
+    ACCEPTING_AN_OLD_SNAPSHOT(86, "sample.replica.Coverage", "if (part.value() >= at) {", "if (false) {"),
+    FORGETTING_THE_FLOOR(82, "sample.replica.Coverage", "floor = Math.max(floor, part.value());", "floor = 0;"),
     TAKING_THE_SNAPSHOT_BEFORE_CAPTURE_STARTS(
+            204,
             "tablet.state.Capture",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) {",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) { if (true) return OptionalLong.of(tablet.getLogFrom());"),
     A_SPLITS_CHILD_FORGETTING_LAST(
+            217,
             "tablet.state.Tablet",
             "right, TabletProgress.newBuilder().setLast(last)",
             "right, TabletProgress.newBuilder().setLast(0)"),
-    SHIPPING_FROM_A_TRUNCATED_LOG("tablet.state.Capture", "Math.max(step.since, tablet.getLogFrom())", "step.since"),
+    SHIPPING_FROM_A_TRUNCATED_LOG(
+            120, "tablet.state.Capture", "Math.max(step.since, tablet.getLogFrom())", "step.since"),
     CAPTURING_FOR_ONE_SAMPLING_ONLY(
-            Runs.SITES, "tablet.state.Capture", "i < filters.size()", "i < Math.min(1, filters.size())"),
+            404, Runs.SITES, "tablet.state.Capture", "i < filters.size()", "i < Math.min(1, filters.size())"),
 
-    A_WRITE_OVERTAKING_THE_LAST_TO_ITS_KEY("tablet.state.EntryWrites", "retries.isTooEarly(write)", "false"),
-    A_LEADER_IGNORING_ITS_FLOOR("tablet.replica.Proposer", ".setFloor(floor)", ""),
+    A_WRITE_OVERTAKING_THE_LAST_TO_ITS_KEY(76, "tablet.state.EntryWrites", "retries.isTooEarly(write)", "false"),
+    A_LEADER_IGNORING_ITS_FLOOR(134, "tablet.replica.Proposer", ".setFloor(floor)", ""),
     CLOSING_PAST_AN_ENTRY_IN_FLIGHT(
-            "tablet.replica.Proposer", "Math.min(reached, inFlight.getFirst().command.getFloor())", "reached"),
+            76, "tablet.replica.Proposer", "Math.min(reached, inFlight.getFirst().command.getFloor())", "reached"),
     A_FEED_RESTING_THROUGH_AN_ENTRY(
-            "tablet.forward.ListedFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
+            225, "tablet.forward.ListedFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
     CLOSED_TIME_PASSING_FOR_ENTRIES(
-            Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
+            247, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_CHANGES(
+            265,
             "tablet.state.Absorption",
             "Space.valueOf(chunk.getSpace()) != Space.STATE",
             "Space.valueOf(chunk.getSpace()) == Space.ROWS"),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_LINEAGE(
-            "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
-    A_MISSING_FSYNC("replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
+            242, "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
+    A_MISSING_FSYNC(33, "replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
+            120,
             "replication.group.CatchUp",
             "private boolean mayJoin() {",
             "private boolean mayJoin() { if (!log.isBlank()) return true;"),
     A_SPLITS_CHILD_FORGETTING_ITS_LINEAGE(
+            120,
             "tablet.state.Tablet",
             ".setTabletId(split.getChildId())",
             ".setTabletId(split.getChildId()).clearBranches()"),
-    A_SAMPLE_TAKING_A_SECOND_HISTORY(Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
+    A_SAMPLE_TAKING_A_SECOND_HISTORY(163, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
-            Runs.DISASTERS, "control.keeper.HistoryKeeper", "!abandonedIds.contains(tabletId)", "false"),
-    EVERY_LEADER_ON_ONE_BRANCH(Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
-    A_COMMAND_THAT_IS_NEVER_WITHDRAWN("control.Requests", "!request.hasPermit() || isShown", "true"),
+            231, Runs.DISASTERS, "control.keeper.HistoryKeeper", "!abandonedIds.contains(tabletId)", "false"),
+    EVERY_LEADER_ON_ONE_BRANCH(415, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
+    A_COMMAND_THAT_IS_NEVER_WITHDRAWN(142, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
+            120,
             "replication.log.SharedLog",
             "public Duration hungFor() {",
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
-            "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
-    BEATS_WAITING_BEHIND_A_LARGE_ENTRY("replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
+            209, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
+    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(192, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
+            535,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "Micros.toInstant(completeUntil)",
             "Micros.toInstant(term.state().clock().getCeilingMicros())"),
     A_LISTED_LOSS_BEGINNING_TOO_LATE(
+            471,
             Runs.DISASTERS,
             "control.keeper.HistoryKeeper",
             "loss.setNoticedAt(noticedAt)",
             "loss.setNoticedAt(noticedAt).setFrom(loss.getTo() - 1)"),
     RESTORED_CONTROLLERS_HALTING(
+            755,
             Runs.DISASTERS,
             "control.leader.Reminders",
             "LOG.error(",
             "if (true) throw term.environment().halt(\"it went back\", SqlState.CONFIGURATION_ERROR.error(\"\")); LOG.error("),
     A_TABLET_THAT_WENT_BACK_AND_CANNOT_BE_FORCED(
+            395,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "if (hasLeader && !(",
@@ -87,20 +99,28 @@ enum PlantedBug {
         DISASTERS
     }
 
+    /** The seed that last caught it, as the test prints it. One that no longer does only makes the test slower. */
+    private final long likelySeed;
+
     private final Runs runs;
     private final String className;
     private final String right;
     private final String wrong;
 
-    PlantedBug(String className, String right, String wrong) {
-        this(Runs.ORDINARY, className, right, wrong);
+    PlantedBug(long likelySeed, String className, String right, String wrong) {
+        this(likelySeed, Runs.ORDINARY, className, right, wrong);
     }
 
-    PlantedBug(Runs runs, String className, String right, String wrong) {
+    PlantedBug(long likelySeed, Runs runs, String className, String right, String wrong) {
+        this.likelySeed = likelySeed;
         this.runs = runs;
         this.className = className;
         this.right = right;
         this.wrong = wrong;
+    }
+
+    long likelySeed() {
+        return likelySeed;
     }
 
     LongStream seeds() {

@@ -9,6 +9,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -22,14 +23,22 @@ class PlantedBugTest {
     void someSeedCatches(PlantedBug bug, @TempDir Path folder) throws IOException, ReflectiveOperationException {
         try (URLClassLoader system = bug.plant(folder)) {
             Method failure = system.loadClass(Simulation.class.getName()).getMethod("failure", long.class);
-            Optional<String> caught = Arrays.stream(bug.seeds().limit(SEEDS).toArray())
-                    .parallel()
-                    .mapToObj(seed -> caughtBy(failure, seed))
-                    .flatMap(Optional::stream)
-                    .findAny();
+            long[] seeds = bug.seeds().limit(SEEDS).toArray();
+            assertThat(seeds).contains(bug.likelySeed());
+            Optional<String> caught = caughtBy(failure, bug.likelySeed()).or(() -> search(failure, seeds));
             assertThat(caught).isPresent();
             System.out.println(bug + ": " + caught.orElseThrow());
         }
+    }
+
+    /** No seed begins after a catch. By itself, each thread of a stream would first finish its share. */
+    private static Optional<String> search(Method failure, long[] seeds) {
+        var caught = new AtomicReference<String>();
+        Arrays.stream(seeds)
+                .parallel()
+                .filter(_ -> caught.get() == null)
+                .forEach(seed -> caughtBy(failure, seed).ifPresent(caught::set));
+        return Optional.ofNullable(caught.get());
     }
 
     /** A broken promise, a node that halts on an invariant, an audit that finds drift, or a run that sticks. */
