@@ -4,6 +4,7 @@ import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.StoredRow;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -17,7 +18,8 @@ public final class RowDecoder {
         IntFunction<Key> keys = block.keys();
         IntegerColumn commits = block.commits();
         List<Values> columns = schema.valueColumns().stream().map(block::values).toList();
-        for (int row : Bitmaps.rows(slice.rows())) {
+        // Not Bitmaps.rows: that needs the vector module, which 'minitable salvage' runs without.
+        for (int row : BitSet.valueOf(slice.rows()).stream().toArray()) {
             var cells = new RowValue.Builder(384);
             columns.forEach(column -> cells.add(column.get(row)));
             rows.accept(StoredRow.newBuilder()
