@@ -50,7 +50,7 @@ final class Churn {
         RandomGenerator random = crawler.random();
         double intervalMicros = 1e6 * plan.clients * plan.parts / plan.mutationsPerSecond;
         double phase = random.nextDouble();
-        LongUnaryOperator dueMicros = write -> schedule.startMicros() + (long) ((phase + write) * intervalMicros);
+        LongUnaryOperator dueMicros = write -> schedule.startMicros() + ramped((phase + write) * intervalMicros, plan.rampSeconds * 1e6);
         long writes = 0;
         long wokeMicros = 0;
         while (schedule.awaitTurn(Math.max(dueMicros.applyAsLong(writes), wokeMicros + MIN_WAKE_INTERVAL_MICROS))) {
@@ -67,6 +67,11 @@ final class Churn {
             }
             crawler.write(batch, index -> dueMicros.applyAsLong(first + index));
         }
+    }
+
+    /** When a write falls due under a rate that rises evenly at first, given its time at the full rate. */
+    static long ramped(double steadyMicros, double rampMicros) {
+        return (long) (steadyMicros < rampMicros / 2 ? Math.sqrt(2 * rampMicros * steadyMicros) : steadyMicros + rampMicros / 2);
     }
 
     private Intent next(long now, RandomGenerator random) {

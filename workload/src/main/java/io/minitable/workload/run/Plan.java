@@ -60,6 +60,9 @@ public final class Plan {
     @Option(names = "--rate", description = "Mutations a second, over all parts.")
     int mutationsPerSecond = 20_000;
 
+    @Option(names = "--ramp-seconds", description = "How long that rate takes to rise from nothing, for cold servers.")
+    int rampSeconds;
+
     @Option(names = "--clients", description = "Java clients in this process, each with its own threads.")
     int clients = 2;
 
@@ -112,7 +115,7 @@ public final class Plan {
             throw SqlState.INVALID_PARAMETER_VALUE.error("--table takes lower-case letters, digits and underscores");
         }
         if (Collections.min(List.of(tablets, shards, coverOneIn, clients, refreshSeconds, maxStalenessSeconds)) < 1
-                || Collections.min(List.of(mutationsPerSecond, analysts, probeMillis)) < 0) {
+                || Collections.min(List.of(mutationsPerSecond, rampSeconds, analysts, probeMillis)) < 0) {
             throw SqlState.INVALID_PARAMETER_VALUE.error("counts and intervals must be positive");
         }
         if (part < 0 || part >= parts || rows < parts) {
