@@ -41,10 +41,13 @@ public final class HistoryKeeper implements ControlPlugin {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryKeeper.class);
     private static final int MIN_PAUSE_MILLIS = 1_000;
 
-    /** Each report is a command, so the tablet servers together send at most a hundred a second. */
+    /** Each report is a command, so the tablet servers together send at most about 130 a second. */
     private static final int PAUSE_MILLIS_PER_SERVER = 10;
 
     private static final Duration GATHERING = Duration.ofMillis(250);
+
+    /** Reports that share a sync are applied in one task, which the watermarks wait for. A tablet takes a few microseconds. */
+    private static final int TABLETS_A_GATHERING = 256;
 
     private static final long RECENT_MICROS = Duration.ofDays(1).toSeconds() * Micros.PER_SECOND;
 
@@ -53,6 +56,7 @@ public final class HistoryKeeper implements ControlPlugin {
     private final Losses losses = new Losses();
     private volatile long recentLosses;
     private CompletableFuture<Void> nextTurn = Futures.done();
+    private int gatheredTablets;
     private boolean leading;
 
     public HistoryKeeper(ControlContext context) {
@@ -75,7 +79,7 @@ public final class HistoryKeeper implements ControlPlugin {
         if (!context.accountsFor(report.getCatalogVersion())) {
             throw SqlState.UNAVAILABLE.error("the controllers have yet to be reminded of this node's catalog");
         }
-        int pauseMillis = Math.max(MIN_PAUSE_MILLIS, PAUSE_MILLIS_PER_SERVER * context.countNodes(NodeRole.TABLET));
+        int pauseMillis = pauseMillis();
         HistoryReport command =
                 report.toBuilder().setReceivedAt(context.clock().getNowMicros()).build();
         List<Integer> uncompared = uncompared(report.getRecollectionsList());
@@ -93,6 +97,14 @@ public final class HistoryKeeper implements ControlPlugin {
                         throw new IllegalStateException(e);
                     }
                 });
+    }
+
+    /** Long pauses vary, or servers that started together would report together for good. */
+    private int pauseMillis() {
+        int longest = PAUSE_MILLIS_PER_SERVER * context.countNodes(NodeRole.TABLET);
+        return longest <= MIN_PAUSE_MILLIS
+                ? MIN_PAUSE_MILLIS
+                : context.environment().random().nextInt(longest / 2, longest);
     }
 
     /** Ask before the report is applied, which makes a later lineage the witness's own. */
@@ -131,6 +143,11 @@ public final class HistoryKeeper implements ControlPlugin {
         }
         if (nextTurn.isDone()) {
             nextTurn = context.environment().loop().after(GATHERING);
+            gatheredTablets = 0;
+        }
+        gatheredTablets += report.getTabletsCount();
+        if (gatheredTablets >= TABLETS_A_GATHERING) {
+            Futures.complete(nextTurn);
         }
         return nextTurn;
     }
