@@ -22,6 +22,12 @@ final class Coverage {
 
     private final CommonEra era;
 
+    /** The keys that have no floor. A backfill changes them thousands of times, so they are not found by a walk. */
+    private final KeyRangeMap<Boolean> missing = new KeyRangeMap<>();
+
+    /** Null while a floor that is gone may have been the highest. */
+    private @Nullable Long highestFloor;
+
     private @Nullable Window window;
 
     /**
@@ -46,6 +52,7 @@ final class Coverage {
         this.keys = keys;
         this.frontiers = new Frontiers(keys);
         this.era = new CommonEra(keys);
+        missing.put(keys, true);
         for (Part<Long> floor : savedFloors.within(keys)) {
             install(floor.range(), floor.value());
             savedFrontiers.within(floor.range()).forEach(part -> frontiers.set(part.range(), part.value()));
@@ -62,7 +69,7 @@ final class Coverage {
         }
         List<Part<Long>> parts = frontiers.within(range);
         List<Gap> gaps = new ArrayList<>();
-        frontiers.gaps(range).forEach(missing -> gaps.add(new Gap(missing, OptionalLong.empty())));
+        frontiers.gaps(range).forEach(gap -> gaps.add(new Gap(gap, OptionalLong.empty())));
         List<RowChange> fresh = aboveFrontiers(from, changes);
         for (Part<Long> part : parts) {
             if (part.value() < from) {
@@ -105,12 +112,25 @@ final class Coverage {
 
     /** The range's rows are about to be replaced. Until {@link #install}, it is missing. */
     void withdraw(KeyRange range) {
-        floors.remove(range);
+        removeFloors(range);
+        range.intersection(keys).ifPresent(own -> missing.put(own, true));
         frontiers.remove(range);
         window = null;
     }
 
+    private void removeFloors(KeyRange range) {
+        if (!floors.overlapping(range).isEmpty()) {
+            floors.remove(range);
+            highestFloor = null;
+        }
+    }
+
     void install(KeyRange range, long at) {
+        removeFloors(range);
+        if (highestFloor != null) {
+            highestFloor = Math.max(highestFloor, at);
+        }
+        missing.remove(range);
         floors.put(range, at);
         frontiers.set(range, at);
         era.forget(range);
@@ -125,6 +145,7 @@ final class Coverage {
         List<Part<Long>> lower =
                 floors.parts().stream().filter(part -> part.value() < cut).toList();
         lower.forEach(part -> floors.put(part.range(), cut));
+        highestFloor = null;
         window = null;
         return !lower.isEmpty();
     }
@@ -140,12 +161,11 @@ final class Coverage {
     /** The highest floor and the lowest frontier among the ranges that have them. */
     Window window() {
         Part<Long> slowest = frontiers.lowest();
+        if (highestFloor == null) {
+            highestFloor = floors.parts().stream().mapToLong(Part::value).max().orElse(Long.MIN_VALUE);
+        }
         if (window == null) {
-            long floor = Long.MIN_VALUE;
-            for (Part<Long> part : floors.parts()) {
-                floor = Math.max(floor, part.value());
-            }
-            window = new Window(floor, slowest.value(), slowest.range(), floors.gaps(keys));
+            window = new Window(highestFloor, slowest.value(), slowest.range(), missing.parts().stream().map(Part::range).toList());
         } else if (window.frontier != slowest.value() || !window.slowest.equals(slowest.range())) {
             window = new Window(window.floor, slowest.value(), slowest.range(), window.missing);
         }

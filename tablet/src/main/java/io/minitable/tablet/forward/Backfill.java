@@ -99,7 +99,8 @@ final class Backfill {
         for (Peer peer : peers.get()) {
             for (Feed feed : peer.feeds()) {
                 var target = new Target(peer, feed);
-                if (firstNeed(target).isPresent()) {
+                // Thousands of feeds may wait, and looking up each one's tablet would be most of a tick.
+                if (feed.lacksAll() || firstNeed(target).isPresent()) {
                     wanted.computeIfAbsent(
                                     new Scan(feed.id().bandId(), feed.id().tabletId()), _ -> new ArrayList<>())
                             .add(target);
