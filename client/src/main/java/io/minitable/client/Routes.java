@@ -1,5 +1,9 @@
 package io.minitable.client;
 
+import java.util.Iterator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.Objects;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
@@ -27,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Routes {
     private static final int ROUTES_A_REQUEST = 2_000;
+    private static final int MAX_UNKNOWN_KEYS = 4_096;
     private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(2);
     private static final long MIN_REFRESH_INTERVAL_NANOS =
             Duration.ofMillis(100).toNanos();
@@ -37,6 +42,9 @@ final class Routes {
     private final KeyRangeMap<Route> routes = new KeyRangeMap<>();
     private final Set<Long> abandonedIds = ConcurrentHashMap.newKeySet();
     private CompletableFuture<Void> locating = Futures.done();
+
+    /** Keys without a route that were asked for while another request was under way. */
+    private final NavigableSet<Key> unknownKeys = new TreeSet<>();
 
     /** The part that was last looked up. The next key is mostly in it too, and a search of thousands is slow. */
     private KeyRangeMap.@Nullable Part<Route> recent;
@@ -156,29 +164,55 @@ final class Routes {
 
     /** Asks the controllers for the routes from this key on, unless they were asked a moment ago. Never fails. */
     CompletableFuture<Void> refresh(Key key) {
-        if (locating.isDone()
-                && (find(key) == null || loop.nanoTime() - lastLocateNanos >= MIN_REFRESH_INTERVAL_NANOS)) {
-            lastLocateNanos = loop.nanoTime();
-            LocateRequest request = LocateRequest.newBuilder()
-                    .setTableId(tableId)
-                    .setStartKey(key.toByteString())
-                    .setMaxRoutes(find(key) == null ? ROUTES_A_REQUEST : 16)
-                    .build();
-            locating = controllers
-                    .call(RoutingMethods.LOCATE, request, LOCATE_TIMEOUT)
-                    .handle((response, failure) -> {
-                        if (failure == null) {
-                            tableIsGone = false;
-                            abandon(response.getAbandonedTabletIdsList());
-                            learn(response.getRoutesList(), false);
-                        } else if (MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE)) {
-                            tableIsGone = true;
-                        }
-                        return true;
-                    })
-                    .thenRun(() -> {});
+        boolean isUnknown = find(key) == null;
+        if (!locating.isDone()) {
+            if (isUnknown && unknownKeys.size() < MAX_UNKNOWN_KEYS) {
+                unknownKeys.add(key);
+            }
+        } else if (isUnknown || loop.nanoTime() - lastLocateNanos >= MIN_REFRESH_INTERVAL_NANOS) {
+            locate(key);
         }
         return locating;
+    }
+
+    private void locate(Key key) {
+        lastLocateNanos = loop.nanoTime();
+        LocateRequest.Builder request = LocateRequest.newBuilder()
+                .setTableId(tableId)
+                .setStartKey(key.toByteString())
+                .setMaxRoutes(find(key) == null ? ROUTES_A_REQUEST : 16);
+        Iterator<KeyRangeMap.Part<Route>> later = routes.partsFrom(key).iterator();
+        if (partAt(key) == null && later.hasNext()) {
+            request.setEndKey(later.next().range().start().toByteString());
+        }
+        CompletableFuture<Void> answered = new CompletableFuture<>();
+        locating = answered;
+        controllers.call(RoutingMethods.LOCATE, request.build(), LOCATE_TIMEOUT).whenComplete((response, failure) -> {
+            try {
+                if (failure == null) {
+                    tableIsGone = false;
+                    abandon(response.getAbandonedTabletIdsList());
+                    learn(response.getRoutesList(), false);
+                    locateNextAfter(key);
+                } else {
+                    tableIsGone |= MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE);
+                    unknownKeys.clear();
+                }
+            } finally {
+                Futures.complete(answered);
+            }
+        });
+    }
+
+    /**
+     * Goes round the unknown keys in order, so that a client which writes all over a table reads its routes in full pages.
+     * In the order of their arrival, each answer would leave a gap before itself for several more requests.
+     */
+    private void locateNextAfter(Key last) {
+        unknownKeys.removeIf(key -> key.equals(last) || find(key) != null);
+        if (!unknownKeys.isEmpty()) {
+            locate(Objects.requireNonNullElse(unknownKeys.higher(last), unknownKeys.first()));
+        }
     }
 
     /** A replica's word on who leads is fresher than the controllers', so only that overrules what we have. */

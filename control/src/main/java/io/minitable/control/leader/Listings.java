@@ -79,11 +79,11 @@ final class Listings {
     /** Stops before a tablet that has not started, so that nothing is written to one that may be created again. */
     CompletableFuture<LocateResponse> locate(LocateRequest request) {
         int count = Math.clamp(Integer.toUnsignedLong(request.getMaxRoutes()), 1, MAX_ROUTES);
-        int inTable = term.directory()
+        long wanted = term.directory()
                 .table(request.getTableId())
-                .map(table -> table.tablets().size())
-                .orElse(0);
-        if (Math.min(count, inTable) <= FEW_ROUTES) {
+                .map(table -> wantedTablets(table, request).limit(FEW_ROUTES + 1).count())
+                .orElse(0L);
+        if (Math.min(count, wanted) <= FEW_ROUTES) {
             return locate(request, Math.min(count, FEW_ROUTES));
         } else if (routeSurvey.walksUnderWay() >= MAX_WAITING_FOR_ROUTES) {
             return term.environment().loop().after(CROWDED_WAIT).thenCompose(_ -> locate(request, CROWDED_ROUTES));
@@ -91,13 +91,19 @@ final class Listings {
         return routeSurvey.turn().thenCompose(_ -> locate(request, count));
     }
 
+    private static Stream<TabletEntry> wantedTablets(TableTablets table, LocateRequest request) {
+        Key end = Key.from(request.getEndKey());
+        return table.tabletsFrom(Key.from(request.getStartKey()))
+                .takeWhile(entry -> end.equals(Key.EMPTY)
+                        || Key.from(entry.getTablet().getKeys().getStart()).compareTo(end) < 0);
+    }
+
     private CompletableFuture<LocateResponse> locate(LocateRequest request, int count) {
         TableTablets table = term.directory()
                 .table(request.getTableId())
                 .filter(found -> !found.isRetired())
                 .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error("the table has been dropped or truncated"));
-        Key start = Key.from(request.getStartKey());
-        List<TabletDescriptor> found = table.tabletsFrom(start)
+        List<TabletDescriptor> found = wantedTablets(table, request)
                 .limit(count)
                 .takeWhile(TabletEntry::getStarted)
                 .map(TabletEntry::getTablet)
