@@ -40,7 +40,7 @@ class ColdRoutesTest {
                     TabletRoute.newBuilder().setTableId(1).setTabletId(id).setKeys(Messages.of(keys)).addReplicas(server.self()).build());
         }
         server.rpc().serve(RoutingMethods.LOCATE, request -> server.after(Duration.ofMillis(100)).thenApply(_ -> page(request)));
-        Routes routes = new Routes(1, client.loop(), new ControllerChannel(client, List.of("server")));
+        Routes routes = new Routes(1, client.loop(), new ControllerChannel(client.loop(), client.rpc(), List.of("server")));
 
         SplittableRandom random = new SplittableRandom(1);
         for (int millis = 0; millis < 5_000; millis++) {

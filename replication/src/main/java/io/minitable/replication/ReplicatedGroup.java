@@ -59,7 +59,7 @@ public interface ReplicatedGroup<R> {
     /** Empty unless this replica {@link #isLeader}. Its time rises with the floors of most voters, and needs no entry. */
     Optional<Closing> closing();
 
-    /** Asks the leader to hand over to another voter. It gives up after a second; watch the leader. */
+    /** Asks the leader to hand over to another voter, unless that one lags. It gives up after a second; watch the leader. */
     void transferLeadership(NodeRef target);
 
     /** The other voters that are heard from, the best successor first. */

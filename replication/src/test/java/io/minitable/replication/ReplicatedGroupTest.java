@@ -110,6 +110,22 @@ class ReplicatedGroupTest {
     }
 
     @Test
+    void writesDoNotWaitForASuccessorThatIsBehind() {
+        TestNode leader = groups.found(GROUP, 3);
+        groups.awaitSettled(GROUP);
+        TestNode target = groups.followers(GROUP).getLast();
+        target.process.hangWorkers(_ -> true);
+        for (int write = 0; write < 30; write++) {
+            if (write >= 7) {
+                leader.group(GROUP).transferLeadership(target.self);
+            }
+            var written = leader.group(GROUP).propose(ByteString.copyFromUtf8("write " + write));
+            world.runFor(Duration.ofMillis(50));
+            assertThat(written).isCompleted();
+        }
+    }
+
+    @Test
     void aSplitsChildElectsWithoutWaitingForATimeout() {
         TestNode leader = groups.found(GROUP, 3);
         groups.awaitSettled(GROUP);

@@ -36,6 +36,18 @@ class WarmUpTest {
         assertThat(warmUp.hasKeptPace()).isTrue();
     }
 
+    @Test
+    void aServerThatIsHeldUpLaterTakesNoLeadersUntilItHasCalmedDown() {
+        WarmUp warmUp = new WarmUp(loop, TICK, true);
+        tick(warmUp, 100, TICK);
+        assertThat(warmUp.isOver()).isTrue();
+
+        tick(warmUp, 1, Duration.ofMillis(250));
+        assertThat(warmUp.isOver()).isFalse();
+        tick(warmUp, 41, TICK);
+        assertThat(warmUp.isOver()).isTrue();
+    }
+
     private void tick(WarmUp warmUp, int count, Duration interval) {
         for (int i = 0; i < count; i++) {
             cluster.world.runFor(interval);

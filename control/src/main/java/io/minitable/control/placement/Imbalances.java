@@ -38,7 +38,8 @@ public final class Imbalances {
         spells = new HashMap<>();
         Set<Long> lasting = new HashSet<>();
         for (Holder holder : up) {
-            if (Math.abs(holder.load - meanLoad) > layout.tolerance() / 2) {
+            // The wait of a slow server begins when its mark ends, or copies would pile onto it at that very moment.
+            if (!holder.server.slow() && Math.abs(holder.load - meanLoad) > layout.tolerance() / 2) {
                 boolean heavy = holder.load > meanLoad;
                 double ratio = holder.tabletIds.size() / meanCount;
                 Spell spell = before.get(holder.id());

@@ -132,6 +132,19 @@ class PlacementTest {
     }
 
     @Test
+    void theTimeForWhichAServerWasSlowDoesNotCountTowardsItsImbalance() {
+        Imbalances imbalances = new Imbalances(Duration.ofNanos(100));
+        cluster.addServers(6).put(List.of(1L, 2L, 3L), 20_000);
+        cluster.put(List.of(4L, 5L, 6L), 0);
+        cluster.mark(4, Liveness.UP, false, true);
+        assertThat(imbalances.lasting(cluster.layout(), 0)).isEmpty();
+
+        cluster.mark(4, Liveness.UP, false, false);
+        assertThat(imbalances.lasting(cluster.layout(), 100)).hasSize(5).doesNotContain(4L);
+        assertThat(imbalances.lasting(cluster.layout(), 200)).contains(4L);
+    }
+
+    @Test
     void aSilentServerKeepsItsReplicasAndAGoneOneLosesThem() {
         cluster.addServers(6).createTablets(24);
 

@@ -19,6 +19,7 @@ public final class Leader implements Role {
     private static final int SILENCE_TICKS = 12;
     private static final int QUORUM_TICKS = Raft.ELECTION_TICKS + 6;
     private static final int TRANSFER_TICKS = 20;
+    private static final int KEEPING_UP_TICKS = 2;
 
     private final Contacts contacts;
     private final Ticker ticker;
@@ -37,6 +38,12 @@ public final class Leader implements Role {
     private boolean takeOverDue;
     private boolean asking;
     private boolean askingAll;
+
+    /** The commit index is noted at most every {@link #KEEPING_UP_TICKS}. These are the last two notes, so the earlier is at least that old. */
+    private long earlierCommitIndex;
+
+    private long notedCommitIndex;
+    private long notedTick;
 
     Leader(Contacts contacts, RaftLog log) {
         this.contacts = contacts;
@@ -135,6 +142,11 @@ public final class Leader implements Role {
         return follower == null ? member.getId() == contacts.selfId : isAcknowledging(follower);
     }
 
+    /** Whether a member has synced what was committed a few ticks ago. The quickest follower always has, however far away it is. */
+    public boolean keepsUp(NodeRef member) {
+        return hasSynced(member, earlierCommitIndex);
+    }
+
     /** Whether a member has synced the log up to an index. */
     public boolean hasSynced(NodeRef member, long index) {
         Progress follower = find(member.getId());
@@ -212,6 +224,11 @@ public final class Leader implements Role {
     void commit() {
         long index = majority(log.syncedIndex(), follower -> follower.matchedIndex);
         if (index >= firstIndex) {
+            if (ticker.since(notedTick) >= KEEPING_UP_TICKS) {
+                earlierCommitIndex = notedCommitIndex;
+                notedCommitIndex = index;
+                notedTick = ticker.now();
+            }
             log.commit(index);
         }
     }

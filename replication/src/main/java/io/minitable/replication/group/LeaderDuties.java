@@ -96,7 +96,14 @@ final class LeaderDuties<R> {
         return barrier;
     }
 
-    void transferTo(NodeRef target) {
+    /** For a leader that could go on. The group takes no entries until its successor has caught up, so one that is behind is refused. */
+    void offerTo(NodeRef target) {
+        if (leader.keepsUp(target)) {
+            transferTo(target);
+        }
+    }
+
+    private void transferTo(NodeRef target) {
         leader.transferTo(target, 2L * surroundings.maxPending());
         sendSoon.run();
     }

@@ -170,7 +170,7 @@ final class Replica<R> implements ReplicatedGroup<R> {
 
     @Override
     public void transferLeadership(NodeRef target) {
-        stages.duties().ifPresent(duties -> duties.transferTo(target));
+        stages.duties().ifPresent(duties -> duties.offerTo(target));
         wake();
     }
 

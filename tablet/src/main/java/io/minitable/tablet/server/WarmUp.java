@@ -65,7 +65,8 @@ public final class WarmUp {
         return keptPace;
     }
 
-    boolean isOver() {
-        return over;
+    /** A node that is held up later on, as when it catches up after a partition, counts as cold again for a moment. */
+    public boolean isOver() {
+        return over && loop.nanoTime() - coldUntilNanos >= 0;
     }
 }
