@@ -44,7 +44,10 @@ class ColdRoutesTest {
 
         SplittableRandom random = new SplittableRandom(1);
         for (int millis = 0; millis < 5_000; millis++) {
-            client.loop().execute(() -> routes.refresh(Key.of(random.nextLong(TABLETS))));
+            Key key = Key.of(random.nextLong(TABLETS));
+            if (routes.find(key) == null) {
+                client.loop().execute(() -> routes.refresh(key));
+            }
             world.runFor(Duration.ofMillis(1));
         }
 
@@ -58,7 +61,7 @@ class ColdRoutesTest {
         Key end = Key.from(request.getEndKey());
         List<TabletRoute> page = tablets.tailMap(tablets.floorKey(Key.from(request.getStartKey()))).keySet().stream()
                 .takeWhile(start -> end.equals(Key.EMPTY) || start.compareTo(end) < 0)
-                .limit(PAGE)
+                .limit(Math.min(PAGE, request.getMaxRoutes()))
                 .map(tablets::get)
                 .toList();
         answerSizes.add(page.size());
