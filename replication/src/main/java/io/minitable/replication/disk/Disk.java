@@ -18,6 +18,14 @@ public interface Disk extends AutoCloseable {
     /** Reads exactly {@code length} bytes. */
     ByteBuffer read(String name, long offset, int length);
 
+    /** Some bytes of a file. */
+    record Extent(long offset, int length) {}
+
+    /** Reads several extents of one file. */
+    default List<ByteBuffer> read(String name, List<Extent> extents) {
+        return extents.stream().map(extent -> read(name, extent.offset, extent.length)).toList();
+    }
+
     /** Gives an error that may pass a second to do so. */
     void pauseAfterFailure();
 

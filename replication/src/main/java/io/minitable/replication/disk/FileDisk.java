@@ -1,5 +1,6 @@
 package io.minitable.replication.disk;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -64,16 +65,25 @@ public final class FileDisk implements Disk {
 
     @Override
     public ByteBuffer read(String name, long offset, int length) {
+        return read(name, List.of(new Extent(offset, length))).getFirst();
+    }
+
+    @Override
+    public List<ByteBuffer> read(String name, List<Extent> extents) {
         return call(() -> {
-            ByteBuffer bytes = ByteBuffer.allocate(length);
+            List<ByteBuffer> contents = new ArrayList<>(extents.size());
             try (FileChannel channel = FileChannel.open(folder.resolve(name))) {
-                while (bytes.hasRemaining()) {
-                    if (channel.read(bytes, offset + bytes.position()) < 0) {
-                        throw new EOFException(name);
+                for (Extent extent : extents) {
+                    ByteBuffer bytes = ByteBuffer.allocate(extent.length());
+                    while (bytes.hasRemaining()) {
+                        if (channel.read(bytes, extent.offset() + bytes.position()) < 0) {
+                            throw new EOFException(name);
+                        }
                     }
+                    contents.add(bytes.flip());
                 }
             }
-            return bytes.flip();
+            return contents;
         });
     }
 

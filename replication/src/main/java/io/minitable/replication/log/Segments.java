@@ -1,5 +1,6 @@
 package io.minitable.replication.log;
 
+import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.SqlState;
@@ -31,6 +32,10 @@ final class Segments {
 
     private static final String SPARE_PREFIX = "spare-";
     private static final int MAX_SPARES = 3;
+
+    /** Copying so much costs about as much as another call to the system. */
+    private static final int MAX_SKIPPED_BYTES = 4 << 10;
+
     private static final int MAX_KEPT_BUFFER_BYTES = 4 << 20;
     /** Format 2 brought the secret, and format 3 marked terms. */
     private static final short FORMAT = 3;
@@ -95,37 +100,57 @@ final class Segments {
         disk.sync(name);
     }
 
-    /** Reads entries back, taking neighbours in one read. Those that were relocated lie after their successors. */
+    /** Reads entries back. Those that were relocated lie after their successors. */
     List<GroupEntry> read(List<Entry> entries) {
         List<GroupEntry> contents = new ArrayList<>(entries.size());
-        for (int from = 0, to; from < entries.size(); from = to) {
-            long start = entries.get(from).position;
-            to = from + 1;
-            while (to < entries.size()
-                    && entries.get(to).position > entries.get(to - 1).position
-                    && entries.get(to).position - start < 256 << 10) {
-                to++;
-            }
-            Entry last = entries.get(to - 1);
-            SegmentFile file = file(segment(start));
-            String name = file.name();
-            ByteBuffer bytes = read(segment(start), offset(start), (int) (last.position - start) + last.sizeBytes);
-            for (Entry entry : entries.subList(from, to)) {
-                GroupLogRecord record = Frames.get(
-                                bytes,
-                                (int) (entry.position - start),
-                                GroupLogRecord.parser(),
-                                file.salt(offset(entry.position)))
-                        .orElseThrow(() -> SqlState.DATA_CORRUPTED.error(name + " fails its checksum"));
-                contents.add(
-                        switch (record.getContentCase()) {
-                            case COPY -> record.getCopy();
-                            case STRAY -> record.getStray();
-                            default -> record.getEntry();
-                        });
+        for (List<Entry> ofSegment : runs(entries, (one, next) -> segment(one.position) == segment(next.position))) {
+            int segment = segment(ofSegment.getFirst().position);
+            List<List<Entry>> runs = runs(ofSegment, Segments::areNeighbours);
+            List<Disk.Extent> extents = runs.stream().map(Segments::extentOf).toList();
+            List<ByteBuffer> read = unread.containsKey(segment)
+                    ? extents.stream().map(extent -> read(segment, (int) extent.offset(), extent.length())).toList()
+                    : disk.read(name(segment), extents);
+            for (int i = 0; i < runs.size(); i++) {
+                long start = runs.get(i).getFirst().position;
+                for (Entry entry : runs.get(i)) {
+                    contents.add(parse(read.get(i), (int) (entry.position - start), entry.position));
+                }
             }
         }
         return contents;
+    }
+
+    /** Cuts the entries wherever one and the next do not belong together. */
+    private static List<List<Entry>> runs(List<Entry> entries, BiPredicate<Entry, Entry> together) {
+        List<List<Entry>> runs = new ArrayList<>();
+        for (int from = 0, to = 1; to <= entries.size(); to++) {
+            if (to == entries.size() || !together.test(entries.get(to - 1), entries.get(to))) {
+                runs.add(entries.subList(from, to));
+                from = to;
+            }
+        }
+        return runs;
+    }
+
+    /** Other groups' records lie between. If each group read across them, a node that missed some of 60 groups would cost 60 times the log. */
+    private static boolean areNeighbours(Entry one, Entry next) {
+        return next.position > one.position && next.position - one.position - one.sizeBytes <= MAX_SKIPPED_BYTES;
+    }
+
+    private static Disk.Extent extentOf(List<Entry> run) {
+        long start = run.getFirst().position;
+        return new Disk.Extent(offset(start), (int) (run.getLast().position - start) + run.getLast().sizeBytes);
+    }
+
+    private GroupEntry parse(ByteBuffer bytes, int start, long position) {
+        SegmentFile file = file(segment(position));
+        GroupLogRecord record = Frames.get(bytes, start, GroupLogRecord.parser(), file.salt(offset(position)))
+                .orElseThrow(() -> SqlState.DATA_CORRUPTED.error(file.name() + " fails its checksum"));
+        return switch (record.getContentCase()) {
+            case COPY -> record.getCopy();
+            case STRAY -> record.getStray();
+            default -> record.getEntry();
+        };
     }
 
     /** Good records may lie on both sides of a bad sector. */

@@ -1,5 +1,7 @@
 package io.minitable.replication.log;
 
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.protocol.GroupEntry;
@@ -10,7 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SegmentsTest {
-    private final Segments segments = new Segments(new MemoryDisk());
+    private final MemoryDisk disk = new MemoryDisk();
+    private final Segments segments = new Segments(disk);
 
     @Test
     void entriesAreReadAcrossTheEndOfThoseThatWereRelocated() {
@@ -22,10 +25,30 @@ class SegmentsTest {
                 .containsExactly(1L, 2L);
     }
 
+    @Test
+    void aGroupsEntriesAreReadWithoutTheLongRecordsBetweenThem() {
+        List<Entry> entries = new ArrayList<>();
+        long position = Segments.position(1, Segments.HEADER_BYTES);
+        for (int bytes : List.of(10, 10, 20_000, 10)) {
+            GroupEntry entry = GroupEntry.newBuilder()
+                    .setIndex(entries.size())
+                    .setCommand(ByteString.copyFrom(new byte[bytes]))
+                    .build();
+            entries.add(write(position, entry));
+            position += entries.getLast().sizeBytes;
+        }
+        entries.remove(2);
+        disk.makeUnreadable(disk.list().getFirst(), 10_000);
+
+        assertThat(segments.read(entries)).extracting(GroupEntry::getIndex).containsExactly(0L, 1L, 3L);
+    }
+
     private Entry write(int segment, long index) {
-        GroupEntry entry = GroupEntry.newBuilder().setIndex(index).build();
+        return write(Segments.position(segment, Segments.HEADER_BYTES), GroupEntry.newBuilder().setIndex(index).build());
+    }
+
+    private Entry write(long position, GroupEntry entry) {
         GroupLogRecord record = GroupLogRecord.newBuilder().setStray(entry).build();
-        long position = Segments.position(segment, Segments.HEADER_BYTES);
         segments.write(position, List.of(record));
         return new Entry(entry, position, Frames.size(record));
     }

@@ -74,7 +74,7 @@ public final class Loads {
         this.environment = environment;
         this.replicas = replicas;
         this.store = store;
-        this.worker = environment.newWorker("tablet-size", 1);
+        this.worker = environment.newBackgroundWorker("tablet-size", 1);
         this.advancedAtNanos = environment.loop().nanoTime();
     }
 
