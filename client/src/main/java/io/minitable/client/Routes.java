@@ -1,9 +1,5 @@
 package io.minitable.client;
 
-import java.util.Iterator;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.Objects;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
@@ -19,8 +15,12 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;

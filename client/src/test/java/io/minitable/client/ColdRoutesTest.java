@@ -34,13 +34,23 @@ class ColdRoutesTest {
     @Test
     void aClientThatWritesAllOverATableReadsEachRouteOnceAndInFullPages() {
         for (long id = 0; id < TABLETS; id++) {
-            KeyRange keys = new KeyRange(id == 0 ? Key.EMPTY : Key.of(id), id + 1 == TABLETS ? Key.EMPTY : Key.of(id + 1));
+            KeyRange keys =
+                    new KeyRange(id == 0 ? Key.EMPTY : Key.of(id), id + 1 == TABLETS ? Key.EMPTY : Key.of(id + 1));
             tablets.put(
                     keys.start(),
-                    TabletRoute.newBuilder().setTableId(1).setTabletId(id).setKeys(Messages.of(keys)).addReplicas(server.self()).build());
+                    TabletRoute.newBuilder()
+                            .setTableId(1)
+                            .setTabletId(id)
+                            .setKeys(Messages.of(keys))
+                            .addReplicas(server.self())
+                            .build());
         }
-        server.rpc().serve(RoutingMethods.LOCATE, request -> server.after(Duration.ofMillis(100)).thenApply(_ -> page(request)));
-        Routes routes = new Routes(1, client.loop(), new ControllerChannel(client.loop(), client.rpc(), List.of("server")));
+        server.rpc()
+                .serve(
+                        RoutingMethods.LOCATE,
+                        request -> server.after(Duration.ofMillis(100)).thenApply(_ -> page(request)));
+        Routes routes =
+                new Routes(1, client.loop(), new ControllerChannel(client.loop(), client.rpc(), List.of("server")));
 
         SplittableRandom random = new SplittableRandom(1);
         for (int millis = 0; millis < 5_000; millis++) {
@@ -51,7 +61,9 @@ class ColdRoutesTest {
             world.runFor(Duration.ofMillis(1));
         }
 
-        long known = tablets.keySet().stream().filter(key -> routes.find(key) != null).count();
+        long known = tablets.keySet().stream()
+                .filter(key -> routes.find(key) != null)
+                .count();
         assertThat(known).isGreaterThan(TABLETS * 99 / 100);
         assertThat(answerSizes.stream().mapToLong(size -> size).sum()).isLessThanOrEqualTo(TABLETS);
         assertThat(answerSizes).filteredOn(size -> size > 64).hasSizeLessThan(25);

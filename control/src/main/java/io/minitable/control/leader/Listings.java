@@ -81,7 +81,8 @@ final class Listings {
         int count = Math.clamp(Integer.toUnsignedLong(request.getMaxRoutes()), 1, MAX_ROUTES);
         long wanted = term.directory()
                 .table(request.getTableId())
-                .map(table -> wantedTablets(table, request).limit(FEW_ROUTES + 1).count())
+                .map(table ->
+                        wantedTablets(table, request).limit(FEW_ROUTES + 1).count())
                 .orElse(0L);
         if (Math.min(count, wanted) <= FEW_ROUTES) {
             return locate(request, Math.min(count, FEW_ROUTES));

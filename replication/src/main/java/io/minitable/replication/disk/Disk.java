@@ -23,7 +23,9 @@ public interface Disk extends AutoCloseable {
 
     /** Reads several extents of one file. */
     default List<ByteBuffer> read(String name, List<Extent> extents) {
-        return extents.stream().map(extent -> read(name, extent.offset, extent.length)).toList();
+        return extents.stream()
+                .map(extent -> read(name, extent.offset, extent.length))
+                .toList();
     }
 
     /** Gives an error that may pass a second to do so. */

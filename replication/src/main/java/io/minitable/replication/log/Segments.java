@@ -1,6 +1,5 @@
 package io.minitable.replication.log;
 
-import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.SqlState;
@@ -22,6 +21,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiPredicate;
 
 /**
  * The segment files. A trimmed one is used again, because a sync that allocates no blocks and changes no size costs half
@@ -108,7 +108,9 @@ final class Segments {
             List<List<Entry>> runs = runs(ofSegment, Segments::areNeighbours);
             List<Disk.Extent> extents = runs.stream().map(Segments::extentOf).toList();
             List<ByteBuffer> read = unread.containsKey(segment)
-                    ? extents.stream().map(extent -> read(segment, (int) extent.offset(), extent.length())).toList()
+                    ? extents.stream()
+                            .map(extent -> read(segment, (int) extent.offset(), extent.length()))
+                            .toList()
                     : disk.read(name(segment), extents);
             for (int i = 0; i < runs.size(); i++) {
                 long start = runs.get(i).getFirst().position;

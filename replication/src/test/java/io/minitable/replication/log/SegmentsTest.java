@@ -1,13 +1,13 @@
 package io.minitable.replication.log;
 
-import java.util.ArrayList;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupLogRecord;
 import io.minitable.replication.disk.Frames;
 import io.minitable.replication.disk.MemoryDisk;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +44,9 @@ class SegmentsTest {
     }
 
     private Entry write(int segment, long index) {
-        return write(Segments.position(segment, Segments.HEADER_BYTES), GroupEntry.newBuilder().setIndex(index).build());
+        return write(
+                Segments.position(segment, Segments.HEADER_BYTES),
+                GroupEntry.newBuilder().setIndex(index).build());
     }
 
     private Entry write(long position, GroupEntry entry) {

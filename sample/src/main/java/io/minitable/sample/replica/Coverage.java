@@ -165,7 +165,11 @@ final class Coverage {
             highestFloor = floors.parts().stream().mapToLong(Part::value).max().orElse(Long.MIN_VALUE);
         }
         if (window == null) {
-            window = new Window(highestFloor, slowest.value(), slowest.range(), missing.parts().stream().map(Part::range).toList());
+            window = new Window(
+                    highestFloor,
+                    slowest.value(),
+                    slowest.range(),
+                    missing.parts().stream().map(Part::range).toList());
         } else if (window.frontier != slowest.value() || !window.slowest.equals(slowest.range())) {
             window = new Window(window.floor, slowest.value(), slowest.range(), window.missing);
         }

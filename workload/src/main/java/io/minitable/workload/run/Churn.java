@@ -50,7 +50,8 @@ final class Churn {
         RandomGenerator random = crawler.random();
         double intervalMicros = 1e6 * plan.clients * plan.parts / plan.mutationsPerSecond;
         double phase = random.nextDouble();
-        LongUnaryOperator dueMicros = write -> schedule.startMicros() + ramped((phase + write) * intervalMicros, plan.rampSeconds * 1e6);
+        LongUnaryOperator dueMicros =
+                write -> schedule.startMicros() + ramped((phase + write) * intervalMicros, plan.rampSeconds * 1e6);
         long writes = 0;
         long wokeMicros = 0;
         while (schedule.awaitTurn(Math.max(dueMicros.applyAsLong(writes), wokeMicros + MIN_WAKE_INTERVAL_MICROS))) {
@@ -71,7 +72,10 @@ final class Churn {
 
     /** When a write falls due under a rate that rises evenly at first, given its time at the full rate. */
     static long ramped(double steadyMicros, double rampMicros) {
-        return (long) (steadyMicros < rampMicros / 2 ? Math.sqrt(2 * rampMicros * steadyMicros) : steadyMicros + rampMicros / 2);
+        return (long)
+                (steadyMicros < rampMicros / 2
+                        ? Math.sqrt(2 * rampMicros * steadyMicros)
+                        : steadyMicros + rampMicros / 2);
     }
 
     private Intent next(long now, RandomGenerator random) {
