@@ -1,5 +1,6 @@
 package io.minitable.query.execute;
 
+import io.minitable.core.KeyRange;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -394,7 +395,8 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     /** The keys that an exact query would read, as far as that is known without scanning a table that has a sample. */
     private Map<Relation.Scan, KeySelection> cheapKeysOf(BoundQuery bound, QueryContext context) {
-        return lookupsOf(bound).keys(table -> !Origins.hasSample(table, cluster.catalog()), context.withoutSnapshot());
+        var sizes = new RangeSizes(watermarks, samples, context);
+        return lookupsOf(bound).keys((table, ranges) -> !Origins.hasSample(table, cluster.catalog()) || !(ranges.contains(KeyRange.ALL) || sizes.surelyExceed(table, ranges, NARROW_ROWS)), context.withoutSnapshot());
     }
 
     private Answer ofSource(PreparedQuery query, QueryContext context) {

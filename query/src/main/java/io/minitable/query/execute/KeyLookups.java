@@ -23,7 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +96,7 @@ final class KeyLookups {
                 && !wanted.lookups().isEmpty()
                 && tabletsOf(query.relation(), wanted, context) > MAX_TABLETS_PINNED_BLINDLY) {
             hasGuessed = true;
-            Map<Scan, KeySelection> read = narrow(wanted, _ -> true, context);
+            Map<Scan, KeySelection> read = narrow(wanted, (_, _) -> true, context);
             wanted.byScan().forEach(read::putIfAbsent);
             return source.pin(read, readAt, context.cancellation());
         }
@@ -105,30 +105,30 @@ final class KeyLookups {
 
     /** The keys that the query needs of the context's snapshot. A scan that is left out needs those of its own conditions. */
     Map<Scan, KeySelection> keys(QueryContext context) {
-        return keys(_ -> true, context);
+        return keys((_, _) -> true, context);
     }
 
-    /** The same, but no lookup reads all of a table that fails the test. */
-    Map<Scan, KeySelection> keys(Predicate<Table.Stored> mayReadWhole, QueryContext context) {
+    /** The same, but no lookup reads keys that fail the test. */
+    Map<Scan, KeySelection> keys(BiPredicate<Table.Stored, List<KeyRange>> mayRead, QueryContext context) {
         if (!mayNarrow) {
             return Map.of();
         }
         var wanted = new WantedKeys(query);
-        var _ = narrow(wanted, mayReadWhole, context);
+        var _ = narrow(wanted, mayRead, context);
         return wanted.byScan();
     }
 
     /** Returns the keys that the lookups themselves have read. */
     private Map<Scan, KeySelection> narrow(
-            WantedKeys wanted, Predicate<Table.Stored> mayReadWhole, QueryContext context) {
+            WantedKeys wanted, BiPredicate<Table.Stored, List<KeyRange>> mayRead, QueryContext context) {
         Map<Scan, KeySelection> read = new LinkedHashMap<>();
         Set<Lookup> givenUp = new HashSet<>();
         for (int run = 0; run < MAX_RUNS; run++) {
             Lookup next = wanted.lookups().stream()
                     .filter(lookup -> !givenUp.contains(lookup)
-                            && wholeTablesOf(lookup, wanted).allMatch(mayReadWhole)
-                            && tabletsOf(lookup.query(), wanted, context)
-                                    <= tabletsOf(lookup.target(), wanted, context) + 1)
+                                                        && tabletsOf(lookup.query(), wanted, context)
+                                    <= tabletsOf(lookup.target(), wanted, context) + 1
+&& Trees.scans(lookup.query()).stream().allMatch(scan -> !(scan.table() instanceof Table.Stored table) || mayRead.test(table, wanted.of(scan).ranges())))
                     .min(Comparator.<Lookup>comparingLong(
                                     lookup -> wholeTablesOf(lookup, wanted).count())
                             .thenComparingInt(lookup -> tabletsOf(lookup.query(), wanted, context)))
