@@ -75,3 +75,17 @@ The 40 panels of `bench/third-corpus`, for one analyst, three times a minute apa
 
 No panel changed its choice. Errors would be a tenth at the customer's size, so the eight should then be answered, and most of the thirteen not. Those are series with a few rows in each bucket, and distinct counts, whose intervals stay wide.
 **So dashboards at `auto` are far from the 2% of refusals that a fixed rate is allowed.** 
+
+### Under load
+
+`SIZE=small STAGES=steady CORPUS=bench/fourth-corpus bench/dashboards --rows 10000000 --auto`, once, with the whole cluster on eight cores (27baefed). Other work took 0.9 of them. Answers were not checked.
+
+| answers from 0.01%; 0.1%; 1% | refused | misses | age p99 | dashboard p99 |
+| --- | --- | --- | --- | --- |
+| 8; 26; 66% | 37% | 142 | 4.4 to 4.9 s | 66 s |
+
+**That misses every target.** Of the 1,583 refusals, 1,474 were for `max_error` and the rest for bias. Five analysts' 40 panels were then asked once each: 78 met the limit in full, 44 by their headline alone, and 78 were refused.
+So the headline takes refusals from 61% to 39% at this size.
+
+The tablet servers took 2.4 of the four cores that they shared with the gateways. One panel, `city_movers`, had 109 of the misses. Its join with all cities made the keys look narrowed, and a look-up of keys then scanned the source.
+Those look-ups now ask a sample first too, and the panel is refused in 0.1 to 0.3 s once warm. The run was not repeated after that. The first scan for tails also fell in it, and trials were still 29% of the gateway's profile.

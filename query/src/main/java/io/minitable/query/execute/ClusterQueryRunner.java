@@ -1,12 +1,12 @@
 package io.minitable.query.execute;
 
-import io.minitable.core.KeyRange;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.client.MinitableClient;
+import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
 import io.minitable.core.Settings;
@@ -396,7 +396,11 @@ public final class ClusterQueryRunner implements QueryRunner {
     /** The keys that an exact query would read, as far as that is known without scanning a table that has a sample. */
     private Map<Relation.Scan, KeySelection> cheapKeysOf(BoundQuery bound, QueryContext context) {
         var sizes = new RangeSizes(watermarks, samples, context);
-        return lookupsOf(bound).keys((table, ranges) -> !Origins.hasSample(table, cluster.catalog()) || !(ranges.contains(KeyRange.ALL) || sizes.surelyExceed(table, ranges, NARROW_ROWS)), context.withoutSnapshot());
+        return lookupsOf(bound)
+                .keys(
+                        (table, ranges) -> !Origins.hasSample(table, cluster.catalog())
+                                || !(ranges.contains(KeyRange.ALL) || sizes.surelyExceed(table, ranges, NARROW_ROWS)),
+                        context.withoutSnapshot());
     }
 
     private Answer ofSource(PreparedQuery query, QueryContext context) {

@@ -126,9 +126,12 @@ final class KeyLookups {
         for (int run = 0; run < MAX_RUNS; run++) {
             Lookup next = wanted.lookups().stream()
                     .filter(lookup -> !givenUp.contains(lookup)
-                                                        && tabletsOf(lookup.query(), wanted, context)
+                            && tabletsOf(lookup.query(), wanted, context)
                                     <= tabletsOf(lookup.target(), wanted, context) + 1
-&& Trees.scans(lookup.query()).stream().allMatch(scan -> !(scan.table() instanceof Table.Stored table) || mayRead.test(table, wanted.of(scan).ranges())))
+                            && Trees.scans(lookup.query()).stream()
+                                    .allMatch(scan -> !(scan.table() instanceof Table.Stored table)
+                                            || mayRead.test(
+                                                    table, wanted.of(scan).ranges())))
                     .min(Comparator.<Lookup>comparingLong(
                                     lookup -> wholeTablesOf(lookup, wanted).count())
                             .thenComparingInt(lookup -> tabletsOf(lookup.query(), wanted, context)))
