@@ -32,7 +32,7 @@ restart_sample_servers() {
   for server in 1 2; do
     pid=$(cat "$cluster/run/sample-$server/pid")
     kill "$pid"
-    while [ -s "/proc/$pid/exe" ]; do sleep 0.1; done
+    while ps -L -o stat= -p "$pid" | grep -v ^Z >/dev/null; do sleep 0.1; done
     start_sample_server "$server"
   done
 }
