@@ -65,3 +65,18 @@ With heaps of 512 MB, and six kinds of panel on a small table, these are the liv
 | three queries of 20 million groups | 132 | 98 | 103 to 115 | 60 to 73 |
 
 A top list of those groups and an aggregate of them were answered. A distinct count of 20 million values failed with `53200` in the gateway's worker. No node ended.
+
+## Single rows
+
+[The new final step](final-step.md) had not been timed on them. Two `pgbench` clients sent unnamed statements for one key each, with the whole cluster on four quiet cores. The two versions ran alternately, three times.
+Each kind had 3 s after as much warm-up, so both JVMs were young. The CPU is the gateway's and its workers', without the compilers.
+
+| statement | de489e6b, µs of CPU | 27baefed | de489e6b, ms | 27baefed |
+| --- | --- | --- | --- | --- |
+| select columns | 335; 327; 198 | 255; 351; 161 | 2.8; 2.9; 1.7 | 2.0; 2.5; 1.1 |
+| select expressions | 1,333; 1,537; 1,141 | 207; 310; 182 | 4.2; 5.2; 3.3 | 1.5; 3.0; 1.2 |
+| count | 257; 274; 194 | 232; 222; 178 | 2.2; 2.0; 1.4 | 1.3; 1.5; 1.1 |
+| increment | 588; 687; 462 | 453; 531; 388 | 7.1; 7.5; 5.8 | 4.7; 5.7; 4.1 |
+| upsert | 310; 359; 262 | 291; 438; 268 | 4.4; 5.4; 3.7 | 2.8; 3.5; 2.9 |
+
+Nothing is dearer beyond the noise, and expressions cost a sixth.
