@@ -1,0 +1,95 @@
+# New panels on a shard
+
+## The problem
+
+Each refresh of a dashboard has about one panel that nobody has asked before, so the slowest new panels set the dashboards' p99. They took 1.86 times the CPU of the better
+of DuckDB and ClickHouse, against a target of half. Joins, zones, histograms of floats and huge dictionaries were the worst kinds.
+
+## Method
+
+The fragments that gateways sent for the third, fourth and fifth corpus were recorded, and replayed in one process on the stores of both shards: 10 million rows a table, one thread, no kept result,
+nothing derived, and the indexes of times in place. The versions had a class loader each, and took turns on one thread, panel by panel. A figure is CPU milliseconds, the best of three to ten turns.
+Checksums of the answers agreed. The AMD EPYC machine mostly had other work, so a difference under a tenth on one panel means nothing.
+
+**A wrong start:** the versions first ran side by side in processes of their own. Those differed by a fifth for no reason, and reading ahead was thrown away as a loss before it was found to be a gain.
+
+## What each change gained
+
+Each row compares a version with the one before it.
+
+| change | panel | before | after |
+| --- | --- | --: | --: |
+| Float arithmetic without branches, checked once for a batch; a bin of floats is a cell, not a hash | `distance_histogram` | 137 | 59 |
+| | `toxicity_bins` | 71 | 32 |
+| A dear function is tabulated by day, hour or integer; a row's own zone and `to_char` stay in Java | `local_hour_heatmap` | 98 | 12 |
+| | `signup_cohorts` | 112 | 68 |
+| A join has no passes for NULLs, and joins a block with one key once | `city_scorecard` | 57 | 37 |
+| | 13 panels, geometric mean | 35 | 30 |
+| A look-up leaves NULL rows out, and translates codes of one byte in one pass | `feedback_mentions` | 34 | 16 |
+| | `catalog_age` | 106 | 85 |
+| A large dictionary's entries are fetched 128 at a time, and their parts derived once | `toxic_domains` | 2,350 | 827 |
+| The text of a computed number is made in place | `latency_heatmap` | 112 | 11 |
+| No table for a few rows of a huge dictionary | `apdex` | 27 | 16 |
+| Scattered rows' symbol codes are searched four at a time | `mentions` | 198 | 166 |
+| Unique derived texts are coded in batches, and a pool follows its growing dictionary | `hottest_uncached_paths`, 28 days | 945 | 457 |
+| A table's words lie in its states: 4 bytes an entry, not 9 | 5 panels, geometric mean | 222 | 219 |
+| A thin selection is read by one list of rows; a join skips its test when all rows match | 15 panels, geometric mean | 32 | 30 |
+| A column is read 24 kB ahead | 7 plain scans, geometric mean | 21 | 18 |
+| | 15 panels, geometric mean | 35 | 34 |
+
+"Before" leaves out the worker's CPU, which `local_hour_heatmap` and `latency_heatmap` no longer need. Not timed by themselves: sharing an argument among aggregates, the powers of bounds,
+unchecked sums with NULLs, the narrower sort of an index of times, and a page's lengths of one byte.
+
+The corpora show only the kinds that they have. So 80 more expressions were timed on 250,000 rows, and the dearest of the common ones got kernels:
+
+| ns a row | before | after |
+| --- | --: | --: |
+| `sum(x::numeric)` of a double | 304 | 20 |
+| `max(ended - started)` | 80 | 21 |
+| `started + n * interval '1 second'` | 76 | 13 |
+| `min` and `max` of two coded texts | 72 | 35 |
+
+All together, and with a new way of counting distinct values, 122 panels went from a geometric mean of 19.9 to 17.5, and from a sum of 6,947 to 5,272. **The cliffs went, and the ordinary panel hardly moved.**
+The replay keeps the old plans, so it leaves out that a comparison of `least(a / b, 1)` from a subquery no longer takes exact digits in every row (`completion_by_genre`).
+
+## Against the peers
+
+DuckDB and ClickHouse ran the third corpus's 10 million rows on four quiet cores, with the replay's statements. On the 31 panels where one of them gave the same answer, the replay took 0.35 of the better one's CPU
+(geometric mean; one run, before the last two changes of the first table). That is the shards alone, in a warm JVM. Over 1.5 were `completion_by_genre`, with its old plan, at 5.3, and `top_titles_by_country` at 1.6.
+
+## The distance from the roofline
+
+One core copies and checks a mapped kilobyte in 60 to 75 ns, of which 25 are the checksum. The other limits are estimates. Plain scans are of 5 million rows.
+
+| kind, ns a row | now | with AVX2 † | with 128 bits † | limit | what is left |
+| --- | --: | --: | --: | --: | --- |
+| totals under three conditions | 1.6 | 2.2 | 2.4 | 0.5 | copying, 39% |
+| totals | 1.9 | 3.2 | 4.9 | 0.4 | copying and widening, 36% |
+| a count by two codes | 2.3 | 3.2 | 4.5 | 0.5 | counts 26%, widening 18%, cells 16% |
+| two sums and their counts of zeros by a code | 5.2 | 6.9 | 10 | 1 | sums, copying and zeros, a fifth each |
+| a series by hour and code | 6.6 | 9.8 | 14 | 1.2 | flat |
+| an average of doubles and a minimum by a code | 7.2 | 9.9 | 15 | 1.5 | compensated sums 18%, extremes 13% |
+| a join to 25,000 rows, and a sum of doubles by month | 11 | | | 3 | a quarter finds matches and copies the side's column |
+| a search of a seventh of the rows, for each of those | 100 | | | 25 | a quarter copies the other rows' codes |
+| a JSON path on symbol codes | 80 | | | 15 | walking 19%, finding the part 17% |
+| a function of nearly unique coded text | 700 to 1,000 | | | 150 | misses of the cache: the code, the table, the entry's place and its bytes |
+
+† Before reading ahead.
+
+So only scans without sums by group reach the target of 3 ns. A batch still makes about ten passes over 64-bit values, and none is over a quarter of the time.
+
+## What failed
+
+- **Touching the next page** of a column, or the chunks of scattered rows, ahead of their use. Java has no prefetch, and a plain load gained nothing.
+- **Keeping what was read ahead.** A sound copy then hid damage to its file from the next read, which a test demands to find. A chunk is dropped once it has been read.
+- **Reading ahead for short reads.** A search of scattered rows lost up to a fifth.
+- **Huge pages** for the heap and for dictionaries: within the noise, in two rounds of four panels.
+- **Indexing a side faster**, with batches of strings and no hash table for dense keys: 46 before, 48 after. A changed side is still indexed anew.
+- **A short way for rows that equal their group's extreme**, as in `bool_or`: 6%, and taken out again.
+- **That cold code and first checks explain a first ask.** On a restarted cluster, the interpreter and C1 had about a tenth of the scan threads' samples. In the replay, stores that had just been opened cost 13% more, in one run.
+
+## Not done
+
+- Sums of floats and extremes have loops of their own. Exact sums of quotients are still computed anew under each filter.
+- `round(x::numeric, -2)` of a double takes 380 ns a row, and `width_bucket` of a quotient as much. A uuid or a time as text, `md5` and a text cast to an interval go to DuckDB for each row.
+- A percentile scans two or three times, and a top list with a distinct count up to five.
