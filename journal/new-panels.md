@@ -57,6 +57,17 @@ The replay keeps the old plans, so it leaves out that a comparison of `least(a /
 DuckDB and ClickHouse ran the third corpus's 10 million rows on four quiet cores, with the replay's statements. On the 31 panels where one of them gave the same answer, the replay took 0.35 of the better one's CPU
 (geometric mean; one run, before the last two changes of the first table). That is the shards alone, in a warm JVM. Over 1.5 were `completion_by_genre`, with its old plan, at 5.3, and `top_titles_by_country` at 1.6.
 
+A restarted cluster of a8381b37 then took the stage `costs` once, on six quiet cores. The version before these changes was not run beside it, and the 1.86 is of another run.
+
+| ask | panels | shards and gateway | shards alone | over 1.5 |
+| --- | --: | --: | --: | --: |
+| first | 31 | 1.07 | 0.58 | 12 |
+| with other filters | 30 | 0.68 | 0.43 | 9 |
+
+**The target of half is missed.** Nine of those 12 are panels that a peer answers in under 13 ms. A first ask of such a panel takes 10 to 21 ms on the shards, where the replay has 2 to 12, and 4 to 22 ms on the gateway.
+That fixed cost was not traced further than the profile under "What failed". The others are `top_titles_by_country` (3.4) and `mentions` (2.4), both mostly on the gateway, and `moderation_delay` (2.2), which scans three times.
+`completion_by_genre` has come to 1.5.
+
 ## The distance from the roofline
 
 One core copies and checks a mapped kilobyte in 60 to 75 ns, of which 25 are the checksum. The other limits are estimates. Plain scans are of 5 million rows.
