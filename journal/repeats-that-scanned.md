@@ -26,16 +26,16 @@ was not measured on a cluster.
 
 ## What it gained
 
-10 million sampled rows on two shards, in milliseconds. These are single runs, some on a loaded machine, so only the large ratios mean anything.
+10 million sampled rows on two shards, in milliseconds. The first two rows ran alternately, twice each, with equal answers. The others are single runs on a loaded machine.
 
 | repeat of | before | after |
 | --- | --- | --- |
-| `rank() <= 3` of rows by country | 824 | 31 |
-| a median of ages by plan, shards' CPU | 123 to 267 | 11 to 17 |
+| `rank() <= 3` of rows by country | 767, 633 | 14, 14 |
+| a median of ages by plan | 52, 59 | 14, 12 |
 | `feature_flag_latency` | 755 to 775 | 137 to 239 |
 | `stuck_in_sandbox` | 278 | 92 |
 
-A repeat's roofline is a round trip and the changed rows, about a millisecond. These are 10 to 200 times that. The servers had run for under a minute, so much of their code was not yet compiled.
+A repeat's roofline is a round trip and the changed rows, about a millisecond. These are 10 to 200 times that. The servers had run for about a minute, so much of their code was not yet compiled.
 What is asserted is counts: `RepeatedDashboardsTest` repeats every panel of five corpora after five changes to each table, and allows no scan, no fallback, and 40 rows a read.
 
 ## What failed
@@ -52,3 +52,5 @@ A next try should fetch all the groups of only the doubtful partitions.
 | `ntile` of rows | 421 | Every row is fetched. |
 | a rolling distinct count in a correlated subquery | 1,446 | Every row is fetched. |
 | a top list by two keys and a mean | 76 to 125 | Its rounds run again. |
+| `revenue_by_services_used` | 1,000 to 1,800 on 4 cores | It took up to 5,300 while it fetched rows. Both reads are now groups, but the gateway still spends 1.6 to 2.5 s of CPU, and then refuses it for its thin groups. That was not profiled. |
+| `throttled_upsell_leads` | 210 to 370 at the first repeat, then 30 to 85 | Not profiled. |
