@@ -28,6 +28,7 @@ it did matter: light panels' p99 was 56 to 80 ms with G1 and 28 with ZGC, for a 
 - **Starved of CPU** (load average 160 on 32 cores), a young cycle took up to 6 s, and a heap with a goal of 1.9 GB grew to 2.6 of its 3 GB. No thread had to wait for memory.
 - **Growing the heap is its weak point.** On the 20 machines, heaps with 1.5 GB live grew from 2 to 14 GB in spite of the goal. Meanwhile threads waited up to 2.6 s for memory, and the first three minutes had 19 misses.
   The suspect is that those virtual machines commit shared memory slowly. Neither that nor `-Xms` equal to `-Xmx` has been tried.
+- **So are the first minutes on one machine.** From 45 to 70 s after the start of the three runs below, the dashboards' p99 was 11.0 and 21.6 s with ZGC, and 379 ms with G1, which ran last. A server had 1.9 GB resident instead of 1.0.
 - **Mappings.** A server with a heap of 3 GB had 1,092 of the 65,530 that Linux allows by default. The heap is shared memory, but no file in `/dev/shm`.
 - **References** take 8 bytes instead of 4. The memory account's factors were not measured again. The tests of long statements, arrays and rows pass.
 
@@ -48,7 +49,7 @@ the other replica declines unless it can begin within 10 ms; a shard's hedges ma
 The last came from the starved run above, in which both servers were silent and a gateway counted 45,120 hedges for 1,464 panels. The counter did not yet tell the causes apart.
 A shape stays with the replica that answered, since going back would cost a second whole answer.
 
-One of five sample servers was stopped for 300 ms in every 2 s, under 40 panels a second on 17 shards and 8 cores. Each row is one run of 25 s, without misses; answers were not checked. The gain is small, and may be noise.
+One of five sample servers was stopped for 300 ms in every 2 s, under 40 panels a second on 17 shards and 8 cores. Each row is one run of 25 s, without misses; answers were not checked. It shows no gain beyond noise, from the hedges or from ZGC.
 
 | | age p99 at 0.01%; 0.1%; 1%, ms | dashboard p99, ms | sample servers' cores |
 | --- | --- | --- | --- |
@@ -78,4 +79,4 @@ a small part of that, so it was left alone.
 ## On 20 shards again
 
 With all of this, and the other changes of those hours, one run had no miss once its heaps had grown. The age's p99 was 246, 330 and 680 ms at 0.01%, 0.1% and 1%, where it had been 381, 889 and 7,176. The dashboards' p99 was 5.3 s
-instead of 22.7, and the slowest panel was a distinct count of about 100 million values. So the targets are still missed. A gateway sent 46 hedges a second in the first minutes, instead of 0.7.
+instead of 22.7, and the slowest panel was a distinct count of about 100 million values. So the targets are still missed. The run does not tell the gain of ZGC from that of counting the kept results. A gateway sent 46 hedges a second in the first minutes, instead of 0.7.
