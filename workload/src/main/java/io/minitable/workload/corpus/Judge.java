@@ -7,9 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -30,21 +28,23 @@ public interface Judge {
 
     /** How the answer differs from the rows of {@link #queryFor its query}, if it does. */
     default Optional<String> fault(Answer answer, String query) throws SQLException {
-        List<List<@Nullable String>> expected = new ArrayList<>();
+        List<List<@Nullable String>> exact = new ArrayList<>();
+        List<String> labels = new ArrayList<>();
         try (Connection connection = connect();
                 Statement statement = connection.createStatement()) {
             statement.execute("SET TIME ZONE 'UTC'; " + settingsFor(answer));
             // A prepared statement would take the JSON operator ? for a parameter.
             ResultSet rows = statement.executeQuery(query);
+            for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
+                labels.add(rows.getMetaData().getColumnLabel(column));
+            }
             while (rows.next()) {
-                expected.add(Evidence.cells(rows));
+                exact.add(Evidence.cells(rows));
             }
         }
-        List<List<@Nullable String>> actual = new ArrayList<>(answer.rows());
-        if (!answer.sql().toLowerCase(Locale.ROOT).contains("order by")) {
-            expected.sort(Comparator.comparing(List::toString));
-            actual.sort(Comparator.comparing(List::toString));
-        }
+        Ties ties = Ties.of(answer.sql(), labels);
+        List<List<@Nullable String>> expected = ties.settled(exact);
+        List<List<@Nullable String>> actual = ties.settled(answer.rows());
         if (expected.size() != actual.size()) {
             return Optional.of(actual.size() + " rows, instead of " + expected.size());
         }
