@@ -21,6 +21,7 @@ specification that it was built to. None of them is in this repository.
 - [Merging tablets and shards](merges.md)
 - [Forces, and controllers that go back in time](one-history.md)
 - [Fencing a table before the command that erases it](table-fences.md)
+- [Keeping samples by site](samples-by-site.md)
 
 **Replication and placement**
 
@@ -78,6 +79,11 @@ specification that it was built to. None of them is in this repository.
 - [Moving times, and the other reasons for which a repeat scanned](moving-times.md)
 - [Groups that do not fit in memory](partitioned-groups.md)
 - [Kernels in the Vector API](vector-kernels.md)
+- [New panels on a shard](new-panels.md)
+- [Counting values and merging groups by partition](counted-values.md)
+- [Repeats that still scanned, or fetched every row](repeats-that-scanned.md)
+- [Serving many panels: seats, priorities, cold code and memory](serving-many-panels.md)
+- [Panels on many shards](panels-on-many-shards.md)
 - [Text, patterns and JSON without the worker](text-in-place.md)
 
 **SQL and estimates**
@@ -109,6 +115,11 @@ specification that it was built to. None of them is in this repository.
 - [Lanes: overload without collapse](lanes.md)
 - [Kept plans](kept-plans.md)
 - [The automatic rate](automatic-rate.md)
+- [Estimates from samples by site](estimates-by-site.md)
+- [Columns generated from the key](generated-columns.md)
+- [Looking keys up in joins](drilling-down.md)
+- [Saved results, temporary tables and owners](saved-results.md)
+- [Percentile tables, patterns and other missing SQL](missing-sql.md)
 
 **Running it**
 
@@ -129,6 +140,9 @@ specification that it was built to. None of them is in this repository.
 - [The first version that ran end to end](baseline.md)
 - [That version against a tuned one](baseline-against-tuned.md)
 - [Runs on many machines](real-machines.md)
+- [Twenty shards of real size](twenty-shards.md)
+- [A thousand tablet servers](a-thousand-servers.md)
+- [A hundred questions about a crawl](a-hundred-questions.md)
 - [The speed of the features beside the main job](other-features.md)
 - [What TLS costs](tls-cost.md)
 - [The write path against the first release, on quiet cores](write-path-against-the-release.md)

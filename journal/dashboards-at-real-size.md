@@ -68,3 +68,39 @@ An idle cluster answered a repeated panel of the 1% sample in 17 ms, of which th
 4. From the third corpus: groups of groups, quotients across a join, paths into unique `jsonb`, and regular expressions on free text.
 5. The comparison that the design asked for, with the old store after its cheap gaps were closed, was not made. `25d7350e` is the last commit
    with the DuckDB store under typed plans. Nor have old and new been timed alternately.
+
+## The second release, without the checks of estimates
+
+```sh
+RATES=100%,10%,1% STAGES='first steady' bench/dashboards
+```
+
+The job is [the corpus](../docs/workload.md#your-own-tables-and-panels) on two tables of 40 million rows, each in two shards with samples of 100%, 10% and 1%.
+That is what one server holds of a 1% sample of 40 billion rows. Each table changes by 0.3% a minute, and 300 analysts send ten panels at once, every minute.
+
+The figures come from the same load on nine AMD EPYC virtual machines of 8 cores and 32 GB, with TLS and a round trip of 3 to 7 ms: two sample servers, four tablet
+servers with one replica of each tablet, two gateways and the load. The steady column gives the range of three runs of a minute. The first release had **one run**, on other
+machines of the same kind and not alternately, and its answers were not checked. PostgreSQL gave the same rows for one answer of each of the 100 panels on the 100% sample, at its watermark.
+
+| 300 analysts, steady | first release | second release | target |
+| --- | --- | --- | --- |
+| panels that failed or were stale | 1,273 of 4,090 | none of 9,020 | none: met |
+| panels refused as biased | 1.2% | 0.5% | 2%: met |
+| dashboard time, p50 | 66 s | 77 to 82 ms | |
+| dashboard time, p99 | 113 s | 721 to 877 ms | 250 ms: **missed** |
+| answer age on the 100% sample, p50; p99 | 2.5 s; 18 s | 81 ms; 565 to 623 ms | p99 150 ms: **missed** |
+| the same on 10% | 2.3 s; 29 s | 72 to 78 ms; 266 to 330 ms | **missed** |
+| the same on 1% | 1.3 s; 5.9 s | 69 to 73 ms; 168 to 196 ms | **missed** |
+| busy cores of a sample server's 8, in one further run | 7.6 | 1.1 and 1.3 | 2: met |
+
+Each of these is one run, of 30 to 60 s:
+
+| | dashboard p50; p99 | age p99 on the 100% sample | failed or stale | target |
+| --- | --- | --- | --- | --- |
+| the first minute after every node restarts | 124 ms; 3.1 s | 2.3 s | 1 of 3,000 | no miss, 1 s, and 1.2 times the age: **missed** |
+| the minute after a sample server is killed | 91 ms; 1.7 s | 832 ms | none | the same: **missed** |
+| the minute in which a shard of each table splits | 137 ms; 2.3 s | 1.4 s | none | the same: **missed** |
+| 3,000 new panels in one second | 3.8 s; 7.2 s, and the last after 8.6 s | 2.6 s | none | 10 s: met |
+| 1,200 analysts | 100 ms; 786 ms | 573 ms | none | |
+| 3,000 analysts | 2.1 s; 13.6 s | 3.2 s | 1 of 15,650 | 1 s: **missed** |
+| 12 sessions of the analysts' own user run heavy queries | 135 ms; 11.2 s | 2.3 s | none | 1.3 times the steady p99: **missed** |

@@ -68,3 +68,21 @@ So the fourth set had been lucky. Most panels took under 100 ms in the median, a
 `feature_flag_latency` has a distinct count and percentiles over an unnested array, and took up to 20 s. `hottest_uncached_paths` ranks nearly unique paths, and took up to 17 s.
 
 Six panels have nine tenths of the refusals. Five of them ask about accounts: how many are quiet, their deciles, those with no request of some kind. A sample of rows cannot tell that at any of these rates. The account is the first column of the key, so they are questions for a sample by site.
+
+## The fourth set at full size, and 3,000 analysts
+
+Each run has a minute of 300 analysts and then one of 3,000, on 40 million rows. The host was crowded: it kept the cores waiting for 1,920, 841 and 386 s in the old code's runs, and 916, 278 and 57 s in the new code's.
+So the fair pairs are each old run with the new run before it. Answers were not checked.
+
+| | e1e024f7 | 9f814c8f |
+| --- | --- | --- |
+| 300: age p99 at 1% | 344; 212; 287 ms | 131; 179; 155 ms |
+| 300: dashboard p99 | 1,368; 520; 672 ms | 393; 309; 183 ms |
+| 3,000: age p99 at 1% | 426; 270; 174 ms | 207; 113; 99 ms |
+| 3,000: dashboard p99 | 19.7; 8.5; 1.2 s | 426; 268; 214 ms |
+| 3,000: busy cores of sample servers; gateways | 6.2 to 7.9; 3.2 to 3.7 | 3.8 to 4.6; 3.0 to 4.0 |
+| 3,000: refused as biased | 4.8; 4.9; 4.8% | 5.0; 4.8; 5.0% |
+| misses | none | none |
+
+These are all the changes together: [new panels](new-panels.md), [counted values](counted-values.md), [seats and plans](serving-many-panels.md), and [ZGC](panels-on-many-shards.md). `local_hour_heatmap` fell from about 200 ms in the median to under 50.
+The slowest are now `active_riders` and `business_accounts_pivot`. Ten times the analysts hardly lengthen the tail.
