@@ -9,3 +9,49 @@ shards have: the slowest of twenty sets each panel's time, and a gateway merges 
 So: do 20 shards of 20 million rows keep the times of two, for 300 and 3,000 analysts, while a sample server dies and a rate is added?
 The smallest cluster for that is 20 machines of 8 cores, which also hold the source, beside four gateways, three controllers and one for the analysts.
 Three machines come first, to try the launcher and to time the load.
+
+## The answer: no
+
+[The manual](../docs/scale.md#twenty-shards) has the set-up and the second run. Each run had other machines, whose speeds vary: on one, the host took
+3.5 of its 8 cores. Their traffic is tunnelled. So the two runs show kinds of trouble, and do not measure each change by itself.
+
+| second minute at 1%, 300 analysts | e1e024f7 | 22c18646, with the mends of [a thousand servers](a-thousand-servers.md) |
+| --- | --- | --- |
+| missed panels | 15 of 4,500 | none of 3,010 |
+| age p50 | 107 to 128 ms | 68 to 83 |
+| age p99 at 0.01%; 0.1%; 1% | 381; 889; 7,176 | 246; 330; 680 |
+| dashboard p50; p99 | 307; 22,676 | 142; 5,308 |
+| `active_riders`, a count of distinct riders out of 100 million: p50; worst | 2,048; 31,982 | 156; 12,517 |
+| `local_hour_heatmap`, which shifts each row by its city's zone | 1,057; 11,272 | 64; 174 |
+| stalls of over 100 ms on the sample servers' loops | 35 in 80 s | none in 60 s |
+| cores used by a sample server; a gateway | 0.7; 1.4 | 0.8; 0.9 |
+
+The first run refused three panels only because we had given the million drivers no sample. The second answers them, so its load is heavier.
+
+## What the first run showed
+
+- **The machines were nearly idle, and the answers slow.** The lightest panels took 50 ms even on the smallest sample, since each round waits for the slowest of twenty.
+- **Sample servers kept results that nothing counted.** After a full collection one held 5.7 GB of `long[]`, while its gauge of kept results said 0.27. Mixed
+  collections then took 100 to 290 ms, and each was every panel's. Kept results are now counted, and these roles use ZGC.
+- **3,000 analysts queued at the gateways beside idle cores.** Eight seats, each held for about 100 ms of waiting on shards, gave 83 panels a second of the 125 asked.
+- **A table whose key begins with a skewed column could not be split evenly.** One city had 14% of the rows, and splits took only the first column. They now take a prefix of the key.
+- **A backfill is bound by its pace,** not by CPU: 420,000 rows a second on each tablet server. Each band scans by itself, and a quarter of the chunks failed and were read again. That is not mended.
+
+## What the second run showed
+
+- **ZGC's first minutes are worse than G1's.** Loops stalled for over 100 ms 775 times in 100 s, with allocation stalls of 2.6 s, and 19 panels were missed before the 1% sample was ready.
+  The stalls fell on the servers, and in the seconds, in which the committed heap grew from 2 GB towards 14, with 1.5 GB live. We suspect the cost of committing memory on virtual machines.
+  `-Xms` would test that, and was not tried. Such stalls came back under 3,000 analysts.
+- **Hedges feed an overload.** A gateway sent 3 a second when calm, 46 in those first minutes, and 175 under 3,000 analysts. We did not count how many became scans on the other replica.
+- **3,000 analysts still overload it,** with one sample server dead. Each gateway finished 93 panels a second on 5.2 cores, its 4.2 GB of merged groups were full, and it evicted 7 a second.
+- **A dead server's shards are cold on their other replicas.** Age p99 was 2.7 s in the half minute after.
+
+## The answers are not checked at this size
+
+PostgreSQL cannot take 400 million rows in the time that a cluster is worth holding, so `--ask-source` compares panels with exact queries at their watermarks. On 300,000 rows in four shards, 51 answers agreed.
+We had reckoned on 5 to 8 s for each at full size. In the second run none of the first four had an answer after two minutes, and we gave the machines back. In the first, at least two ended, after 17 and 69 s, and agreed.
+
+The audit ran for 110 s of the first run, compared at least 118 million of the 800 million rows in replicas, and found no mismatch. At 63,000 rows a second on each server it needs over ten minutes.
+The next run should allow half an hour for both.
+
+Both runs together took about 190 core-hours, of which loading was a third. The flight recordings of the first were lost with its machines.
