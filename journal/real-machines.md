@@ -37,9 +37,11 @@ each panel and shard, and for each tablet server's message at each tick.
 
 Machines were scarce by number more than by size, so the next runs put 8 servers on each machine of 8 cores, and asked for more
 machines every quarter of an hour. A trial showed that this fits: 0.55 cores a server, and 5.7 a machine with the kernel and the tunnel. The
-commands were rehearsed on 10, 19, 31 and 48 machines before the run on 89. `docs/scale.md` has the figures: at 10 and 280 servers of
+commands were rehearsed on 10, 19, 31 and 48 machines before the run on 89. `docs/scale.md` of e1e024f7 has the figures: at 10 and 280 servers of
 1793397, at 24 of 7cc2db5, at 88 of 329c946, at 168 of 320d3a4, at 600 of be06f35, and simulated of 278d0f1. What it costs is write
 latency: 4.5 ms at p50 on those machines when idle, and 20 ms when they are 80% busy, with a round trip of 3 ms and an fsync of 0.5.
+
+![Worst answer age and write p99 for each second at 600 tablet servers](../docs/images/faults-at-600-servers.svg)
 
 **Needless moves.** Losing 192 replicas led to 330 moves at 88 servers and 518 at 168. We took them for a repair gone wrong. The
 repair was exact, and the rest was balancing, because a bulk load makes even servers look uneven for a while. An imbalance must now

@@ -35,7 +35,7 @@ The first run refused three panels only because we had given the million drivers
   collections then took 100 to 290 ms, and each was every panel's. Kept results are now counted, and these roles use ZGC.
 - **3,000 analysts queued at the gateways beside idle cores.** Eight seats, each held for about 100 ms of waiting on shards, gave 83 panels a second of the 125 asked.
 - **A table whose key begins with a skewed column could not be split evenly.** One city had 14% of the rows, and splits took only the first column. They now take a prefix of the key.
-- **A backfill is bound by its pace,** not by CPU: 420,000 rows a second on each tablet server. Each band scans by itself, and a quarter of the chunks failed and were read again. That is not mended.
+- **A backfill is bound by its pace,** not by CPU: 420,000 rows a second on each tablet server. Each band scans by itself, and about a third of the chunks failed and were read again. That is not mended.
 
 ## What the second run showed
 
@@ -49,7 +49,7 @@ The first run refused three panels only because we had given the million drivers
 ## The answers are not checked at this size
 
 PostgreSQL cannot take 400 million rows in the time that a cluster is worth holding, so `--ask-source` compares panels with exact queries at their watermarks. On 300,000 rows in four shards, 51 answers agreed.
-We had reckoned on 5 to 8 s for each at full size. In the second run none of the first four had an answer after two minutes, and we gave the machines back. In the first, at least two ended, after 17 and 69 s, and agreed.
+We had reckoned on 5 to 8 s for each at full size. In the second run we saw none of the first four end within two minutes, and we gave the machines back. In the first, at least two ended, after 17 and 69 s, and agreed.
 
 The audit ran for 110 s of the first run, compared at least 118 million of the 800 million rows in replicas, and found no mismatch. At 63,000 rows a second on each server it needs over ten minutes.
 The next run should allow half an hour for both.
