@@ -49,7 +49,7 @@ The first run refused three panels only because we had given the million drivers
 ## The answers are not checked at this size
 
 PostgreSQL cannot take 400 million rows in the time that a cluster is worth holding, so `--ask-source` compares panels with exact queries at their watermarks. On 300,000 rows in four shards, 51 answers agreed.
-We had reckoned on 5 to 8 s for each at full size. In the second run we saw none of the first four end within two minutes, and we gave the machines back. In the first, at least two ended, after 17 and 69 s, and agreed.
+We had reckoned on 5 to 8 s for each at full size. We stopped the second run's check after two and a half minutes. It had reported one timeout and no difference, and we do not know how many queries had ended. In the first, at least two ended, after 17 and 69 s, and agreed.
 
 The audit ran for 110 s of the first run, compared at least 118 million of the 800 million rows in replicas, and found no mismatch. At 63,000 rows a second on each server it needs over ten minutes.
 The next run should allow half an hour for both.
