@@ -4,21 +4,22 @@ Each target, its latest figure, and the commit that it was measured on. † mark
 
 ## Reads
 
-"Half" is three runs of `bench/fourth-corpus`, which nothing was tuned to, [on half the rows and cores](dashboards-on-kept-results.md) (043da1d9, with the heaps of b56bab74). "Third" is three runs of `third-corpus`, which the code was tuned to, at that size (360f954c). In brackets is de489e6b, run alternately with it and with the same heaps of 16 GB. Answers were not checked at this size, and true rates have not been run at full size.
+All at full size, in [three runs each](dashboards-on-kept-results.md). "Fourth" is `bench/fourth-corpus` at 9f814c8f, by when the code had been tuned to it. "Fifth" is the first run of `fifth-corpus`, which nothing was tuned to, at e1e024f7.
+Answers were not checked at this size. On 400,000 changing rows, PostgreSQL confirmed 31 of 31 of both `third-corpus` and `fifth-corpus` (90f0b00f).
 
 | what | target | latest | met |
 | --- | --- | --- | --- |
-| 300 analysts: misses | none | half: none. Third: none (15 to 33). With heaps of 2 GB it had 186 to 373, and an age p99 of 28 to 31 s, at d5aee47a | with large heaps |
-| age p99 on the largest sample | 150 ms | half: 123; 147; 112 ms. Third: 311; 223; 234 ms (9 to 15 s) | on one set |
-| median age | 40 ms | half: 30 to 32 ms, over the three samples. Third: 31 to 34 ms (84 to 86) | on both sets |
-| dashboard p99 | 250 ms | half: 276; 438; 299 ms. Third: 3.2 to 3.6 s (62 to 75 s) | no |
-| panels refused as biased | 2% | half: 5.4 to 5.9%. Third: 3.8 to 3.9% (3.5 to 3.8) | no |
-| 3,000 analysts | no miss, 500 ms | only with light panels ‡ | no |
-| light panels beside heavy ones | 1.5 times the calm p99 | [128 ms beside 60 dear connections, and 20 calm](lanes.md), in one run | no |
-| CPU for a new panel, against the better peer | half | 1.86 times on `third-corpus` at 1% (de489e6b). Not run since [text](text-in-place.md) and the kernels changed | no |
-| a plain scan | 3 ns a row | [2.5 to 17 ns](vector-kernels.md) | no |
-| CPU for a repeated panel: median; worst | 4; 100 ms | [1.3 ms on a warm gateway for a light one](kept-plans.md); [120 to 170 ms](standing-results.md) for a top list by two keys | not shown; no |
-| the first minute after a restart, failover or split | no miss, 1 s | 1.7 to 3.1 s †. One small failover had no miss | no |
+| 300 analysts: misses | none | fourth: none. Fifth: 4 to 9 | not on unseen panels |
+| age p99 on the largest sample | 150 ms | fourth: 131; 179; 155 ms. Fifth: 1.4 to 3.2 s | no |
+| median age | 40 ms | fourth: 43; 38; 33 ms. Fifth: 39 to 42 ms | in most runs |
+| dashboard p99 | 250 ms | fourth: 393; 309; 183 ms. Fifth: 34 to 40 s | no |
+| panels refused as biased | 2% | fourth: 4.8 to 5.4%. Fifth: 9.5 to 10.7% | no |
+| 3,000 analysts | no miss, 500 ms | fourth: no miss, and 426; 268; 214 ms | on one tuned set |
+| light panels beside heavy ones | 1.5 times the calm p99 | [1.2 times beside queries that are heavy on the CPU, and 2.4 on memory](serving-many-panels.md), in single runs on 10 million rows (07b575ca) | in part |
+| CPU for a new panel, against the better peer | half | [1.07 times, and 0.58 for the shards alone](new-panels.md). 12 of 31 are over 1.5. One run of `third-corpus` on 10 million rows (5fcb4c79) | no |
+| a plain scan | 3 ns a row | [1.6 to 2.3 ns for totals, and 5 to 7 by group](new-panels.md) (5fcb4c79) | for totals |
+| CPU for a repeated panel: median; worst | 4; 100 ms | [3.3 to 3.8 ms for a light one](serving-many-panels.md); [about 2 s](repeats-that-scanned.md) for a sample that is joined to its own groups (03d3a524) | not shown; no |
+| the first minute after a restart, failover or split | no miss, 1 s | [25 s, and 7.4 s after a failover](serving-many-panels.md), with all nodes on 8 cores (07b575ca) | no |
 
 ## Failures
 
@@ -51,44 +52,47 @@ Short runs on a noisy machine at 0b185939; [the journal](reads-waits-and-copies.
 
 | what | target | latest |
 | --- | --- | --- |
-| 400 million rows in 20 shards | no miss, age p99 250 ms | never run |
-| 1,000 servers and 20,000 tablets | no miss, age p99 250 ms | never run on machines. With 20,000 empty tablets the controllers' loop is [15% busy and keeps its leader](controllers-at-scale.md). Simulated with 60,000, it is [36% busy](../docs/scale.md#simulated) by CPU time (ac50c222), where the target is 25% |
-| intervals | hold 93% of the time | [the manual](../docs/accuracy.md) has each case, and the misses |
-| useful answers to public queries; far off | two thirds; a tenth | 28%; 41% ‡. Not run with [the automatic rate](automatic-rate.md) |
+| 400 million rows in 20 shards | no miss, age p99 250 ms, dashboard p99 500 | **missed.** [One run](twenty-shards.md) (9f814c8f), with answers unchecked: no miss when calm, age p99 680 ms, dashboard p99 5.3 s. Two misses under faults. 3,000 analysts overload it |
+| 1,000 servers and 20,000 tablets | no miss, age p99 250 ms | **missed.** [One run](a-thousand-servers.md) at a core a server: age p99 12.5 s, a quarter of the panels missed, and `check` passed. 144 servers: no miss, and 860 ms. Simulated with 60,000 tablets, the controllers' loop is [36% busy](../docs/scale.md#simulated) (ac50c222), where the target is 25% |
+| intervals | hold 93% of the time | [the manual](../docs/accuracy.md) has each case. By site they hold 94.5% or more over six laws together, and 91.7% in the worst single one |
+| useful answers; far off | two thirds; a tenth | **met:** [69 and 2 of 100 unseen questions](a-hundred-questions.md), with samples of up to 10% of 3 million pages (4c5c3a65) |
+| dashboards at `auto` | those for reads | **missed.** [37% refused, 142 misses and a dashboard p99 of 66 s](automatic-rate.md), in one run on 10 million rows (27baefed). The cause of 109 misses is mended, without a new run |
 
 ## Open
 
-Wrong answers and losses, each with a `@KnownBug` test and a row in the README:
+Wrong answers and losses with a `@KnownBug` test: a Java client that is cut off with a forced tablet's old replicas has writes acknowledged. Ages are short if all machines stand still with their dates.
 
-- Values that occur once are scaled after a top list's large groups ([why](rankings-and-lone-groups.md)).
-- A Java client that is cut off with a forced tablet's old replicas has writes acknowledged. Ages are short if all machines stand still with their dates.
-
-Without a test: a refreshed sum of ages can hide an integer overflow that a scan would raise. If all dates leap ahead together, rows expire early.
+Without a test: if all dates leap ahead together, rows expire early. In [two corners](../docs/known-issues.md#limits), a generated column reads NULL for a key that should have been refused.
 
 Dashboards:
 
-- **Slower than de489e6b:** a new percentile of floats (2.5 to 5 times), a repeat of a window on unordered times (about 1.5 times), and an exact sum of quotients under a new filter (5 times). Single-row statements were not timed on the new engine.
-- These still scan at each repeat: shapes idle for over two minutes, a median of ages, a side whose every row changes, and later rounds with new bounds. Windows over rows, rolling distinct counts and joins of two samples fetch every row.
-- A first build on a gateway has one thread, and takes up to 1 µs a group. Joins to dimensions and searches of huge dictionaries are 3 to 5 times dearer than the peers'.
-- The caches of results are outside the memory account. A shard's change that does not touch its group's stamp would give stale answers; one such was found and mended.
-- `ExactDigits` still runs before planning, `Scalar.Raw` remains for what only DuckDB runs, and some array functions and casts have two Java bodies.
-- One unseen set of panels has been run, of the three that are wanted.
+- **Slower than e1e024f7:** the repeat of a very large result when a gateway's cache is full (1.6 s for 0.2 to 0.3), and the shards' CPU for a new distinct count of uuids or dense ids (1.5 to 2.4 times). An age of an unbounded input is scanned at each repeat.
+- **Slower than de489e6b:** a new percentile of floats, which is partly won back, a repeat of a window on unordered times (about 1.5 times), and an exact sum of quotients under a new filter (5 times).
+- These still scan at each repeat: a side whose every row changes, and later rounds with new bounds. Windows over rows, correlated rolling distinct counts and most joins of two samples fetch every row.
+- Still dear on the gateway: top lists by two keys, by a mean or within partitions, two levels of aggregates over a nearly unique key, and distinct counts of 100 million values. A repeated statement is still parsed and bound.
+- ZGC is the default on sample servers and gateways, and may be the wrong one: [it stalled while heaps grew](panels-on-many-shards.md). Hedges of late shards showed no gain, and multiply under overload. Nor did the gateways' rehearsal show any.
+- A sample server's caches are bounded by their settings, but are outside the memory account. So are the keys of a join's look-ups.
+- `ExactDigits` still runs before planning, `Scalar.Raw` remains for what only DuckDB runs, and some array functions and casts have two Java bodies. `sql.estimate` has about 14,000 lines.
+- Two unseen sets of panels have been run, of the three that are wanted.
 
 Estimates:
 
-- Under `auto` with scans refused, 23 of `third-corpus`'s 40 panels are refused at 5% on 4 million rows. `workload` cannot run at `auto`.
+- Under `auto`, only an answer's headline must meet `max_error` on the largest sample. That took refusals from 61% to 39% of 200 panels, and is a weaker promise than the first form's.
+- A percentile of rows across sites has no bounds, and `auto` passed one that was 25% off. Sums with heavy tails do not use the source's tails in their estimates.
+- A backfill or an audit by small or scattered sites reads the whole table. Samples by site have not run above 3 million pages, and cost batches about 9% of their throughput. The checker covers their rows, not their estimates.
 - A new leader scans its tablet again for a column's limits, and a query waits at most 15 s for that. By extrapolation, a first window that ends at `max(ts)` is refused above 30 million rows a server.
 
 The cluster:
 
-- `simulate --scale 1000` stops at a task of 9 MB that has not been identified. At that size the tick stays at 50 ms. Applying `CREATE`, `TRUNCATE` and `DROP` is one task for a whole table, and small tables that are made on an empty cluster spread over all teams.
-- A tablet that refuses writes for 30 s can leave a statement half written. 150 cold clients that start together take busy links for cut, for 20 s.
-- 1,798 of 1,800 new seeds passed at 6339afba, where 20,000 are wanted. Seeds 700313 and 700737 lose nothing, but [leave a needless file of rows](bugs/needless-files-of-rows.md). 40 real servers with 20,000 tablets have not been run.
-- Two tests have each failed once on an overloaded machine, for reasons not proved. In `CoverageThroughSqlTest` one gateway left its upper bounds open, probably because a tail missed its 1 s limit. The other is in `JoinsTest`.
+- **Busy Java clients relay their writes through the controllers,** which is the likely cause of the miss at 1,008 servers. It has no test yet.
+- `simulate --scale 1000` stopped at a task of 9 MB. Its likely cause is mended, without a new run. At that size the tick stays at 50 ms. Applying `CREATE`, `TRUNCATE` and `DROP` is one task for a whole table, and small tables that are made on an empty cluster spread over all teams.
+- A tablet that refuses writes for 30 s can leave a statement half written.
+- 1,798 of 1,800 new seeds passed at 6339afba, where 20,000 are wanted. Seeds 700313 and 700737 lose nothing, but [leave a needless file of rows](bugs/needless-files-of-rows.md). Handovers have changed since. 40 real servers with 20,000 tablets and one sample went through a zone's pause and a controller's death with no miss, and ages of up to 9.4 s.
 - Controllers set aside only the log entries that they know to be suspect, and `salvage` does not read those ([the door](one-door.md)).
 
-Tests: scripted simulator scenes keep the 50 ms tick, though quick ticks are the default. No test of the executor expects `53200` for groups any more, or shows that a cancelled refresh stops early. None shows that another user gets seats beside dear queries.
+Tests: scripted simulator scenes keep the 50 ms tick, though quick ticks are the default. `CountedValuesTest` allows 6.8 bytes an id, where it allowed 4.7. `PlanCacheTest` wants a kept plan at the fourth refresh, not the third, and no longer for every rehearsed panel.
+`InPlaceTest` lacks the exhaustive `LIKE` check of 129 characters. Six planted bugs' remembered seeds are not among those that run without a bug.
 
-Loaders: `ALTER TABLE` in a buffered block is refused. A table that was just made with over 200 tablets counts as large until its size is reported, so Spark's read of it can be refused. `pg_dump` stops at an unknown setting. `bench/features` has not been run again.
+Loaders: `ALTER TABLE` in a buffered block is refused. `pg_dump` stops at an unknown setting. `bench/features` has not been run again.
 
-The manual has about 63,000 words and the README 1,500, where the aims are 25,000 and 900.
+The manual has about 40,000 words outside `docs/internals/`, where the aim is 25,000. The README has about 800.

@@ -12,7 +12,11 @@ enum PlantedBug {
             232, "sample.replica.Coverage", "&& frontier < change.getTimestamp()", ""),
     ACCEPTING_A_GAP(20, "sample.replica.Coverage", "if (part.value() < from) {", "if (false) {"),
     ACCEPTING_AN_OLD_SNAPSHOT(86, "sample.replica.Coverage", "if (part.value() >= at) {", "if (false) {"),
-    FORGETTING_THE_FLOOR(82, "sample.replica.Coverage", "highestFloor, slowest.value(),", "Math.min(highestFloor, 0), slowest.value(),"),
+    FORGETTING_THE_FLOOR(
+            82,
+            "sample.replica.Coverage",
+            "highestFloor, slowest.value(),",
+            "Math.min(highestFloor, 0), slowest.value(),"),
     TAKING_THE_SNAPSHOT_BEFORE_CAPTURE_STARTS(
             204,
             "tablet.state.Capture",
