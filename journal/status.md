@@ -52,7 +52,7 @@ Short runs on a noisy machine at 0b185939; [the journal](reads-waits-and-copies.
 
 | what | target | latest |
 | --- | --- | --- |
-| 400 million rows in 20 shards | no miss, age p99 250 ms, dashboard p99 500 | **missed.** [One run](twenty-shards.md) (9f814c8f), with answers unchecked: no miss when calm, age p99 680 ms, dashboard p99 5.3 s. Two misses under faults. 3,000 analysts overload it |
+| 400 million rows in 20 shards | no miss, age p99 250 ms, dashboard p99 500 | **missed.** [One run](twenty-shards.md) (22c18646), with answers unchecked: no miss when calm, age p99 680 ms, dashboard p99 5.3 s. Two misses under faults. 3,000 analysts overload it |
 | 1,000 servers and 20,000 tablets | no miss, age p99 250 ms | **missed.** [One run](a-thousand-servers.md) at a core a server: age p99 12.5 s, a quarter of the panels missed, and `check` passed. 144 servers: no miss, and 860 ms. Simulated with 60,000 tablets, the controllers' loop is [36% busy](../docs/scale.md#simulated) (ac50c222), where the target is 25% |
 | intervals | hold 93% of the time | [the manual](../docs/accuracy.md) has each case. By site they hold 94.5% or more over six laws together, and 91.7% in the worst single one |
 | useful answers; far off | two thirds; a tenth | **met:** [69 and 2 of 100 unseen questions](a-hundred-questions.md), with samples of up to 10% of 3 million pages (4c5c3a65) |
