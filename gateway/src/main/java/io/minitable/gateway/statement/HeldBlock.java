@@ -120,12 +120,18 @@ public final class HeldBlock implements AutoCloseable {
         }
         definitions.carryOut(context);
         for (Written written : due) {
-            written.rows()
-                    .send(
-                            context,
-                            present(
-                                    written.table(),
-                                    context.services().cluster().catalog()));
+            send(written, context);
+        }
+    }
+
+    /** The tablets may know of another gateway's TRUNCATE or DROP before this gateway's catalog does. */
+    private static void send(Written written, StatementContext context) {
+        Table.Stored table =
+                present(written.table(), context.services().cluster().catalog());
+        try {
+            written.rows().send(context, table);
+        } catch (MinitableException failure) {
+            throw failure.is(SqlState.UNDEFINED_TABLE) ? changedMeanwhile(table.name()) : failure;
         }
     }
 
