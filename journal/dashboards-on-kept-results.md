@@ -86,3 +86,25 @@ So the fair pairs are each old run with the new run before it. Answers were not 
 
 These are all the changes together: [new panels](new-panels.md), [counted values](counted-values.md), [seats and plans](serving-many-panels.md), and [ZGC](panels-on-many-shards.md). `local_hour_heatmap` fell from about 200 ms in the median to under 50.
 The slowest are now `active_riders` and `business_accounts_pivot`. Ten times the analysts hardly lengthen the tail.
+
+## The fifth set again, and the collector
+
+This is 03d3a524 at full size, after the set's slow kinds had been worked on. The second column only leaves `-XX:+UseZGC` out of `bin/jvm/queries.options`.
+Each run has the stage `first`, and then a steady minute after ten more seconds. Answers were not checked.
+
+| | ZGC | G1 |
+| --- | --- | --- |
+| steady: misses | none | none |
+| age p99 at 1% | 307; 301; 291 ms | 227; 342; 224 ms |
+| age p99 at 0.01% | 71; 93; 82 ms | 81; 85; 108 ms |
+| age p50 | 37; 35; 36 ms | 38; 35; 36 ms |
+| dashboard p99 | 5.3; 4.4; 5.0 s | 4.3; 5.8; 4.0 s |
+| refused as biased | 9.7; 11.2; 9.4% | 9.5; 10.1; 10.3% |
+| busy cores: sample servers; gateways | 2.0 to 2.4; 1.7 to 1.8 | 2.0 to 2.6; 1.5 to 2.2 |
+| first minute: misses | 2; 0; 0 | 0; 0; 1 |
+| its age p99 at 1% | 565; 872; 481 ms | 422; 367; 305 ms |
+| its dashboard p99 | 18.9; 16.1; 16.1 s | 14.1; 15.0; 16.3 s |
+
+The gateways' CPU fell by over two thirds, and the steady misses are gone. The dashboard p99 is longer than any answered panel in five of the six runs. So a panel that is refused after seconds sets it, probably `revenue_by_services_used`. The report does not time refusals, and should.
+
+**On two shards ZGC gains nothing, and its first minute's ages are worse in every run.** With [its stalls on twenty shards](twenty-shards.md), that speaks for G1. For ZGC there is only one run of light panels beside queries that allocate much. The default has not been changed back yet.

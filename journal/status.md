@@ -4,22 +4,22 @@ Each target, its latest figure, and the commit that it was measured on. † mark
 
 ## Reads
 
-All at full size, in [three runs each](dashboards-on-kept-results.md). "Fourth" is `bench/fourth-corpus` at 9f814c8f, by when the code had been tuned to it. "Fifth" is the first run of `fifth-corpus`, which nothing was tuned to, at e1e024f7.
+All at full size, in [three runs each](dashboards-on-kept-results.md). "Fourth" is `bench/fourth-corpus` at 9f814c8f, by when the code had been tuned to it. "Fifth" is `fifth-corpus` at 03d3a524, also tuned to. In brackets is its first, unseen run, at e1e024f7.
 Answers were not checked at this size. On 400,000 changing rows, PostgreSQL confirmed 31 of 31 of both `third-corpus` and `fifth-corpus` (90f0b00f).
 
 | what | target | latest | met |
 | --- | --- | --- | --- |
-| 300 analysts: misses | none | fourth: none. Fifth: 4 to 9 | not on unseen panels |
-| age p99 on the largest sample | 150 ms | fourth: 131; 179; 155 ms. Fifth: 1.4 to 3.2 s | no |
-| median age | 40 ms | fourth: 43; 38; 33 ms. Fifth: 39 to 42 ms | in most runs |
-| dashboard p99 | 250 ms | fourth: 393; 309; 183 ms. Fifth: 34 to 40 s | no |
-| panels refused as biased | 2% | fourth: 4.8 to 5.4%. Fifth: 9.5 to 10.7% | no |
+| 300 analysts: misses | none | fourth: none. Fifth: none (4 to 9) | not on unseen panels |
+| age p99 on the largest sample | 150 ms | fourth: 131; 179; 155 ms. Fifth: 291 to 307 ms (1.4 to 3.2 s) | no |
+| median age | 40 ms | fourth: 43; 38; 33 ms. Fifth: 35 to 37 ms (39 to 42) | in most runs |
+| dashboard p99 | 250 ms | fourth: 393; 309; 183 ms. Fifth: 4.4 to 5.3 s (34 to 40) | no |
+| panels refused as biased | 2% | fourth: 4.8 to 5.4%. Fifth: 9.4 to 11.2% (9.5 to 10.7) | no |
 | 3,000 analysts | no miss, 500 ms | fourth: no miss, and 426; 268; 214 ms | on one tuned set |
 | light panels beside heavy ones | 1.5 times the calm p99 | [1.2 times beside queries that are heavy on the CPU, and 2.4 on memory](serving-many-panels.md), in single runs on 10 million rows (07b575ca) | in part |
 | CPU for a new panel, against the better peer | half | [1.07 times, and 0.58 for the shards alone](new-panels.md). 12 of 31 are over 1.5. One run of `third-corpus` on 10 million rows (5fcb4c79) | no |
 | a plain scan | 3 ns a row | [1.6 to 2.3 ns for totals, and 5 to 7 by group](new-panels.md) (5fcb4c79) | for totals |
 | CPU for a repeated panel: median; worst | 4; 100 ms | [3.3 to 3.8 ms for a light one](serving-many-panels.md); [about 2 s](repeats-that-scanned.md) for a sample that is joined to its own groups (03d3a524) | not shown; no |
-| the first minute after a restart, failover or split | no miss, 1 s | [25 s, and 7.4 s after a failover](serving-many-panels.md), with all nodes on 8 cores (07b575ca) | no |
+| the first minute after a restart, failover or split | no miss, 1 s | fifth, after all nodes start: up to 2 misses, and 16 to 19 s. [After a failover, 7.4 s](serving-many-panels.md), with all nodes on 8 cores (07b575ca) | no |
 
 ## Failures
 
@@ -70,7 +70,7 @@ Dashboards:
 - **Slower than de489e6b:** a new percentile of floats, which is partly won back, a repeat of a window on unordered times (about 1.5 times), and an exact sum of quotients under a new filter (5 times).
 - These still scan at each repeat: a side whose every row changes, and later rounds with new bounds. Windows over rows, correlated rolling distinct counts and most joins of two samples fetch every row.
 - Still dear on the gateway: top lists by two keys, by a mean or within partitions, two levels of aggregates over a nearly unique key, and distinct counts of 100 million values. A repeated statement is still parsed and bound.
-- ZGC is the default on sample servers and gateways, and may be the wrong one: [it stalled while heaps grew](panels-on-many-shards.md). Hedges of late shards showed no gain, and multiply under overload. Nor did the gateways' rehearsal show any.
+- ZGC is the default on sample servers and gateways, and is probably the wrong one: [it gains nothing on two shards](dashboards-on-kept-results.md#the-fifth-set-again-and-the-collector), and stalled on twenty while heaps grew. Hedges of late shards showed no gain, and multiply under overload. Nor did the gateways' rehearsal show any.
 - A sample server's caches are bounded by their settings, but are outside the memory account. So are the keys of a join's look-ups.
 - `ExactDigits` still runs before planning, `Scalar.Raw` remains for what only DuckDB runs, and some array functions and casts have two Java bodies. `sql.estimate` has about 14,000 lines.
 - Two unseen sets of panels have been run, of the three that are wanted.
