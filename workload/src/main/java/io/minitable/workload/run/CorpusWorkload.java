@@ -15,6 +15,7 @@ import io.minitable.workload.corpus.Evidence;
 import io.minitable.workload.corpus.GeneratedRows;
 import io.minitable.workload.history.Event.Stamp;
 import io.minitable.workload.history.Recorder;
+import io.minitable.workload.history.Recorder;
 import io.minitable.workload.report.Measurements;
 import io.minitable.workload.servers.Sql;
 import java.io.IOException;
@@ -221,11 +222,13 @@ final class CorpusWorkload implements Phases {
             throws SQLException {
         List<List<@Nullable String>> rows = new ArrayList<>();
         Stamp stamp;
+        long start = Recorder.nowMicros();
         try {
             stamp = reader.read(statement.sql(), rate, rows, Evidence::cells);
         } catch (SQLException failed) {
             String failure = failed.getSQLState() + ", " + statement.panel() + ", " + SampleReader.settingOf(rate);
-            run.measurements().count("  " + failure, 1);
+            long end = Recorder.nowMicros();
+            run.measurements().record("  failed with " + failure + ":", end, end - start);
             if (failuresSeen.add(failure)) {
                 LOG.warn("First {}: {}", failure, failed.getMessage());
             }
