@@ -107,4 +107,4 @@ Each run has the stage `first`, and then a steady minute after ten more seconds.
 
 The gateways' CPU fell by over two thirds, and the steady misses are gone. The dashboard p99 is longer than any answered panel in five of the six runs. So a panel that is refused after seconds sets it, probably `revenue_by_services_used`. The report does not time refusals, and should.
 
-**On two shards ZGC gains nothing, and its first minute's ages are worse in every run.** With [its stalls on twenty shards](twenty-shards.md), that speaks for G1. For ZGC there is only one run of light panels beside queries that allocate much. The default has not been changed back yet.
+**On two shards ZGC gains nothing, and its first minute's ages are worse in every run.** With [its stalls on twenty shards](twenty-shards.md), that speaks for G1. For ZGC there is only one run of light panels beside queries that allocate much. So G1 is the default again; 8ddfd5cc is the last commit with ZGC.

@@ -22,9 +22,9 @@ lost the result's own size, and weighed only the query. The cache's test passed 
 ## The collector
 
 Earlier trials rejected ZGC: on [two shards](dashboards-on-kept-results.md) it gained nothing, and it [filled its heap](stalled-servers.md). Beside heavy queries
-it did matter: light panels' p99 was 56 to 80 ms with G1 and 28 with ZGC, for a fifth more CPU on the gateway (one run each). Sample servers and gateways now use it.
+it did matter: light panels' p99 was 56 to 80 ms with G1 and 28 with ZGC, for a fifth more CPU on the gateway (one run each). Sample servers and gateways used it from 9038a0fc to 8ddfd5cc, and went back to G1 for what follows.
 
-- **Memory.** After each major cycle, `HeapGoal` sets ZGC's soft limit to twice what is in use, and 512 MB. A fixed limit would not do, since caches may take half of the heap. An idle gateway had about 0.3 GB resident.
+- **Memory.** After each major cycle, `HeapGoal` set ZGC's soft limit to twice what is in use, and 512 MB. A fixed limit would not do, since caches may take half of the heap. An idle gateway had about 0.3 GB resident.
 - **Starved of CPU** (load average 160 on 32 cores), a young cycle took up to 6 s, and a heap with a goal of 1.9 GB grew to 2.6 of its 3 GB. No thread had to wait for memory.
 - **Growing the heap is its weak point.** On the 20 machines, heaps with 1.5 GB live grew from 2 to 14 GB in spite of the goal. Meanwhile threads waited up to 2.6 s for memory, and the first three minutes had 19 misses.
   The suspect is that those virtual machines commit shared memory slowly. Neither that nor `-Xms` equal to `-Xmx` has been tried.

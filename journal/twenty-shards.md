@@ -32,7 +32,7 @@ The first run refused three panels only because we had given the million drivers
 
 - **The machines were nearly idle, and the answers slow.** The lightest panels took 50 ms even on the smallest sample, since each round waits for the slowest of twenty.
 - **Sample servers kept results that nothing counted.** After a full collection one held 5.7 GB of `long[]`, while its gauge of kept results said 0.27. Mixed
-  collections then took 100 to 290 ms, and each was every panel's. Kept results are now counted, and these roles use ZGC.
+  collections then took 100 to 290 ms, and each was every panel's. Kept results are now counted, and the second run tried ZGC.
 - **3,000 analysts queued at the gateways beside idle cores.** Eight seats, each held for about 100 ms of waiting on shards, gave 83 panels a second of the 125 asked.
 - **A table whose key begins with a skewed column could not be split evenly.** One city had 14% of the rows, and splits took only the first column. They now take a prefix of the key.
 - **A backfill is bound by its pace,** not by CPU: 420,000 rows a second on each tablet server. Each band scans by itself, and about a third of the chunks failed and were read again. That is not mended.

@@ -88,7 +88,6 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        HeapGoal.followLiveBytes();
         Node node = start();
         Runtime.getRuntime().addShutdownHook(new Thread(node::shutDown, "minitable-shutdown"));
         Thread.currentThread().join();

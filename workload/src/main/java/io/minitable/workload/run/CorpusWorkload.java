@@ -15,7 +15,6 @@ import io.minitable.workload.corpus.Evidence;
 import io.minitable.workload.corpus.GeneratedRows;
 import io.minitable.workload.history.Event.Stamp;
 import io.minitable.workload.history.Recorder;
-import io.minitable.workload.history.Recorder;
 import io.minitable.workload.report.Measurements;
 import io.minitable.workload.servers.Sql;
 import java.io.IOException;
