@@ -45,15 +45,6 @@ final class RemoteQuery implements AutoCloseable {
         return page;
     }
 
-    String address() {
-        return server.address();
-    }
-
-    /** From its start until its latest page arrived. */
-    long wallNanos() {
-        return arrivedNanos - startNanos;
-    }
-
     /** For how much of this query's time the server has shown no sign of life. */
     Duration silence() {
         return withinOwnTime(server.silence());

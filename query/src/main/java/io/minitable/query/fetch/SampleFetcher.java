@@ -1,5 +1,6 @@
 package io.minitable.query.fetch;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.micrometer.core.instrument.Counter;
@@ -27,7 +28,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -44,11 +44,8 @@ import org.jspecify.annotations.Nullable;
 public final class SampleFetcher {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
-    /** A replica that has ignored a probe for this long is late, whatever the {@link Pace} of the other shards. */
+    /** Once a replica has ignored a probe for this long, another may answer from what it keeps. */
     private static final Duration SILENT = Duration.ofMillis(100);
-
-    /** A replica that has no core free within this time declines a hedge, so hedges add no work to a server that is overloaded. */
-    private static final Duration HEDGE_BEGINS_WITHIN = Duration.ofMillis(10);
 
     /** After this long it is not just collecting garbage. The other is asked to scan too, and first, until this one answers. */
     private static final Duration GONE = Duration.ofMillis(400);
@@ -67,26 +64,18 @@ public final class SampleFetcher {
     private final Liveness servers;
     private final BroadcastSender broadcasts;
     private final Spools spools;
-    private final Hedges hedges = new Hedges();
-    private final Counter hedgedLate;
-    private final Counter hedgedGone;
+    private final Counter hedges;
     private final Counter failovers;
 
     public SampleFetcher(Rpc rpc, Spools spools, MeterRegistry meters) {
         this.servers = new Liveness(rpc, QueryMethods.SAMPLE_PAGING);
         this.broadcasts = new BroadcastSender(rpc, meters);
         this.spools = spools;
-        this.hedgedLate = hedgeCounter("late", meters);
-        this.hedgedGone = hedgeCounter("gone", meters);
+        this.hedges = Counter.builder("minitable.gateway.sample.hedges")
+                .description("Partial queries sent to a second replica because the first was silent or stalled")
+                .register(meters);
         this.failovers = Counter.builder("minitable.gateway.sample.failovers")
                 .description("Partial queries that a replica refused or failed")
-                .register(meters);
-    }
-
-    private static Counter hedgeCounter(String cause, MeterRegistry meters) {
-        return Counter.builder("minitable.gateway.sample.hedges")
-                .tag("cause", cause)
-                .description("Partial queries sent to a second replica because the first was late, or seemed gone")
                 .register(meters);
     }
 
@@ -118,15 +107,11 @@ public final class SampleFetcher {
             Read.Partial read, Map<Integer, Subscription> subscriptions, SampleView view, Cancellation cancellation) {
         List<SampleView.Part> parts = view.partsOf(read);
         PartialQuery query = Fragments.encode(read.fragment());
-        var round = new Round(
-                read,
-                query,
-                Objects.hash(String.valueOf(read.rate()), FragmentHashes.family(query)),
-                parts,
-                view,
-                new Pace(subscriptions.size()));
-        List<ShardRead> reads = subscriptions.entrySet().stream()
-                .map(shard -> new ShardRead(round, shard.getKey(), shard.getValue()))
+        int rotation =
+                new SplittableRandom(Objects.hash(String.valueOf(read.rate()), FragmentHashes.family(query))).nextInt();
+        List<ShardRead> reads = subscriptions.keySet().stream()
+                .map(i -> new ShardRead(
+                        read, query, requireNonNull(subscriptions.get(i)), view, parts.get(i), rotation + i))
                 .toList();
         if (reads.size() == 1) {
             return List.of(reads.getFirst().run(cancellation));
@@ -138,7 +123,7 @@ public final class SampleFetcher {
                 reads.size(),
                 reads.size(),
                 cancellation,
-                areAnsweredAtOnce(reads, round.pace, cancellation) ? Runnable::run : Thread::startVirtualThread);
+                areAnsweredAtOnce(reads, cancellation) ? Runnable::run : Thread::startVirtualThread);
         try {
             return shards.takeStarted();
         } catch (RuntimeException failure) {
@@ -147,33 +132,19 @@ public final class SampleFetcher {
         }
     }
 
-    /** What the requests to some of a read's shards have in common. {@code family} is the same for queries that differ only in constants. */
-    private record Round(
-            Read.Partial read,
-            PartialQuery query,
-            int family,
-            List<SampleView.Part> parts,
-            SampleView view,
-            Pace pace) {}
-
     /**
      * Asks a replica of each shard, and waits a moment. Mostly each then has answered in one page, and needs no thread to
      * watch over it.
      */
-    private static boolean areAnsweredAtOnce(List<ShardRead> reads, Pace pace, Cancellation cancellation) {
+    private static boolean areAnsweredAtOnce(List<ShardRead> reads, Cancellation cancellation) {
         var isWhole = new CompletableFuture<Boolean>();
         var unanswered = new AtomicInteger(reads.size());
-        var _ = pace.dueNanos()
-                .thenAccept(due -> isWhole.completeOnTimeout(false, due - System.nanoTime(), TimeUnit.NANOSECONDS));
         try {
             for (ShardRead read : reads) {
                 if (read.untried.isEmpty()) {
                     return false;
                 }
                 var _ = read.askNext().page().whenComplete((page, failure) -> {
-                    if (failure == null) {
-                        pace.noteAnswer();
-                    }
                     if (failure != null || page.getMore() || !read.isAnsweredBy(page)) {
                         isWhole.complete(false);
                     } else if (unanswered.decrementAndGet() == 0) {
@@ -190,38 +161,38 @@ public final class SampleFetcher {
 
     /** Asks one shard's replicas in turn, without giving up those that are merely slow. */
     private final class ShardRead {
-        private final Round round;
         private final Read.Partial read;
+        private final PartialQuery query;
         private final Subscription subscription;
         private final SampleView view;
         private final SampleView.Part part;
-        private final Hedges.Family family;
-        private final List<NodeRef> usualOrder;
 
         private final Deque<NodeRef> untried;
         private final List<RemoteQuery> running = new ArrayList<>();
         private final List<MinitableException> failures = new ArrayList<>();
 
-        /** The query to a second replica while the first is late. That one stays untried, and a failure means only no. */
-        private @Nullable RemoteQuery hedge;
-
-        private boolean mayHedge = true;
+        /** The question to the next replica whether it keeps the result. That one stays untried, and a failure means only no. */
+        private @Nullable RemoteQuery lookUp;
 
         /** The first choice, which should keep the shape, until it has been asked a second time. */
         private @Nullable NodeRef keeper;
 
         private @Nullable MinitableException declined;
 
-        ShardRead(Round round, int shard, Subscription subscription) {
-            this.round = round;
-            this.read = round.read;
+        ShardRead(
+                Read.Partial read,
+                PartialQuery query,
+                Subscription subscription,
+                SampleView view,
+                SampleView.Part part,
+                int rotation) {
+            this.read = read;
+            this.query = query;
             this.subscription = subscription;
-            this.view = round.view;
-            this.part = round.parts.get(shard);
-            this.family = new Hedges.Family(part.shard().getId(), round.family);
-            this.usualOrder = inUsualOrder(new SplittableRandom(round.family).nextInt() + shard);
+            this.view = view;
+            this.part = part;
 
-            this.untried = new ArrayDeque<>(inOrderOfPreference());
+            this.untried = new ArrayDeque<>(inOrderOfPreference(rotation));
             this.keeper = untried.peek();
         }
 
@@ -230,20 +201,11 @@ public final class SampleFetcher {
          * shards take their servers in turn, so that a popular one does not land on one server. A replica in the gateway's
          * own zone comes first all the same.
          */
-        private List<NodeRef> inUsualOrder(int rotation) {
+        private List<NodeRef> inOrderOfPreference(int rotation) {
             List<NodeRef> replicas = new ArrayList<>(part.shard().getReplicasList());
             replicas.sort(Comparator.comparingLong(NodeRef::getId));
             Collections.rotate(replicas, rotation);
             replicas.sort(Comparator.comparing(replica -> !view.reading().isNear(replica.getId())));
-            return replicas;
-        }
-
-        /** A shape stays where it has moved to, so a server that is often late loses its shapes one by one. */
-        private List<NodeRef> inOrderOfPreference() {
-            List<NodeRef> replicas = new ArrayList<>(usualOrder);
-            hedges.holderOf(subscription.getKnown())
-                    .ifPresent(holder -> replicas.sort(Comparator.comparing(
-                            replica -> !replica.getAddress().equals(holder))));
             Map<Boolean, List<NodeRef>> doubtful = replicas.stream()
                     .collect(Collectors.partitioningBy(replica -> isGone(replica)
                             || view.reading()
@@ -267,7 +229,7 @@ public final class SampleFetcher {
                         askNext();
                     } else if (!running.getFirst().page().isDone()
                             && !cancellation.awaitAny(
-                                    running.stream().map(RemoteQuery::page).toList(), untilNextCheck())) {
+                                    running.stream().map(RemoteQuery::page).toList(), CHECK_INTERVAL)) {
                         watchSilence();
                     } else {
                         Feed answer = takeAnswer(cancellation);
@@ -283,11 +245,10 @@ public final class SampleFetcher {
         }
 
         private RemoteQuery askNext() {
-            ShardWork.Terms terms = view.work().terms();
-            return ask(untried.remove(), terms.mayBuild(), terms.beginWithin());
+            return ask(untried.remove(), view.work().terms().mayBuild());
         }
 
-        private RemoteQuery ask(NodeRef replica, boolean mayBuild, Duration beginWithin) {
+        private RemoteQuery ask(NodeRef replica, boolean mayBuild) {
             Liveness.Server server = servers.of(replica.getAddress());
             var request = SampleQueryRequest.newBuilder()
                     .setTableId(read.table().id())
@@ -296,13 +257,13 @@ public final class SampleFetcher {
                     .setKeys(Messages.of(part.keys()))
                     .setWatermark(view.watermark())
                     .setColumnCount(read.table().schema().columns().size())
-                    .setQuery(round.query)
+                    .setQuery(query)
                     .setSubscription(subscription)
                     .setUser(view.requester().user())
                     .setSession(view.requester().session())
                     .setIsSuspect(mayBuild && view.work().isSuspect().get())
                     .setNoBuild(!mayBuild)
-                    .setBeginWithinMillis(beginWithin.toMillis())
+                    .setBeginWithinMillis(view.work().terms().beginWithin().toMillis())
                     .setWaitMillis(untried.isEmpty() ? LAST_WAIT_MILLIS : BRIEF_WAIT_MILLIS);
             running.add(new RemoteQuery(
                     server,
@@ -328,59 +289,20 @@ public final class SampleFetcher {
             return Messages.range(first.getKeys()).equals(part.keys()) && first.getReadAt() == view.watermark();
         }
 
-        private Duration silence() {
-            return Collections.min(running.stream().map(RemoteQuery::silence).toList());
-        }
-
-        private Duration untilNextCheck() {
-            return Duration.ofNanos(Math.min(CHECK_INTERVAL.toNanos(), nanosUntilHedge()));
-        }
-
-        /** It is 0 or less once the replica is late by as long as a hedge would take. */
-        private long nanosUntilHedge() {
-            Optional<Hedges.Scan> scan = hedges.scanOf(family);
-            // The gateway cannot tell one shard's counted values from the others', so all would have to send theirs
-            // again.
-            boolean startsAllOver = subscription.getKnown().getLogLengthsCount() > 0;
-            if (!mayHedge || running.size() > 1 || (startsAllOver && scan.isEmpty())) {
-                return Long.MAX_VALUE;
-            }
-            long untilLate = SILENT.minus(silence()).toNanos();
-            if (round.pace.dueNanos().isDone()) {
-                untilLate = Math.min(untilLate, round.pace.dueNanos().join() - System.nanoTime());
-            }
-            return untilLate
-                    + scan.map(cost -> cost.wallNanos() + (startsAllOver ? round.parts.size() * cost.workNanos() : 0))
-                            .orElse(0L);
-        }
-
-        /** If the price of a scan is unknown, the other replica answers only from what it keeps, or by a scan that it knows to be light. */
-        private void startHedge() {
-            mayHedge = false;
-            Optional<Hedges.Scan> scan =
-                    hedges.scanOf(family).filter(_ -> !view.work().isSuspect().get());
-            Optional<NodeRef> other = inOrderOfPreference().stream()
-                    .filter(replica ->
-                            !replica.getAddress().equals(running.getFirst().address()))
-                    .filter(replica -> !isGone(replica))
-                    .findFirst();
-            if (other.isPresent()
-                    && hedges.tryCharge(family, scan.map(Hedges.Scan::workNanos).orElse(0L))) {
-                hedgedLate.increment();
-                hedge = ask(other.get(), scan.isPresent(), HEDGE_BEGINS_WITHIN);
-            }
-        }
-
         private void watchSilence() {
-            Duration silence = silence();
+            Duration silence =
+                    Collections.min(running.stream().map(RemoteQuery::silence).toList());
             boolean isImpatient = System.nanoTime() - view.giveUpNanos() > 0;
             // Asking a replica that is just as silent would only double what waits for an overloaded team.
-            if ((silence.compareTo(GONE) >= 0 || running.getLast().stall().compareTo(STALLED) >= 0)
-                    && !untried.stream().allMatch(this::isGone)) {
-                hedgedGone.increment();
+            boolean hasOther = !untried.stream().allMatch(this::isGone);
+            if (hasOther
+                    && (silence.compareTo(GONE) >= 0
+                            || running.getLast().stall().compareTo(STALLED) >= 0)) {
+                hedges.increment();
                 askNext();
-            } else if (nanosUntilHedge() <= 0) {
-                startHedge();
+            } else if (hasOther && lookUp == null && silence.compareTo(SILENT) >= 0) {
+                hedges.increment();
+                lookUp = ask(untried.element(), false);
             } else if (silence.compareTo(isImpatient ? SILENT_AT_THE_END : RemoteQuery.SILENCE_LIMIT) > 0) {
                 running.forEach(silent -> note(silent.silenceError()));
                 throw unanswered();
@@ -402,12 +324,6 @@ public final class SampleFetcher {
                 }
                 long sinceNanos = System.nanoTime();
                 Spools.Spool rows = answered.collect(spools, Long.MAX_VALUE, cancellation);
-                if (!answered.equals(hedge)) {
-                    hedges.noteAnswer(family, first, answered.wallNanos());
-                }
-                if (!answered.address().equals(usualOrder.getFirst().getAddress())) {
-                    hedges.noteMove(first.getRows().getChanges().getVersion(), answered.address());
-                }
                 view.work().add(part.shard().getId(), first.getWorkNanos(), first.getBuilt());
                 if (first.getMore()) {
                     view.work().add(part.shard().getId(), System.nanoTime() - sinceNanos, false);
@@ -416,10 +332,10 @@ public final class SampleFetcher {
                         view.trace(), read, () -> "shard " + part.shard().getId(), rows);
             } catch (MinitableException failure) {
                 cancellation.check();
-                if (answered.equals(hedge)) {
-                    return null;
-                } else if (!isRetriable(failure)) {
+                if (!isRetriable(failure)) {
                     throw failure;
+                } else if (answered.equals(lookUp)) {
+                    return null;
                 } else if (failure.is(QueryMethods.DECLINED)) {
                     if (keeper == null || failures.isEmpty() || failures.getFirst() instanceof NoAnswerException) {
                         throw failure;

@@ -10,12 +10,10 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.core.Settings;
-import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.query.Requester;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Empty;
-import io.minitable.protocol.GroupsVersion;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
@@ -29,6 +27,7 @@ import io.minitable.rpc.Rpc;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.WatermarkReading;
 import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.methods.QueryMethods;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Table;
@@ -39,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,35 +50,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each shard has two servers of its own. They answer every probe, and hold back the queries that a test names. */
+/** Each shard has two servers of its own. They hold back the queries that a test names, and the silent ones their probes too. */
 @Timeout(60)
-class StragglersTest {
+class SilentReplicasTest {
     private static final int SHARDS = 6;
     private static final int LATE_SHARD = 4;
     private static final TableSchema SCHEMA = TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id");
-    private static final GroupsVersion NOTHING = GroupsVersion.getDefaultInstance();
-    private static final GroupsVersion KEPT =
-            GroupsVersion.newBuilder().setLineage(-1).build();
 
     private final List<Asked> asked = new CopyOnWriteArrayList<>();
     private final Semaphore probes = new Semaphore(0);
     private volatile Predicate<Asked> isHeld = _ -> false;
-    private volatile Duration scanWork = Duration.ofMillis(1);
+    private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
     private SampleFetcher fetcher;
 
-    private record Asked(int server, SampleQueryRequest request, CompletableFuture<Void> turn) {
-        boolean isHedge() {
-            return request.getBeginWithinMillis() > 0;
-        }
-
-        boolean isFirstOfLateShard() {
-            return server / 2 == LATE_SHARD && !isHedge();
-        }
-
-        GroupsVersion version() {
-            return GroupsVersion.newBuilder().setLineage(server + 1L).build();
-        }
-    }
+    private record Asked(int server, SampleQueryRequest request, CompletableFuture<Void> turn) {}
 
     private final class Servers implements Rpc {
         @Override
@@ -88,20 +73,16 @@ class StragglersTest {
             int server = Integer.parseInt(address);
             if (!(request instanceof SampleQueryRequest query)) {
                 probes.release(server / 2 == LATE_SHARD ? 1 : 0);
-                return CompletableFuture.completedFuture((R) Empty.getDefaultInstance());
+                return silent.contains(server)
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.completedFuture((R) Empty.getDefaultInstance());
             }
             var one = new Asked(server, query, new CompletableFuture<>());
             asked.add(one);
             if (!isHeld.test(one)) {
                 one.turn.complete(null);
             }
-            boolean isRefresh = query.getSubscription().getKnown().getLineage() != 0 && !one.isHedge();
-            var page = QueryPage.newBuilder()
-                    .setKeys(query.getKeys())
-                    .setReadAt(query.getWatermark())
-                    .setRefreshed(isRefresh)
-                    .setWorkNanos(isRefresh ? 0 : scanWork.toNanos());
-            page.getRowsBuilder().getChangesBuilder().setVersion(one.version());
+            var page = QueryPage.newBuilder().setKeys(query.getKeys()).setReadAt(query.getWatermark());
             return one.turn.thenApply(_ -> (R) page.build());
         }
 
@@ -123,96 +104,42 @@ class StragglersTest {
     }
 
     @Test
-    void theOtherReplicaScansForALateShardAndKeepsItsShape() {
-        ask(NOTHING);
-        isHeld = Asked::isFirstOfLateShard;
-        ask(KEPT);
-        Asked hedge = hedges().getFirst();
-        assertThat(hedge.request.getNoBuild()).isFalse();
-
-        isHeld = _ -> false;
-        asked.clear();
-        ask(hedge.version());
-        assertThat(asked.get(LATE_SHARD).server).isEqualTo(hedge.server);
-    }
-
-    @Test
-    void noScanOfAnUnknownPriceIsAskedFor() {
-        isHeld = Asked::isFirstOfLateShard;
-        ask(KEPT);
-        assertThat(hedges()).singleElement().matches(hedge -> hedge.request.getNoBuild());
-    }
-
-    @Test
-    void noShardIsLateWhenAllAreSlow() throws InterruptedException {
-        ask(NOTHING);
-        askAndHold(KEPT, _ -> true);
-        assertThat(hedges()).isEmpty();
-    }
-
-    @Test
-    void dearCountedValuesAreWaitedFor() throws InterruptedException {
-        scanWork = Duration.ofSeconds(20);
-        ask(NOTHING);
-        askAndHold(KEPT.toBuilder().addLogLengths(1).build(), Asked::isFirstOfLateShard);
-        assertThat(hedges()).isEmpty();
-    }
-
-    @Test
-    void hedgesStopAtTheirShareOfTheWorkAndResumeAfterMoreWork() throws InterruptedException {
-        scanWork = Duration.ofMillis(600);
-        ask(NOTHING);
-        isHeld = Asked::isFirstOfLateShard;
-        ask(KEPT);
-        ask(KEPT);
-        askAndHold(KEPT, Asked::isFirstOfLateShard);
-        assertThat(hedges()).hasSize(2);
-
-        ask(NOTHING);
-        isHeld = Asked::isFirstOfLateShard;
-        ask(KEPT);
-        assertThat(hedges()).hasSize(3);
-    }
-
-    @Test
-    void aFailedHedgeDoesNotFailTheQuery() {
-        ask(NOTHING);
-        isHeld = one -> {
-            if (one.isHedge()) {
-                one.turn.completeExceptionally(SqlState.OUT_OF_MEMORY.error("no room for a scan"));
-                probes.drainPermits();
-                Thread.startVirtualThread(() -> {
-                    probes.acquireUninterruptibly();
-                    release();
-                });
-            }
-            return one.isFirstOfLateShard();
-        };
-        assertThat(ask(KEPT)).isEqualTo(SHARDS);
-        assertThat(hedges()).hasSize(1);
-    }
-
-    private List<Asked> hedges() {
-        return asked.stream().filter(Asked::isHedge).toList();
-    }
-
-    /** Lets the queries go only after the gateway has looked at the late shard several times. */
-    private void askAndHold(GroupsVersion known, Predicate<Asked> held) throws InterruptedException {
-        isHeld = held;
-        probes.drainPermits();
-        CompletableFuture<Integer> answers =
-                CompletableFuture.supplyAsync(() -> ask(known), Thread::startVirtualThread);
-        probes.acquire(4);
-        release();
-        assertThat(answers.join()).isEqualTo(SHARDS);
-    }
-
-    private void release() {
+    void aReplicaThatIsOnlyBusyIsWaitedFor() throws InterruptedException {
+        isHeld = one -> one.server / 2 == LATE_SHARD;
+        CompletableFuture<Integer> answers = CompletableFuture.supplyAsync(this::ask, Thread::startVirtualThread);
+        probes.acquire(3);
         isHeld = _ -> false;
         asked.forEach(one -> one.turn.complete(null));
+
+        assertThat(answers.join()).isEqualTo(SHARDS);
+        assertThat(ofLateShard()).hasSize(1);
     }
 
-    private int ask(GroupsVersion known) {
+    @Test
+    void theOtherReplicaScansOnceTheFirstIsGoneAndIsThenAskedFirst() {
+        isHeld = one -> {
+            if (ofLateShard().equals(List.of(one))) {
+                silent.add(one.server);
+            } else if (one.request.getNoBuild()) {
+                one.turn.completeExceptionally(QueryMethods.DECLINED.error("this replica would have to scan"));
+            }
+            return silent.contains(one.server);
+        };
+        assertThat(ask()).isEqualTo(SHARDS);
+        Asked scan = ofLateShard().getLast();
+        assertThat(scan.request.getNoBuild()).isFalse();
+
+        isHeld = one -> silent.contains(one.server);
+        asked.clear();
+        ask();
+        assertThat(ofLateShard()).extracting(Asked::server).containsExactly(scan.server);
+    }
+
+    private List<Asked> ofLateShard() {
+        return asked.stream().filter(one -> one.server / 2 == LATE_SHARD).toList();
+    }
+
+    private int ask() {
         var fragment = new Fragment(List.of(), List.of(), List.of(), true, List.of(), List.of(), null);
         var read = new Read.Partial(
                 "read",
@@ -223,9 +150,7 @@ class StragglersTest {
                 Read.Enough.ALL,
                 null);
         Map<Integer, Subscription> shards = new TreeMap<>();
-        IntStream.range(0, SHARDS)
-                .forEach(shard -> shards.put(
-                        shard, Subscription.newBuilder().setKnown(known).build()));
+        IntStream.range(0, SHARDS).forEach(shard -> shards.put(shard, Subscription.getDefaultInstance()));
         List<Feed> answers = fetcher.ask(read, shards, view(), new Cancellation());
         answers.forEach(Feed::close);
         return answers.size();
