@@ -83,7 +83,8 @@ class SiteEstimatesTest {
         try (var analyst = new Analyst(TestCluster.shared(), 0, "SET minitable.sample = '10%'")) {
             assertAnswer(analyst, "SELECT sum(n) FROM " + PER_HOST + " WHERE n > 2", 30_000, "10% by=host");
             assertThat(analyst.notices()).anyMatch(notice -> notice.contains("lacks most of the largest sites"));
-            assertThat(analyst.number("SELECT minitable_high(sum(n)) FROM " + PER_HOST + " WHERE n > 2"))
+            String high = "SELECT minitable_high(sum(n)) FROM " + PER_HOST + " WHERE n > 2";
+            assertThat(Long.parseLong(analyst.runWithBounds(high).getFirst().getFirst()))
                     .isBetween(60_000L, 70_000L);
         }
     }

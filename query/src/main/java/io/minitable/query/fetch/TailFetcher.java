@@ -89,9 +89,14 @@ public final class TailFetcher {
 
         /** A bound can do without its tail, so it waits only for a table's first scan. Without limits a query is refused. */
         void await(StoredColumn column, TailRounds rounds) {
+            long leaderDueNanos = askedNanos;
             while (true) {
                 TailRounds.Round round = rounds.recent(wantedSince, cancellation);
-                boolean isWorthIt = round.isScanning() && !(rounds.wantsRows() && round.wasEverWhole());
+                if (round.isScanning() && !(rounds.wantsRows() && round.wasEverWhole())) {
+                    leaderDueNanos = System.nanoTime() + WAIT_FOR_LEADER.toNanos();
+                }
+                // When a tablet gets another leader in mid-scan, for a moment no server says that it is scanning.
+                boolean isWorthIt = System.nanoTime() - leaderDueNanos < 0;
                 if (round.isWhole() || hasWaited(round, askedNanos, isWorthIt ? WAIT_FOR_SCAN : patienceAfter(round))) {
                     answers.add(new Answer(column, rounds, round));
                     return;

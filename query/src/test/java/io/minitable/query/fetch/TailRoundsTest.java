@@ -97,4 +97,29 @@ class TailRoundsTest {
 
         assertThat(scans.at(0).tails()).containsKey(COLUMN);
     }
+
+    @Test
+    void aQueryGoesOnWaitingForAFirstScanWhoseTabletGetsAnotherLeader() {
+        long handoverNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(1_200);
+        var changing = new TailRounds(
+                (server, request) -> {
+                    if (System.nanoTime() - handoverNanos > 0) {
+                        leaders.put(HALVES.getLast(), 3);
+                    } else if (server.equals("server-2")) {
+                        return completedFuture(TailsReply.newBuilder()
+                                .setVersion(1)
+                                .setIsScanning(true)
+                                .build());
+                    }
+                    return ask(server, request);
+                },
+                this::locate,
+                COLUMN,
+                true);
+        var scans = new TailFetcher.Scans(0, new Cancellation());
+
+        scans.await(COLUMN, changing);
+
+        assertThat(scans.at(0).tails()).containsKey(COLUMN);
+    }
 }
