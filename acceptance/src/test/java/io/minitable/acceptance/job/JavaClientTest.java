@@ -289,6 +289,13 @@ class JavaClientTest {
             assertThat(stateOf(() -> old.put(List.of("e/x", 1)).join())).isEqualTo("22000");
             assertThat(table.scan(KeyRange.ALL).map(each -> each.get("host") + ":" + each.get("page")))
                     .containsExactly("a:1", "b:2", "c:3");
+
+            // A gateway that died could not take back a column that an old key does not fit, so it is never added.
+            assertThatThrownBy(() -> cluster.execute(
+                            "ALTER TABLE client_generated ADD bad int GENERATED ALWAYS AS (url::int) STORED"))
+                    .hasMessageContaining("a/1");
+            assertThat(client.table("client_generated").schema().cellCount())
+                    .isEqualTo(table.schema().cellCount());
         } finally {
             cluster.execute("DROP TABLE client_generated");
         }

@@ -92,6 +92,11 @@ final class CatalogChanges {
         ownerOf(placement.getChange()).ifPresent(table::setOwner);
         // A restore's boundaries are those that the table had come to have.
         boolean chosen = request.getRestoringAs().isEmpty();
+        if (chosen && !Messages.schema(request.getSchema()).generatedColumns().isEmpty()) {
+            // Tablets log the columns of an altered table, and so can refuse keys that do not fit while they have no
+            // catalog.
+            table.setAlteredVersion(store.nextVersion());
+        }
         List<KeySpan> shardRanges = SplitKeys.ranges(request.getShardSplitKeysList());
         for (int shard = 0; shard < shardRanges.size(); shard++) {
             table.addShardsBuilder()

@@ -224,6 +224,7 @@ public final class Definitions {
         }
         var oldKeys = new OldKeys(context, table, schema);
         oldKeys.requireUndoable(alter);
+        oldKeys.check();
         context.awaitTentativeChange(controllers.alterTable(table, schema, cascading));
         oldKeys.checkOrUndo();
         context.markWritten();

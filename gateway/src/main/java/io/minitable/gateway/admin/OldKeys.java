@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the keys which a table has give values to its new generated columns, if some key might not, as with a cast of text to
- * an integer. It comes after the columns are added, since tablets refuse such keys from then on, and read those they have as NULL.
+ * an integer. A column reads NULL for such a key, so the keys are checked before it is added. Tablets refuse them only
+ * from then on, so a second check finds those that were written meanwhile.
  */
 final class OldKeys {
     private final StatementContext context;
@@ -51,6 +52,15 @@ final class OldKeys {
     }
 
     void checkOrUndo() {
+        try {
+            check();
+        } catch (MinitableException failure) {
+            undo(failure);
+            throw failure;
+        }
+    }
+
+    void check() {
         if (doubtful.isEmpty()) {
             return;
         }
@@ -68,9 +78,6 @@ final class OldKeys {
             for (@Nullable Object[] key = keys.next(); key != null; key = keys.next()) {
                 GeneratedColumns.of(after).require(after.key(Arrays.asList(key)));
             }
-        } catch (MinitableException failure) {
-            undo(failure);
-            throw failure;
         }
     }
 

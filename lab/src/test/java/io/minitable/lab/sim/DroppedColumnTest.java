@@ -10,6 +10,7 @@ import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
+import io.minitable.core.Generation;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -47,6 +48,28 @@ class DroppedColumnTest {
         servers.forEach(SimulatedNode::restart);
 
         assertFails(table.write(PUT), SqlState.UNDEFINED_COLUMN);
+    }
+
+    @Test
+    void serversThatStartAloneRefuseAKeyThatDoesNotFitAColumnWhichTheTableWasMadeWith() {
+        TableSchema schema = TableSchema.of(
+                List.of(
+                        Column.of("url", ColumnType.TEXT),
+                        Column.of("page", ColumnType.BIGINT)
+                                .generatedAs(new Generation("split_part(url, '/', 2)::bigint", List.of("url")))),
+                "url");
+        scene.world.await(scene.cluster.control().createTable("pages", schema, List.of(), List.of()));
+        Table table = scene.world.await(MinitableClient.on(
+                        scene.cluster.operator().process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
+                .tableAsync("pages"));
+        scene.world.await(table.put(List.of("a/1")));
+        scene.runSeconds(3);
+
+        scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
+        servers.forEach(SimulatedNode::restart);
+
+        assertFails(table.put(List.of("a/x")), new SqlState("22000"));
+        assertThat(scene.world.await(table.put(List.of("a/2"))).applied()).isTrue();
     }
 
     @Test
