@@ -46,7 +46,7 @@ on hosts with more than one, with 50 sampled hosts (`SiteCoverageTest`, 200 or 5
 | **two standard errors, or three where the sites cannot be told apart by group** | 98.6% | 98.6% | 98.6% | 97.8% |
 
 The second rule took noise for giants: a page with 40 links may have ten in a 10% sample. After a join, each group is given all such pages, and two questions of `bench/questions` were refused with errors of 5.1% and 6.1%.
-With the last rule they are answered, and are 2.7% and 2.4% off. That rule was fitted to these cases, so [the manual's figures](../docs/accuracy.md#samples-by-site) are from another seed, size and rate.
+With the last rule they are answered, and are 2.7% and 2.4% off. That rule was fitted to these cases, so [the manual's figures](../docs/internals/intervals.md#samples-by-site) are from another seed, size and rate.
 
 ## Wrong guesses
 

@@ -76,7 +76,7 @@ What went wrong on the way:
 ## On a cluster
 
 Three million rows in 500 groups were loaded by the first release, which answered first, and then opened by this code. The only
-sample is 5%. The rows below are at that rate, with 300 sampled rows a group; `docs/accuracy.md` has all rates.
+sample is 5%. The rows below are at that rate, with 300 sampled rows a group.
 
 | | before | after |
 | --- | --- | --- |
@@ -89,6 +89,40 @@ sample is 5%. The rows below are at that rate, with 300 sampled rows a group; `d
 
 The times are single runs at a load average of 40, and the last row shows their noise. The first query pays for the scan. The CPU
 of following writes was not measured.
+
+### Columns that nothing was fitted to
+
+This is the same table at three rates. A cell gives the median error, the coverage and the share of open intervals. Where the normal interval holds, a cell also gives the width
+against it. Rows "with them" are 100 groups, so their coverage is known to about ±4 points.
+
+| column | values |
+| --- | --- |
+| `weibull`, `beta`, `lomax` | Weibull with k = 0.5; beta(2, 5); Lomax with a tail of 1.25 |
+| `whales` | gamma(2), and 1 row in 1,500 is 600 times larger |
+| `chargebacks` | lognormal with σ = 0.6, and 1 row in 2,500 is −500 times that |
+| `crowded` | gamma(3), and in a fifth of the groups 1 row in 600 is 300 times larger |
+| `giants` | uniform from 1 to 3, and in a fifth of the groups 1 row in 3,000 is 20,000 times larger |
+
+| estimate | 0.2%: 12 rows | 1%: 60 | 5%: 300 |
+| --- | --- | --- | --- |
+| `sum(weibull)` | ±43%, 98.0% (76% open) | ±21%, 99.0% (17% open) | ±9%, 96.8%, 1.6× |
+| `sum(beta)` | ±21%, 99.4% (6% open) | ±10%, 97.8%, 1.2× | ±4%, 96.0%, 1.0× |
+| `sum(lomax)` | ±59%, 96.6% (74% open) | ±37%, 98.6% (45% open) | ±26%, 97.6% (25% open) |
+| `sum(whales)` | ±33%, 99.4% (12% open) | ±28%, 97.8% (4% open) | ±27%, 98.2% (17% open) |
+| `sum(chargebacks)` | ±31%, 99.0% (13% open) | ±22%, 98.4% (2% open) | ±23%, 97.8% (8% open) |
+| `sum(crowded)`, with them | ±38%, 100.0% (4% open) | ±35%, 97.0% (8% open) | ±32%, 100.0% (30% open) |
+| `sum(crowded)`, without | ±20%, 99.2% (6% open) | ±10%, 98.5%, 1.3× | ±5%, 96.8%, 1.0× |
+| `sum(giants)`, with them | ±85%, 97.0% (1% open) | ±85%, 97.0% (2% open) | ±85%, 99.0% (10% open) |
+| `sum(giants)`, without | ±20%, 98.8%, 1.7× (1% open) | ±9%, 97.8%, 1.1× | ±5%, 96.2%, 1.0× |
+| `avg(weibull)` | ±41%, 94.4% (99% open) | ±18%, 98.6% (19% open) | ±8%, 97.6%, 1.7× |
+| `avg(beta)` | ±11%, 98.6% (79% open) | ±5%, 97.8%, 1.2× | ±2%, 95.2%, 1.0× |
+| `avg(whales)` | ±29%, 99.2% (91% open) | ±26%, 99.0% (4% open) | ±27%, 98.6% (17% open) |
+| `avg(giants)`, with them | ±85%, 97.0% (42% open) | ±85%, 95.0% (2% open) | ±85%, 97.0% (10% open) |
+| `avg(giants)`, without | ±6%, 99.0% (48% open) | ±3%, 96.5%, 1.0× | ±1%, 97.2%, 1.0× |
+| `sum(beta) / count(*)` | ±11%, 99.8% (6% open) | ±5%, 99.2%, 1.5× | ±2%, 95.6%, 1.1× |
+| `sum(weibull) / sum(beta)` | ±41%, 100.0% (76% open) | ±19%, 99.8% (17% open) | ±8%, 98.2% |
+| `sum(whales) / sum(lomax)` | ±65%, 99.2% (12% open) | ±36%, 99.4% (4% open) | ±32%, 98.6% (17% open) |
+| `sum(giants) / count(*)`, with them | ±85%, 97.0% (1% open) | ±85%, 94.0% (2% open) | ±85%, 98.0% (10% open) |
 
 ## Limits, and tails at a watermark
 
