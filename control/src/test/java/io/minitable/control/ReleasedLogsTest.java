@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +89,44 @@ class ReleasedLogsTest {
         Log log = Log.read("third-" + number);
 
         assertThat(log.replay().save()).isEqualTo(log.end());
+    }
+
+    static Stream<String> logsWithOneReading() {
+        return Stream.concat(
+                Stream.of("second-1", "second-2", "second-3"),
+                logsOfTheThirdRelease().mapToObj(number -> "third-" + number));
+    }
+
+    /** Once from the start, and once after half of the log has been replayed, as an upgraded controller does. */
+    @ParameterizedTest
+    @MethodSource("logsWithOneReading")
+    void storingTheOutcomesOfCommandsGivesTheStateThatRunningThemDoes(String name) throws IOException {
+        Log log = Log.read(name);
+        ControlState scratch = restored(log.start());
+        for (int replayed : List.of(0, log.commands().size() / 2)) {
+            ControlState replica =
+                    new Log(log.start(), log.end(), log.commands().subList(0, replayed)).replay();
+            ControlState draft = replica.newDraft();
+            draft.restore(replica.save());
+
+            for (ControlCommand command :
+                    log.commands().subList(replayed, log.commands().size())) {
+                for (ControlCommand entry : draft.decide(command)) {
+                    assertThat(entry.hasOutcome()).isTrue();
+                    var _ = replica.apply(entry);
+                }
+                assertThat(joined(replica, scratch)).isEqualTo(joined(draft, scratch));
+            }
+
+            assertThat(joined(replica, scratch).toBuilder().clearLastPieceId().build())
+                    .isEqualTo(joined(restored(log.end()), scratch));
+        }
+    }
+
+    /** Restoring joins neighbouring ranges of keys that have one lineage, which mean the same apart. */
+    private static ControlSnapshot joined(ControlState state, ControlState scratch) throws IOException {
+        scratch.restore(state.save());
+        return scratch.save();
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.minitable.control.group;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.agent.NodeMemory;
-import io.minitable.control.leader.Leader;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.state.ControlState;
 import io.minitable.control.state.NodeRegistry;
@@ -24,6 +23,7 @@ import io.minitable.replication.heap.HeapState;
 import io.minitable.replication.heap.HeapStore;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.KnownFields;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -341,8 +341,9 @@ public final class ControlGroup {
         @Override
         public ControlResult apply(long index, ByteString command) {
             try {
-                ControlResult result = state.apply(ControlCommand.parseFrom(command));
-                leadership.leader().ifPresent(Leader::afterApply);
+                ControlCommand entry = KnownFields.parse(ControlCommand.parser(), command);
+                ControlResult result = state.apply(entry);
+                leadership.afterApply(entry);
                 return result;
             } catch (InvalidProtocolBufferException unreadable) {
                 throw environment.halt("entry " + index + " of the controllers' log cannot be read", unreadable);
@@ -364,7 +365,7 @@ public final class ControlGroup {
         @Override
         public void restore(ByteString saved) {
             try {
-                state.restore(ControlSnapshot.parseFrom(saved));
+                state.restore(KnownFields.parse(ControlSnapshot.parser(), saved));
             } catch (InvalidProtocolBufferException unreadable) {
                 throw environment.halt("the controllers' snapshot cannot be read", unreadable);
             }

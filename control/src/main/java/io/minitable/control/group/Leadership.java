@@ -1,5 +1,6 @@
 package io.minitable.control.group;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.minitable.control.clock.Timeline;
@@ -36,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,10 @@ public final class Leadership implements ControlContext {
     private final ClusterClock ownClock;
     private final ClockTakeover takeover;
     private final Worker planner;
+
+    /** Made on first use, since the plug-ins are added to the state after this object is made. */
+    private final Supplier<Draft> draft;
+
     private @Nullable ReplicatedGroup<ControlResult> group;
     private @Nullable TermLog log;
     private volatile @Nullable Leader leader;
@@ -64,6 +70,7 @@ public final class Leadership implements ControlContext {
         this.ownClock = ownClock;
         this.takeover = new ClockTakeover(environment, probes, state);
         this.planner = environment.newWorker("placement", 1);
+        this.draft = Suppliers.memoize(() -> new Draft(environment, state));
     }
 
     /** Present while this controller leads. Any thread may ask. */
@@ -87,10 +94,15 @@ public final class Leadership implements ControlContext {
             leader().ifPresent(this::resign);
         }
         if (log == null && changed != null && changed.isLeader()) {
-            TermLog begun = new TermLog(environment, changed);
+            TermLog begun = new TermLog(environment, changed, draft.get());
             log = begun;
             environment.loop().execute(() -> takeOver(begun));
         }
+    }
+
+    void afterApply(ControlCommand entry) {
+        draft.get().follow(entry);
+        leader().ifPresent(Leader::afterApply);
     }
 
     /** The next leadership is the first after a forced recovery, which outranks this one, whatever the dates are. */

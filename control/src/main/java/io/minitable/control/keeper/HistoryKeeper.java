@@ -1,16 +1,14 @@
 package io.minitable.control.keeper;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.placement.Tablet;
-import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
+import io.minitable.control.plugin.PluginState;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
-import io.minitable.protocol.HistoryKeeperState;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.protocol.HistoryReportReply;
 import io.minitable.protocol.Lineage;
@@ -18,20 +16,12 @@ import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.LostWritesList;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.Recollection;
-import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
-import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,8 +42,7 @@ public final class HistoryKeeper implements ControlPlugin {
     private static final long RECENT_MICROS = Duration.ofDays(1).toSeconds() * Micros.PER_SECOND;
 
     private final ControlContext context;
-    private final SortedMap<Long, TableWitness> witnessByTable = new TreeMap<>();
-    private final Losses losses = new Losses();
+    private final Histories histories = new Histories(this::announce);
     private volatile long recentLosses;
     private CompletableFuture<Void> nextTurn = Futures.done();
     private int gatheredTablets;
@@ -66,7 +55,7 @@ public final class HistoryKeeper implements ControlPlugin {
                 KeeperMethods.LIST_LOST_WRITES,
                 _ -> context.confirmLeadership()
                         .thenApply(_ -> LostWritesList.newBuilder()
-                                .addAllLosses(losses.all())
+                                .addAllLosses(histories.losses())
                                 .build()));
         context.environment().loop().every(Duration.ofSeconds(1), this::countRecentLosses);
         Gauge.builder("minitable.recent.losses", () -> recentLosses)
@@ -112,7 +101,7 @@ public final class HistoryKeeper implements ControlPlugin {
         return IntStream.range(0, memories.size())
                 .filter(position -> {
                     TableWitness witness =
-                            witnessByTable.get(memories.get(position).getTableId());
+                            histories.witnessOf(memories.get(position).getTableId());
                     return witness != null && !witness.canCompare(memories.get(position));
                 })
                 .boxed()
@@ -158,56 +147,17 @@ public final class HistoryKeeper implements ControlPlugin {
     }
 
     @Override
-    public ByteString apply(ByteString command, CatalogEditor editor) throws InvalidProtocolBufferException {
-        HistoryReport report = HistoryReport.parseFrom(command);
-        Catalog catalog = editor.catalog();
-        List<LostWrites> found = new ArrayList<>();
-        for (HistoryReport.Tablet tablet : report.getTabletsList()) {
-            judge(catalog, tablet.getTableId(), tablet.getTabletId(), (witness, gone) -> witness.hear(tablet, gone))
-                    .forEach(loss -> found.add(loss.addNotes("the controllers had seen a later history")
-                            .build()));
-        }
-        HistoryReportReply.Builder reply = HistoryReportReply.newBuilder();
-        for (int position = 0; position < report.getRecollectionsCount(); position++) {
-            Recollection memory = report.getRecollections(position);
-            List<LostWrites.Builder> lost = judge(
-                    catalog,
-                    memory.getTableId(),
-                    memory.getTabletId(),
-                    (witness, gone) -> witness.recall(memory, gone));
-            lost.forEach(loss -> found.add(loss.addNotes(memory.getNote()).build()));
-            if (!lost.isEmpty()) {
-                reply.addForked(position);
-            }
-        }
-        found.addAll(report.getLossesList());
-        found.forEach(loss -> record(loss.toBuilder(), report.getReceivedAt(), catalog));
-        return reply.build().toByteString();
+    public PluginState state() {
+        return histories;
     }
 
-    /** Puts a lineage to the table's witness, with the ids of its abandoned tablets, unless it comes from one of those. */
-    private List<LostWrites.Builder> judge(
-            Catalog catalog,
-            long tableId,
-            long tabletId,
-            BiFunction<TableWitness, List<Long>, List<LostWrites>> question) {
-        return catalog
-                .liveOrKept(tableId)
-                .map(TableDescriptor::getAbandonedTabletIdsList)
-                .filter(abandonedIds -> !abandonedIds.contains(tabletId))
-                .map(abandonedIds -> question.apply(
-                        witnessByTable.computeIfAbsent(
-                                tableId, _ -> new TableWitness(HistoryKeeperState.Table.getDefaultInstance())),
-                        abandonedIds))
-                .orElse(List.of())
-                .stream()
-                .map(loss -> loss.toBuilder().setTableId(tableId))
-                .toList();
+    @Override
+    public PluginState newDraft() {
+        return new Histories(_ -> {});
     }
 
-    private void record(LostWrites.Builder loss, long noticedAt, Catalog catalog) {
-        catalog.liveOrKept(loss.getTableId()).ifPresent(table -> loss.setTableName(table.getName()));
-        if (losses.add(loss.setNoticedAt(noticedAt).build()) && leading) {
+    private void announce(LostWrites loss) {
+        if (leading) {
             LOG.error(
                     "Acknowledged writes were lost. The keys {} of table {} have gone back to {}, though they had reached {}:"
                             + " {}. See minitable.lost_writes",
@@ -221,7 +171,7 @@ public final class HistoryKeeper implements ControlPlugin {
 
     @Override
     public List<LostWrites> listedLosses(long tableId, KeyRange keys) {
-        return losses.all().stream()
+        return histories.losses().stream()
                 .filter(loss -> loss.getTableId() == tableId
                         && Messages.range(loss.getKeys()).overlaps(keys))
                 .toList();
@@ -234,32 +184,8 @@ public final class HistoryKeeper implements ControlPlugin {
 
     @Override
     public List<LostWrites> lossesAfter(long tableId, KeyRange keys, Lineage lineage) {
-        TableWitness witness = witnessByTable.get(tableId);
+        TableWitness witness = histories.witnessOf(tableId);
         return witness == null ? List.of() : witness.forksFrom(keys, lineage);
-    }
-
-    @Override
-    public void catalogChanged(Catalog catalog) {
-        witnessByTable.keySet().removeIf(tableId -> catalog.liveOrKept(tableId).isEmpty());
-    }
-
-    @Override
-    public Supplier<ByteString> snapshot() {
-        HistoryKeeperState.Builder state = HistoryKeeperState.newBuilder().addAllLosses(losses.all());
-        Map<Long, Supplier<HistoryKeeperState.Table.Builder>> tables = new TreeMap<>();
-        witnessByTable.forEach((tableId, witness) -> tables.put(tableId, witness.capture()));
-        return () -> {
-            tables.forEach((tableId, table) -> state.addTables(table.get().setTableId(tableId)));
-            return state.build().toByteString();
-        };
-    }
-
-    @Override
-    public void restore(ByteString snapshot) throws InvalidProtocolBufferException {
-        HistoryKeeperState state = HistoryKeeperState.parseFrom(snapshot);
-        losses.restore(state.getLossesList());
-        witnessByTable.clear();
-        state.getTablesList().forEach(table -> witnessByTable.put(table.getTableId(), new TableWitness(table)));
     }
 
     @Override
@@ -275,7 +201,7 @@ public final class HistoryKeeper implements ControlPlugin {
     private void countRecentLosses() {
         recentLosses = !leading
                 ? 0
-                : losses.all().stream()
+                : histories.losses().stream()
                         .filter(loss -> context.clock().getNowMicros() - loss.getNoticedAt() < RECENT_MICROS)
                         .count();
     }

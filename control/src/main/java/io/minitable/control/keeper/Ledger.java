@@ -1,20 +1,33 @@
 package io.minitable.control.keeper;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.plugin.CatalogEditor;
+import io.minitable.control.plugin.PluginState;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.WatermarkRecord;
 import io.minitable.protocol.WatermarkRecords;
+import io.minitable.rpc.KnownFields;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The keeper's replicated state. Commands may come late or twice, and never lower a watermark. */
-final class Ledger {
-    private final SortedMap<Long, WatermarkRecord> watermarks = new TreeMap<>();
+final class Ledger implements PluginState {
+    private final NavigableMap<Long, WatermarkRecord> watermarks = new TreeMap<>();
     /** A table starts from here, so that one which replaces another of its name does not go back in time. */
     private long retired;
+
+    private final WatermarkRecords.Builder changes = WatermarkRecords.newBuilder();
+    private final Consumer<WatermarkRecords> beforeStoring;
+
+    Ledger(Consumer<WatermarkRecords> beforeStoring) {
+        this.beforeStoring = beforeStoring;
+    }
 
     long watermark(long tableId) {
         WatermarkRecord record = watermarks.get(tableId);
@@ -29,7 +42,9 @@ final class Ledger {
         return record(tableId).getAgedSince();
     }
 
-    void apply(WatermarkRecords command, CatalogEditor editor) {
+    @Override
+    public ByteString apply(ByteString bytes, CatalogEditor editor) throws InvalidProtocolBufferException {
+        WatermarkRecords command = WatermarkRecords.parseFrom(bytes);
         if (command.getTouch()
                 || command.getTablesList().stream()
                         .anyMatch(next -> record(next.getTableId()).getParked() && !next.getParked())) {
@@ -50,10 +65,12 @@ final class Ledger {
                                     .clearExpectedShards()
                                     .setAgedSince(Math.max(record.getAgedSince(), agedSince(table.id())))
                                     .build());
+                    changes.addTables(record(table.id()));
                     markReady(table.descriptor(), record, editor);
                 }
             });
         }
+        return ByteString.EMPTY;
     }
 
     private static void markReady(TableDescriptor table, WatermarkRecord record, CatalogEditor editor) {
@@ -67,23 +84,46 @@ final class Ledger {
         }
     }
 
-    void forgetDropped(Catalog catalog) {
+    @Override
+    public void catalogChanged(Catalog catalog) {
         for (long tableId : List.copyOf(watermarks.keySet())) {
             if (catalog.table(tableId).isEmpty()) {
                 retired = Math.max(retired, watermark(tableId));
                 watermarks.remove(tableId);
+                changes.addRemovedTableIds(tableId).setRetired(retired);
             }
         }
     }
 
-    WatermarkRecords snapshot() {
+    @Override
+    public ByteString takeChanges() {
+        ByteString taken = changes.build().toByteString();
+        changes.clear();
+        return taken;
+    }
+
+    @Override
+    public void store(ByteString bytes) throws InvalidProtocolBufferException {
+        WatermarkRecords changed = KnownFields.parse(WatermarkRecords.parser(), bytes);
+        beforeStoring.accept(changed);
+        changed.getTablesList().forEach(table -> watermarks.put(table.getTableId(), table));
+        if (changed.getRemovedTableIdsCount() > 0) {
+            changed.getRemovedTableIdsList().forEach(watermarks::remove);
+            retired = changed.getRetired();
+        }
+    }
+
+    @Override
+    public Supplier<ByteString> snapshot() {
         return WatermarkRecords.newBuilder()
                 .setRetired(retired)
                 .addAllTables(watermarks.values())
-                .build();
+                .build()::toByteString;
     }
 
-    void restore(WatermarkRecords state) {
+    @Override
+    public void restore(ByteString snapshot) throws InvalidProtocolBufferException {
+        WatermarkRecords state = KnownFields.parse(WatermarkRecords.parser(), snapshot);
         retired = state.getRetired();
         watermarks.clear();
         state.getTablesList().forEach(table -> watermarks.put(table.getTableId(), table));

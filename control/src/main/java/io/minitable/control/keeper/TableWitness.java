@@ -29,11 +29,23 @@ final class TableWitness {
     private static final int MAX_NOTES = 4;
     private static final Source UNKNOWN = Source.getDefaultInstance();
 
-    private final Witness witness;
+    private final Witness witness = new Witness(List.of(), Lineages.MAX_BRANCHES);
     private final KeyRangeMap<Source> sources = new KeyRangeMap<>();
+    private final List<KeyRange> changedKeys = new ArrayList<>();
 
-    TableWitness(HistoryKeeperState.Table saved) {
-        witness = new Witness(saved.getWitnessedList(), Lineages.MAX_BRANCHES);
+    /** The records of the keys that it has been told of since the last call. */
+    HistoryKeeperState.Table.Builder takeChanges() {
+        HistoryKeeperState.Table.Builder changes = HistoryKeeperState.Table.newBuilder();
+        for (KeyRange keys : changedKeys) {
+            addSources(changes.addAllWitnessed(witness.saveWithin(keys)), sources.within(keys));
+        }
+        changedKeys.clear();
+        return changes;
+    }
+
+    /** Replaces its records of the keys that these have. */
+    void store(HistoryKeeperState.Table saved) {
+        witness.restore(saved.getWitnessedList());
         for (Source source : saved.getSourcesList()) {
             sources.put(
                     Messages.range(source.getKeys()),
@@ -44,6 +56,7 @@ final class TableWitness {
     /** Follows a leader's lineage, and gives what that has lost. */
     List<LostWrites> hear(HistoryReport.Tablet tablet, List<Long> abandonedIds) {
         KeyRange keys = Messages.range(tablet.getKeys());
+        changedKeys.add(keys);
         Verdict verdict = witness.hear(keys, tablet.getLineage());
         if (verdict == Verdict.Plain.WITNESS_BEHIND) {
             witness.forget(keys);
@@ -71,6 +84,7 @@ final class TableWitness {
     List<LostWrites> recall(Recollection recollection, List<Long> abandonedIds) {
         List<LostWrites> losses = new ArrayList<>();
         for (WitnessedKeys witnessed : recollection.getWitnessedList()) {
+            changedKeys.add(Messages.range(witnessed.getKeys()));
             for (Part<Source> part : sourcesOf(Messages.range(witnessed.getKeys()))) {
                 boolean wasForced = part.value().getReplaced()
                         || abandonedIds.contains(part.value().getTabletId());
@@ -149,11 +163,12 @@ final class TableWitness {
     Supplier<HistoryKeeperState.Table.Builder> capture() {
         Supplier<List<WitnessedKeys>> witnessed = witness.capture();
         List<Part<Source>> parts = sources.parts();
-        return () -> {
-            HistoryKeeperState.Table.Builder saved =
-                    HistoryKeeperState.Table.newBuilder().addAllWitnessed(witnessed.get());
-            parts.forEach(part -> saved.addSources(part.value().toBuilder().setKeys(Messages.of(part.range()))));
-            return saved;
-        };
+        return () -> addSources(HistoryKeeperState.Table.newBuilder().addAllWitnessed(witnessed.get()), parts);
+    }
+
+    private static HistoryKeeperState.Table.Builder addSources(
+            HistoryKeeperState.Table.Builder saved, List<Part<Source>> parts) {
+        parts.forEach(part -> saved.addSources(part.value().toBuilder().setKeys(Messages.of(part.range()))));
+        return saved;
     }
 }

@@ -1,11 +1,9 @@
 package io.minitable.control.keeper;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Gauge;
-import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
+import io.minitable.control.plugin.PluginState;
 import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
@@ -36,7 +34,6 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Raises watermarks as reports come in, with one command in flight at a time, and serves them. */
 public final class WatermarkKeeper implements ControlPlugin {
@@ -54,7 +51,7 @@ public final class WatermarkKeeper implements ControlPlugin {
 
     private final ControlContext context;
     private final Loop loop;
-    private final Ledger ledger = new Ledger();
+    private final Ledger ledger = new Ledger(this::beforeStoring);
     private final Reports reports;
     private final Doubts doubts;
     private final Demand demand;
@@ -106,35 +103,26 @@ public final class WatermarkKeeper implements ControlPlugin {
     }
 
     @Override
-    public ByteString apply(ByteString command, CatalogEditor catalog) throws InvalidProtocolBufferException {
-        WatermarkRecords raised = WatermarkRecords.parseFrom(command);
+    public PluginState state() {
+        return ledger;
+    }
+
+    @Override
+    public PluginState newDraft() {
+        return new Ledger(_ -> {});
+    }
+
+    private void beforeStoring(WatermarkRecords raised) {
         if (leading) {
             raised.getTablesList().stream()
                     .filter(table -> table.getWatermark() > ledger.watermark(table.getTableId()))
                     .forEach(table -> lag.record(context.clock().getNowMicros() - table.getWatermark()));
         }
-        ledger.apply(raised, catalog);
         if (!polls.isEmpty()) {
             loop.execute(() -> List.copyOf(polls).stream()
                     .filter(poll -> hasReached(poll.request))
                     .forEach(poll -> Futures.complete(poll.over)));
         }
-        return ByteString.EMPTY;
-    }
-
-    @Override
-    public void catalogChanged(Catalog catalog) {
-        ledger.forgetDropped(catalog);
-    }
-
-    @Override
-    public Supplier<ByteString> snapshot() {
-        return ledger.snapshot()::toByteString;
-    }
-
-    @Override
-    public void restore(ByteString snapshot) throws InvalidProtocolBufferException {
-        ledger.restore(WatermarkRecords.parseFrom(snapshot));
     }
 
     @Override

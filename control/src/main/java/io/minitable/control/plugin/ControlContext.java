@@ -38,7 +38,7 @@ public interface ControlContext {
             Method<Q, R> method, Function<Q, CompletableFuture<R>> handler);
 
     /**
-     * Completes with the result of {@link ControlPlugin#apply}. If it fails with a {@link
+     * Completes with the result of {@link PluginState#apply}. If it fails with a {@link
      * io.minitable.rpc.NotLeaderException} the command may still be applied, so commands have to be idempotent.
      */
     CompletableFuture<ByteString> propose(ControlPlugin plugin, ByteString command);

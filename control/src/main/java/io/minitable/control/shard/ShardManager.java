@@ -7,6 +7,7 @@ import io.minitable.control.leader.ControlSettings;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
+import io.minitable.control.plugin.PluginState;
 import io.minitable.control.state.Goals;
 import io.minitable.core.Key;
 import io.minitable.core.Micros;
@@ -86,7 +87,16 @@ public final class ShardManager implements ControlPlugin {
     }
 
     @Override
-    public ByteString apply(ByteString command, CatalogEditor editor) throws InvalidProtocolBufferException {
+    public PluginState state() {
+        return ShardManager::apply;
+    }
+
+    @Override
+    public PluginState newDraft() {
+        return state();
+    }
+
+    private static ByteString apply(ByteString command, CatalogEditor editor) throws InvalidProtocolBufferException {
         ReplaceShards replace = ReplaceShards.parseFrom(command);
         editor.catalog()
                 .table(replace.getTableId())

@@ -3,6 +3,7 @@ package io.minitable.control.state;
 import io.minitable.protocol.AnnalsState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Skipped;
+import io.minitable.protocol.StateChange;
 import io.minitable.protocol.TableDescriptor;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -24,12 +25,19 @@ final class Annals {
 
     private final SequencedSet<Long> endedTableIds = new LinkedHashSet<>();
     private final NavigableMap<Long, Long> versionGapEndsByStart = new TreeMap<>();
+    private final ChangeRecorder recorder;
 
     /** 0 while the log is that of a release which kept none. */
     private long firstId;
 
+    Annals(ChangeRecorder recorder) {
+        this.recorder = recorder;
+    }
+
     void beginAt(long nextId) {
-        firstId = firstId == 0 ? nextId : firstId;
+        if (firstId == 0) {
+            make(StateChange.newBuilder().setBeginAnnalsAt(nextId));
+        }
     }
 
     /** Whether the end of a table with this id would have been recorded. */
@@ -48,7 +56,9 @@ final class Annals {
 
     void noteChange(CatalogState before, CatalogState after) {
         Set<Long> present = tableIds(after).collect(Collectors.toSet());
-        present.forEach(endedTableIds::remove);
+        tableIds(after)
+                .filter(endedTableIds::contains)
+                .forEach(id -> make(StateChange.newBuilder().setRemoveEndedTableId(id)));
         tableIds(before).filter(id -> !present.contains(id)).forEach(this::noteEnd);
     }
 
@@ -59,17 +69,40 @@ final class Annals {
     }
 
     void noteEnd(long tableId) {
-        if (firstId != 0 && endedTableIds.add(tableId) && endedTableIds.size() > MAX_RECORDS) {
-            endedTableIds.removeFirst();
+        if (firstId != 0) {
+            make(StateChange.newBuilder().setPutEndedTableId(tableId));
+        }
+        if (endedTableIds.size() > MAX_RECORDS) {
+            make(StateChange.newBuilder().setRemoveEndedTableId(endedTableIds.getFirst()));
         }
     }
 
     void noteVersionGap(Skipped gap) {
         if (firstId != 0) {
-            versionGapEndsByStart.put(gap.getFrom(), gap.getTo());
+            make(StateChange.newBuilder().setPutVersionGap(gap));
         }
         if (versionGapEndsByStart.size() > MAX_RECORDS) {
-            versionGapEndsByStart.pollFirstEntry();
+            make(StateChange.newBuilder().setRemoveVersionGapFrom(versionGapEndsByStart.firstKey()));
+        }
+    }
+
+    private void make(StateChange.Builder change) {
+        StateChange made = change.build();
+        store(made);
+        recorder.note(noted -> noted.mergeFrom(made));
+    }
+
+    void store(StateChange change) {
+        switch (change.getChangeCase()) {
+            case BEGIN_ANNALS_AT -> firstId = change.getBeginAnnalsAt();
+            case PUT_ENDED_TABLE_ID -> endedTableIds.add(change.getPutEndedTableId());
+            case REMOVE_ENDED_TABLE_ID -> endedTableIds.remove(change.getRemoveEndedTableId());
+            case PUT_VERSION_GAP ->
+                versionGapEndsByStart.put(
+                        change.getPutVersionGap().getFrom(),
+                        change.getPutVersionGap().getTo());
+            case REMOVE_VERSION_GAP_FROM -> versionGapEndsByStart.remove(change.getRemoveVersionGapFrom());
+            default -> throw new IllegalArgumentException(change.getChangeCase() + " is no change to the annals");
         }
     }
 
@@ -86,6 +119,6 @@ final class Annals {
         endedTableIds.clear();
         endedTableIds.addAll(saved.getEndedTableIdsList());
         versionGapEndsByStart.clear();
-        saved.getVersionGapsList().forEach(this::noteVersionGap);
+        saved.getVersionGapsList().forEach(gap -> versionGapEndsByStart.put(gap.getFrom(), gap.getTo()));
     }
 }

@@ -109,7 +109,7 @@ final class CatalogChanges {
 
         TableTablets tablets = directory.add(table.getId(), table.getName(), 0);
         if (chosen) {
-            request.getTabletSplitKeysList().forEach(key -> tablets.pinned.add(Key.from(key)));
+            request.getTabletSplitKeysList().forEach(key -> tablets.pin(Key.from(key)));
         }
         List<KeySpan> tabletRanges = SplitKeys.ranges(request.getTabletSplitKeysList());
         for (int tablet = 0; tablet < tabletRanges.size(); tablet++) {
@@ -133,7 +133,7 @@ final class CatalogChanges {
                 old.toBuilder().setId(store.nextId()).clearAbandonedTabletIds().build(), store::nextId);
         TableTablets oldTablets = directory.table(old.getId()).orElseThrow();
         TableTablets tablets = directory.add(table.getId(), table.getName(), old.getId());
-        tablets.pinned.addAll(oldTablets.pinned);
+        oldTablets.pinnedKeys().forEach(tablets::pin);
         for (TabletEntry oldTablet : oldTablets.tablets()) {
             TabletDescriptor tablet = oldTablet.getTablet();
             directory.addUnstarted(tablets, store.nextId(), oldTablets.rangeOf(tablet), tablet.getVotersList(), 1);

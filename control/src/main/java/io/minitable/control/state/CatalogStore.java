@@ -29,13 +29,17 @@ final class CatalogStore implements CatalogEditor {
     /** A node that was dismissed before so many others is taken to have stopped. */
     private static final int MAX_DISMISSALS = 1_024;
 
-    private final Annals annals = new Annals();
+    private final Annals annals;
     private Catalog catalog =
             new Catalog(CatalogState.newBuilder().setVersion(1).setNextId(1).build());
     private long nextId = 1;
     private Release rules = Release.PRESENT;
     private long idGap;
     private long versionGap;
+
+    CatalogStore(ChangeRecorder recorder) {
+        annals = new Annals(recorder);
+    }
 
     /** The command's first id, and its first version, come after a gap of this size. */
     void beginCommand(Release release, long gap) {
@@ -313,10 +317,12 @@ final class CatalogStore implements CatalogEditor {
 
     void restore(CatalogState state, long restoredNextId) {
         // In format 1 the catalog does not say.
-        catalog = new Catalog(
-                state.getNextId() == 0
-                        ? state.toBuilder().setNextId(restoredNextId).build()
-                        : state);
+        CatalogState restored = state.getNextId() == 0
+                ? state.toBuilder().setNextId(restoredNextId).build()
+                : state;
+        if (!restored.equals(catalog.state())) {
+            catalog = new Catalog(restored);
+        }
         nextId = restoredNextId;
     }
 

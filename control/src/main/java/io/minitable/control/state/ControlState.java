@@ -3,6 +3,7 @@ package io.minitable.control.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.plugin.ControlPlugin;
+import io.minitable.control.plugin.PluginState;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -12,11 +13,15 @@ import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
 import io.minitable.protocol.NodeDescription;
+import io.minitable.protocol.Outcome;
+import io.minitable.protocol.OutcomePiece;
 import io.minitable.protocol.PluginBytes;
+import io.minitable.protocol.StateChange;
 import io.minitable.protocol.TablePlacement;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -28,9 +33,12 @@ import java.util.SequencedMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** All that the controllers replicate. Others may read it, on the loop; only {@link #apply} changes it. */
+/**
+ * All that the controllers replicate. Each has two: the committed state, which others may read on the loop and only {@link #apply}
+ * changes, and a draft on which the leader {@linkplain #decide decides} commands.
+ */
 public final class ControlState {
-    /** Of commands. It rises with any change to what one does, and the old rules stay, as a {@link Release}. */
+    /** Of entries. Those of earlier formats are commands, which run by the rules of their {@link Release}. */
     public static final int FORMAT_VERSION = 3;
 
     /** The reason of a kept table that had ended. Catalogs store it, so it never changes. */
@@ -57,15 +65,18 @@ public final class ControlState {
     private static final long MIN_GAP_RANGE = 1L << 20;
     private static final long MAX_GAP_RANGE = 1L << 34;
 
-    private final CatalogStore catalog = new CatalogStore();
-    private final TabletDirectory directory = new TabletDirectory();
+    private final OutcomeChain chain = new OutcomeChain();
+    private final ChangeRecorder recorder = new ChangeRecorder();
+    private final CatalogStore catalog = new CatalogStore(recorder);
+    private final TabletDirectory directory = new TabletDirectory(recorder);
     private final NodeRegistry nodes = new NodeRegistry();
     private final CatalogChanges changes = new CatalogChanges(catalog, directory);
     private final Forces forces = new Forces(catalog, directory);
     private final ForgottenHistory forgotten = new ForgottenHistory(catalog, directory, forces);
     private final Orders orders = new Orders(catalog, directory);
     private final SequencedMap<Long, ControlResult> requests = new LinkedHashMap<>();
-    private final Map<String, ControlPlugin> plugins = new LinkedHashMap<>();
+    private final List<ControlPlugin> plugins = new ArrayList<>();
+    private final Map<String, PluginState> pluginStates = new LinkedHashMap<>();
     private final SecondReading secondReading = new SecondReading(this);
     private ClockState clock = ClockState.getDefaultInstance();
     private long clusterId;
@@ -73,11 +84,19 @@ public final class ControlState {
 
     /** Plug-ins are added before the first command or snapshot, in the same order on every controller. */
     public void add(ControlPlugin plugin) {
-        plugins.put(plugin.name(), plugin);
+        plugins.add(plugin);
+        pluginStates.put(plugin.name(), plugin.state());
+    }
+
+    /** An empty state of the same kind, which shares nothing with this one. */
+    public ControlState newDraft() {
+        ControlState draft = new ControlState();
+        plugins.forEach(plugin -> draft.pluginStates.put(plugin.name(), plugin.newDraft()));
+        return draft;
     }
 
     public Collection<ControlPlugin> plugins() {
-        return Collections.unmodifiableCollection(plugins.values());
+        return Collections.unmodifiableCollection(plugins);
     }
 
     public long clusterId() {
@@ -160,10 +179,68 @@ public final class ControlState {
         return requests.isEmpty() ? 0 : requests.lastEntry().getKey();
     }
 
-    public ControlResult apply(ControlCommand command) throws InvalidProtocolBufferException {
-        Release writer = Release.of(command);
-        secondReading.before(command, writer);
-        return apply(command, writer);
+    /** Two states with the same one are equal, unless it is 0. */
+    public long lastPieceId() {
+        return chain.lastId();
+    }
+
+    /** Takes an entry of the log: a piece of an outcome, or an earlier release's command. */
+    public ControlResult apply(ControlCommand entry) throws InvalidProtocolBufferException {
+        Release writer = Release.of(entry);
+        secondReading.before(entry, writer);
+        return entry.hasOutcome() ? take(entry.getOutcome()) : apply(entry, writer);
+    }
+
+    /** Runs a command, and returns the entries that do the same to a state that is as this one was. */
+    public List<ControlCommand> decide(ControlCommand command) throws InvalidProtocolBufferException {
+        Outcome.Builder outcome = Outcome.newBuilder();
+        ControlSnapshot before = saveHead().build();
+        recorder.begin(outcome);
+        outcome.setResult(apply(command));
+        recorder.end();
+        ControlSnapshot after = saveHead().build();
+        if (!after.equals(before)) {
+            outcome.setHead(Patches.between(before, after));
+        }
+        return chain.cut(outcome.build(), command.getEntropy()).stream()
+                .map(piece -> ControlCommand.newBuilder()
+                        .setFormatVersion(FORMAT_VERSION)
+                        .setOutcome(piece)
+                        .build())
+                .toList();
+    }
+
+    private ControlResult take(OutcomePiece piece) throws InvalidProtocolBufferException {
+        if (piece.getFollowsId() != chain.lastId()) {
+            return ControlResult.newBuilder().setOutOfTurn(true).build();
+        }
+        return store(chain.add(piece).orElse(Outcome.getDefaultInstance()));
+    }
+
+    private ControlResult store(Outcome outcome) throws InvalidProtocolBufferException {
+        if (outcome.hasHead()) {
+            restoreHead(Patches.apply(outcome.getHead(), saveHead()).build());
+        }
+        for (StateChange change : outcome.getChangesList()) {
+            switch (change.getChangeCase()) {
+                case PUT_TABLE, REMOVE_TABLE_ID, PUT_TABLET, REMOVE_TABLET, PIN, UNPIN, PUT_ABANDONED ->
+                    directory.store(change);
+                case BEGIN_ANNALS_AT,
+                        PUT_ENDED_TABLE_ID,
+                        REMOVE_ENDED_TABLE_ID,
+                        PUT_VERSION_GAP,
+                        REMOVE_VERSION_GAP_FROM -> catalog.annals().store(change);
+                case PUT_REQUEST ->
+                    requests.put(
+                            change.getPutRequest().getRequestId(),
+                            change.getPutRequest().getResult());
+                case REMOVE_REQUEST_ID -> requests.remove(change.getRemoveRequestId());
+                case PLUGIN ->
+                    plugin(change.getPlugin()).store(change.getPlugin().getBytes());
+                case CHANGE_NOT_SET -> throw new InvalidProtocolBufferException("an empty change");
+            }
+        }
+        return outcome.getResult();
     }
 
     ControlResult apply(ControlCommand command, Release rules) throws InvalidProtocolBufferException {
@@ -198,7 +275,7 @@ public final class ControlState {
                         || catalog().table(name).isPresent()
                         || catalog().views().named(name).isPresent());
         if (catalog().version() != catalogVersion) {
-            plugins.values().forEach(plugin -> plugin.catalogChanged(catalog()));
+            pluginStates.values().forEach(plugin -> plugin.catalogChanged(catalog()));
         }
         if (requestId != 0) {
             remember(requestId, result.build());
@@ -208,6 +285,13 @@ public final class ControlState {
                     .filter(id -> !requests.containsKey(id))
                     .forEach(id -> remember(id, ControlResult.getDefaultInstance()));
         }
+        pluginStates.forEach((name, plugin) -> {
+            ByteString changed = plugin.takeChanges();
+            if (!changed.isEmpty()) {
+                recorder.note(
+                        change -> change.getPluginBuilder().setPlugin(name).setBytes(changed));
+            }
+        });
         return result.build();
     }
 
@@ -263,7 +347,7 @@ public final class ControlState {
                 orders.withdraw(command.getWithdrawRequestId());
                 throw SqlState.QUERY_CANCELED.error("the command was withdrawn");
             }
-            case COMMAND_NOT_SET -> throw new IllegalStateException("a command of a later version of Minitable");
+            case OUTCOME, COMMAND_NOT_SET -> throw new IllegalStateException("there is no command to run");
         }
     }
 
@@ -342,13 +426,16 @@ public final class ControlState {
 
     private void remember(long requestId, ControlResult result) {
         requests.put(requestId, result);
+        recorder.note(
+                change -> change.getPutRequestBuilder().setRequestId(requestId).setResult(result));
         if (requests.size() > REMEMBERED_REQUESTS) {
-            requests.pollFirstEntry();
+            long oldestId = requests.pollFirstEntry().getKey();
+            recorder.note(change -> change.setRemoveRequestId(oldestId));
         }
     }
 
-    private ControlPlugin plugin(PluginBytes addressed) {
-        return Objects.requireNonNull(plugins.get(addressed.getPlugin()), addressed.getPlugin());
+    private PluginState plugin(PluginBytes addressed) {
+        return Objects.requireNonNull(pluginStates.get(addressed.getPlugin()), addressed.getPlugin());
     }
 
     public ControlSnapshot save() {
@@ -370,8 +457,9 @@ public final class ControlState {
         return captureOwn().get().build();
     }
 
-    private Supplier<ControlSnapshot.Builder> captureOwn() {
-        ControlSnapshot.Builder snapshot = ControlSnapshot.newBuilder()
+    /** The parts that are small, or are one immutable message. An outcome finds their changes by comparison, so they record none. */
+    private ControlSnapshot.Builder saveHead() {
+        return ControlSnapshot.newBuilder()
                 .setFormatVersion(SNAPSHOT_FORMAT)
                 .setClusterId(clusterId)
                 .setNextId(nextId())
@@ -380,12 +468,27 @@ public final class ControlState {
                 .setCatalog(catalog().state())
                 .addAllNodes(nodes.all())
                 .addAllOrders(orders.all());
+    }
+
+    private void restoreHead(ControlSnapshot snapshot) {
+        requireFormat(snapshot.getFormatVersion(), SNAPSHOT_FORMAT);
+        clusterId = snapshot.getClusterId();
+        clock = snapshot.getClock();
+        spreadVersion = snapshot.getSpreadVersion();
+        catalog.restore(snapshot.getCatalog(), snapshot.getNextId());
+        nodes.restore(snapshot.getNodesList());
+        orders.restore(snapshot.getOrdersList());
+    }
+
+    private Supplier<ControlSnapshot.Builder> captureOwn() {
+        ControlSnapshot.Builder snapshot = saveHead();
+        chain.save(snapshot);
         List<Supplier<TablePlacement>> tables = directory.capture();
         catalog.annals().save().ifPresent(snapshot::setAnnals);
         requests.forEach(
                 (id, result) -> snapshot.addRequestsBuilder().setRequestId(id).setResult(result));
         Map<String, Supplier<ByteString>> saved = new LinkedHashMap<>();
-        plugins.forEach((name, plugin) -> saved.put(name, plugin.snapshot()));
+        pluginStates.forEach((name, plugin) -> saved.put(name, plugin.snapshot()));
         return () -> {
             tables.forEach(table -> snapshot.addTables(table.get()));
             saved.forEach((name, bytes) ->
@@ -400,15 +503,10 @@ public final class ControlState {
     }
 
     void restoreOwn(ControlSnapshot snapshot) throws InvalidProtocolBufferException {
-        requireFormat(snapshot.getFormatVersion(), SNAPSHOT_FORMAT);
-        clusterId = snapshot.getClusterId();
-        clock = snapshot.getClock();
-        spreadVersion = snapshot.getSpreadVersion();
-        catalog.restore(snapshot.getCatalog(), snapshot.getNextId());
+        restoreHead(snapshot);
+        chain.restore(snapshot);
         catalog.annals().restore(snapshot.getAnnals());
-        nodes.restore(snapshot.getNodesList());
         directory.restore(snapshot.getTablesList());
-        orders.restore(snapshot.getOrdersList());
         requests.clear();
         snapshot.getRequestsList().forEach(request -> requests.put(request.getRequestId(), request.getResult()));
         for (PluginBytes saved : snapshot.getPluginsList()) {

@@ -41,8 +41,7 @@ final class Forces {
                 TableTablets table = directory.table(lost.getTableId()).orElseThrow();
                 command.getAbsorbedList().stream()
                         .filter(left -> TableTablets.hasAbsorbed(lost, left.getTablet()))
-                        .forEach(left ->
-                                table.abandoned.putIfAbsent(left.getTablet().getTabletId(), 0L));
+                        .forEach(left -> table.abandonIfNew(left.getTablet().getTabletId(), 0L));
                 directory.replaceWithEmpty(lost, holderId, command.getEmptyOn().getNodesList());
             }
         }
@@ -119,7 +118,7 @@ final class Forces {
     void abandon(long tableId, List<Long> tabletIds) {
         TableTablets table = directory.table(tableId).orElseThrow();
         if (!table.abandonedIds().containsAll(tabletIds)) {
-            tabletIds.forEach(id -> table.abandoned.putIfAbsent(id, 0L));
+            tabletIds.forEach(id -> table.abandonIfNew(id, 0L));
             withNewBands(tableId).ifPresent(this::publish);
         }
     }

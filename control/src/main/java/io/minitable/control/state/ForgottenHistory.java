@@ -319,7 +319,7 @@ final class ForgottenHistory {
         }
         store.release(id);
         TableTablets tablets = directory.add(id, name, 0);
-        kept.getAbandonedTabletIdsList().forEach(tabletId -> tablets.abandoned.put(tabletId, 0L));
+        kept.getAbandonedTabletIdsList().forEach(tabletId -> tablets.abandon(tabletId, 0L));
         command.getTabletsList()
                 .forEach(tablet ->
                         directory.put(TabletEntry.newBuilder().setTablet(tablet).setStarted(true)));

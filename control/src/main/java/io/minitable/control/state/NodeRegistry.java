@@ -1,6 +1,7 @@
 package io.minitable.control.state;
 
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Iterables;
 import io.minitable.core.Locality;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
@@ -155,9 +156,12 @@ public final class NodeRegistry {
     }
 
     void restore(List<NodeRecord> saved) {
+        if (Iterables.elementsEqual(saved, byId.values())) {
+            return;
+        }
         byId.clear();
         forgetIndexes();
-        saved.forEach(record -> put(record.toBuilder()));
+        saved.forEach(record -> byId.put(refOf(record).getId(), record));
     }
 
     private void put(NodeRecord.Builder record) {

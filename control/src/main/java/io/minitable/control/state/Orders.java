@@ -44,8 +44,7 @@ public final class Orders {
             MergeKeys merge = order.getMergeTablets();
             directory
                     .table(merge.getTableId())
-                    .ifPresent(table ->
-                            table.pinned.remove(Key.from(merge.getKeys().getStart())));
+                    .ifPresent(table -> table.unpin(Key.from(merge.getKeys().getStart())));
         }
         if (byRequestId.size() > MAX_OPEN) {
             byRequestId.pollFirstEntry();

@@ -8,6 +8,7 @@ import io.minitable.protocol.TableDescriptor;
 /**
  * Whose rules a command of the log is applied by. Ids are not in the log: each command takes the next ones. So a command
  * has to do just what it did for its writer, or all that was made later gets the id, and the data, of something else.
+ * The list is closed: since 0.4 the log holds outcomes, so the present rules may change freely.
  */
 enum Release {
     FIRST,

@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.KeySpan;
+import io.minitable.protocol.StateChange;
 import io.minitable.protocol.TablePlacement;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
@@ -51,33 +52,75 @@ public final class TableTablets {
     private int startedAndUnsealed;
 
     /** The abandoned tablets' ids, each with the time up to which its writes live on, or 0. */
-    final Map<Long, Long> abandoned = new LinkedHashMap<>();
+    private final Map<Long, Long> abandoned = new LinkedHashMap<>();
 
     /** The boundaries that an operator chose. */
-    final SortedSet<Key> pinned = new TreeSet<>();
+    private final SortedSet<Key> pinned = new TreeSet<>();
 
-    private final long id;
-    String name;
-    long predecessorId;
-    boolean retired;
-    boolean sealFully;
+    private final ChangeRecorder recorder;
 
-    TableTablets(long id, String name, long predecessorId) {
-        this.id = id;
-        this.name = name;
-        this.predecessorId = predecessorId;
+    /** Without its lists. */
+    private TablePlacement header;
+
+    TableTablets(TablePlacement header, ChangeRecorder recorder) {
+        this.header = header;
+        this.recorder = recorder;
     }
 
     public long id() {
-        return id;
+        return header.getTableId();
     }
 
     public String name() {
-        return name;
+        return header.getName();
     }
 
     public boolean isRetired() {
-        return retired;
+        return header.getRetired();
+    }
+
+    TablePlacement header() {
+        return header;
+    }
+
+    /** Only for {@link TabletDirectory}, which records the change, as it does those of {@link #put} and {@link #remove}. */
+    void setHeader(TablePlacement changed) {
+        header = changed;
+    }
+
+    Set<Key> pinnedKeys() {
+        return Collections.unmodifiableSet(pinned);
+    }
+
+    void pin(Key boundary) {
+        if (pinned.add(boundary)) {
+            recorder.note(change -> change.setPin(keyOfTable(boundary)));
+        }
+    }
+
+    void unpin(Key boundary) {
+        if (pinned.remove(boundary)) {
+            recorder.note(change -> change.setUnpin(keyOfTable(boundary)));
+        }
+    }
+
+    private StateChange.KeyOfTable.Builder keyOfTable(Key key) {
+        return StateChange.KeyOfTable.newBuilder().setTableId(id()).setKey(key.toByteString());
+    }
+
+    void abandon(long tabletId, long inheritedUntil) {
+        abandoned.put(tabletId, inheritedUntil);
+        recorder.note(change -> change.getPutAbandonedBuilder()
+                .setTableId(id())
+                .setTabletId(tabletId)
+                .setInheritedUntil(inheritedUntil));
+    }
+
+    /** Keeps the time of a tablet that was abandoned before. */
+    void abandonIfNew(long tabletId, long inheritedUntil) {
+        if (!hasAbandoned(tabletId)) {
+            abandon(tabletId, inheritedUntil);
+        }
     }
 
     /** Whether all its tablets have started, so that none can be made again. */
@@ -234,7 +277,7 @@ public final class TableTablets {
 
     /** Whether no key can be written any more. */
     boolean isSealed() {
-        boolean countsUnstarted = sealFully && mayHaveClients();
+        boolean countsUnstarted = header.getSealFully() && mayHaveClients();
         return startedAndUnsealed == 0
                 && byStart.values().stream()
                         .allMatch(entry -> (!countsUnstarted && !entry.getStarted() && entry.getPredecessorId() == 0)
@@ -300,12 +343,7 @@ public final class TableTablets {
     /** Copies only references. Any thread may have the supplier do the rest, once. */
     Supplier<TablePlacement> capture() {
         List<Key> pinnedKeys = new ArrayList<>(pinned);
-        TablePlacement.Builder placement = TablePlacement.newBuilder()
-                .setTableId(id)
-                .setName(name)
-                .setRetired(retired)
-                .setSealFully(sealFully)
-                .setPredecessorId(predecessorId)
+        TablePlacement.Builder placement = header.toBuilder()
                 .addAllTablets(byStart.values())
                 .addAllAbandonedTabletIds(abandoned.keySet())
                 .addAllInheritedUntil(abandoned.values());

@@ -9,6 +9,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.StateChange;
 import io.minitable.protocol.TablePlacement;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
@@ -44,6 +45,12 @@ public final class TabletDirectory {
 
     /** A node's id, once for each tablet of a table in service that it is a member of. */
     private final Multiset<Long> replicasInService = HashMultiset.create();
+
+    private final ChangeRecorder recorder;
+
+    TabletDirectory(ChangeRecorder recorder) {
+        this.recorder = recorder;
+    }
 
     /** A place in the order of all tablets, which is by table id and then by key. */
     public record Place(long tableId, Key start) {
@@ -97,13 +104,13 @@ public final class TabletDirectory {
 
     /** The earlier generation that has to be sealed before this one's tablets may start. */
     public Optional<TableTablets> unsealedPredecessor(TableTablets table) {
-        return table(table.predecessorId);
+        return table(table.header().getPredecessorId());
     }
 
     /** The first of this generation and those before it that is retired, and so has yet to be sealed. */
     public Optional<TableTablets> oldestUnsealed(TableTablets table) {
         TableTablets oldest = table;
-        while (tables.containsKey(oldest.predecessorId)) {
+        while (tables.containsKey(oldest.header().getPredecessorId())) {
             oldest = unsealedPredecessor(oldest).orElseThrow();
         }
         return Optional.of(oldest).filter(TableTablets::isRetired);
@@ -112,7 +119,7 @@ public final class TabletDirectory {
     /** A generation that was dropped or truncated under this name, and may still take writes. */
     public Optional<TableTablets> retiredAs(String name) {
         return tables.values().stream()
-                .filter(table -> table.retired && table.name.equals(name))
+                .filter(table -> table.isRetired() && table.name().equals(name))
                 .max(Comparator.comparingLong(TableTablets::id));
     }
 
@@ -195,7 +202,7 @@ public final class TabletDirectory {
                 .filter(old -> TableTablets.hasAbsorbed(reported, old))
                 .forEach(old -> {
                     remove(table, old);
-                    table.pinned.remove(TableTablets.startOf(old));
+                    table.unpin(TableTablets.startOf(old));
                 });
     }
 
@@ -242,7 +249,7 @@ public final class TabletDirectory {
         TabletEntry entry = requireTablet(plan.getTabletId());
         ByteString key = plan.getKey();
         if (plan.getPinned()) {
-            table(entry.getTablet().getTableId()).orElseThrow().pinned.add(Key.from(key));
+            table(entry.getTablet().getTableId()).orElseThrow().pin(Key.from(key));
         }
         if (rules != Release.FIRST && key.equals(entry.getTablet().getKeys().getStart())) {
             return plan.getTabletId();
@@ -270,9 +277,20 @@ public final class TabletDirectory {
     }
 
     TableTablets add(long tableId, String name, long predecessorId) {
-        TableTablets table = new TableTablets(tableId, name, predecessorId);
-        tables.put(tableId, table);
-        tableIds.add(tableId);
+        return putTable(
+                TablePlacement.newBuilder().setTableId(tableId).setName(name).setPredecessorId(predecessorId));
+    }
+
+    /** Adds a table or replaces its header. None comes back from retirement. */
+    private TableTablets putTable(TablePlacement.Builder changed) {
+        TablePlacement header = changed.build();
+        TableTablets table = tables.computeIfAbsent(header.getTableId(), _ -> new TableTablets(header, recorder));
+        tableIds.add(table.id());
+        if (header.getRetired()) {
+            table.tablets().forEach(entry -> uncount(table, entry));
+        }
+        table.setHeader(header);
+        recorder.note(change -> change.setPutTable(header));
         return table;
     }
 
@@ -287,14 +305,13 @@ public final class TabletDirectory {
     }
 
     void rename(long tableId, String name) {
-        table(tableId).orElseThrow().name = name;
+        putTable(table(tableId).orElseThrow().header().toBuilder().setName(name));
     }
 
     void retire(long tableId, boolean sealFully) {
-        TableTablets table = table(tableId).orElseThrow();
-        table.tablets().forEach(entry -> uncount(table, entry));
-        table.retired = true;
-        table.sealFully = sealFully;
+        putTable(table(tableId).orElseThrow().header().toBuilder()
+                .setRetired(true)
+                .setSealFully(sealFully));
         forgetSealedTables();
     }
 
@@ -307,6 +324,7 @@ public final class TabletDirectory {
         }
         tables.remove(tableId);
         tableIds.remove(tableId);
+        recorder.note(change -> change.setRemoveTableId(tableId));
     }
 
     /** Gives the keys that a survivor holds to the tablet that it is to become, with any children that it never heard of. */
@@ -322,7 +340,7 @@ public final class TabletDirectory {
             version = Math.max(version, child.getVersion());
             abandon(table, child, child.getKeys(), survivor.getLastTimestamp());
         }
-        table.abandoned.putIfAbsent(held.getTabletId(), survivor.getLastTimestamp());
+        table.abandonIfNew(held.getTabletId(), survivor.getLastTimestamp());
         abandon(table, lost.getTablet(), held.getKeys(), survivor.getLastTimestamp());
         put(TabletEntry.newBuilder()
                 .setPredecessorId(held.getTabletId())
@@ -353,7 +371,7 @@ public final class TabletDirectory {
     void reclaim(TabletDescriptor survivor) {
         TableTablets table = table(survivor.getTableId()).orElseThrow();
         for (TabletDescriptor child : table.coveredBy(survivor)) {
-            table.abandoned.put(child.getTabletId(), 0L);
+            table.abandon(child.getTabletId(), 0L);
             remove(table, child);
         }
         put(requireTablet(survivor.getTabletId()).toBuilder().clearPlannedSplits());
@@ -376,14 +394,15 @@ public final class TabletDirectory {
                 .filter(split -> Messages.range(keys).contains(Key.from(split.getKey())))
                 .map(TabletEntry.PlannedSplit::getChildId)
                 .filter(childId -> !byId.containsKey(childId))
-                .forEach(childId -> table.abandoned.put(childId, inheritedUntil));
-        table.abandoned.put(tablet.getTabletId(), inheritedUntil);
+                .forEach(childId -> table.abandon(childId, inheritedUntil));
+        table.abandon(tablet.getTabletId(), inheritedUntil);
         remove(table, tablet);
     }
 
     private void remove(TableTablets table, TabletDescriptor tablet) {
         table.remove(TableTablets.startOf(tablet)).ifPresent(removed -> uncount(table, removed));
         byId.remove(tablet.getTabletId());
+        recorder.note(change -> change.setRemoveTablet(tablet));
     }
 
     void put(TabletEntry.Builder changed) {
@@ -393,6 +412,30 @@ public final class TabletDirectory {
         table.put(entry).ifPresent(replaced -> uncount(table, replaced));
         byId.put(tablet.getTabletId(), entry);
         membersInService(table, entry).forEach(replicasInService::add);
+        recorder.note(change -> change.setPutTablet(entry));
+    }
+
+    void store(StateChange change) {
+        switch (change.getChangeCase()) {
+            case PUT_TABLE -> putTable(change.getPutTable().toBuilder());
+            case REMOVE_TABLE_ID -> forget(change.getRemoveTableId());
+            case PUT_TABLET -> put(change.getPutTablet().toBuilder());
+            case REMOVE_TABLET ->
+                remove(table(change.getRemoveTablet().getTableId()).orElseThrow(), change.getRemoveTablet());
+            case PIN ->
+                table(change.getPin().getTableId())
+                        .orElseThrow()
+                        .pin(Key.from(change.getPin().getKey()));
+            case UNPIN ->
+                table(change.getUnpin().getTableId())
+                        .orElseThrow()
+                        .unpin(Key.from(change.getUnpin().getKey()));
+            case PUT_ABANDONED -> {
+                StateChange.AbandonedTablet tablet = change.getPutAbandoned();
+                table(tablet.getTableId()).orElseThrow().abandon(tablet.getTabletId(), tablet.getInheritedUntil());
+            }
+            default -> throw new IllegalArgumentException(change.getChangeCase() + " is no change to the directory");
+        }
     }
 
     private void uncount(TableTablets table, TabletEntry entry) {
@@ -401,7 +444,7 @@ public final class TabletDirectory {
 
     private static Stream<Long> membersInService(TableTablets table, TabletEntry entry) {
         TabletDescriptor tablet = entry.getTablet();
-        return table.retired
+        return table.isRetired()
                 ? Stream.empty()
                 : Stream.concat(tablet.getVotersList().stream(), tablet.getLearnersList().stream())
                         .map(NodeRef::getId);
@@ -409,14 +452,16 @@ public final class TabletDirectory {
 
     private void forgetSealedTables() {
         for (TableTablets table : List.copyOf(tables.values())) {
-            if (table.retired
+            if (table.isRetired()
                     && table.isSealed()
-                    && !(table.sealFully && unsealedPredecessor(table).isPresent())) {
+                    && !(table.header().getSealFully()
+                            && unsealedPredecessor(table).isPresent())) {
                 forget(table.id());
                 // In an older log it may have been waiting for a predecessor, for which its successor has to wait.
                 tables.values().stream()
-                        .filter(successor -> successor.predecessorId == table.id())
-                        .forEach(successor -> successor.predecessorId = table.predecessorId);
+                        .filter(successor -> successor.header().getPredecessorId() == table.id())
+                        .forEach(successor -> putTable(successor.header().toBuilder()
+                                .setPredecessorId(table.header().getPredecessorId())));
             }
         }
     }
@@ -431,15 +476,17 @@ public final class TabletDirectory {
         tableIds.clear();
         replicasInService.clear();
         for (TablePlacement placement : saved) {
-            TableTablets table = add(placement.getTableId(), placement.getName(), placement.getPredecessorId());
-            table.retired = placement.getRetired();
-            table.sealFully = placement.getSealFully();
+            TableTablets table = putTable(placement.toBuilder()
+                    .clearTablets()
+                    .clearAbandonedTabletIds()
+                    .clearInheritedUntil()
+                    .clearPinnedKeys());
             for (int i = 0; i < placement.getAbandonedTabletIdsCount(); i++) {
-                table.abandoned.put(
+                table.abandon(
                         placement.getAbandonedTabletIds(i),
                         i < placement.getInheritedUntilCount() ? placement.getInheritedUntil(i) : 0);
             }
-            placement.getPinnedKeysList().forEach(key -> table.pinned.add(Key.from(key)));
+            placement.getPinnedKeysList().forEach(key -> table.pin(Key.from(key)));
             placement.getTabletsList().forEach(entry -> put(entry.toBuilder()));
         }
     }

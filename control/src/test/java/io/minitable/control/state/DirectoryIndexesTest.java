@@ -22,7 +22,7 @@ class DirectoryIndexesTest {
     private static final int NODES = 5;
 
     private final Random random = new Random(1);
-    private final TabletDirectory directory = new TabletDirectory();
+    private final TabletDirectory directory = new TabletDirectory(new ChangeRecorder());
     private long lastId;
 
     @Test

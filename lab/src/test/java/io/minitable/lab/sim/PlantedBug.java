@@ -60,7 +60,7 @@ enum PlantedBug {
             ".setTabletId(split.getChildId()).clearBranches()"),
     A_SAMPLE_TAKING_A_SECOND_HISTORY(163, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
-            231, Runs.DISASTERS, "control.keeper.HistoryKeeper", "!abandonedIds.contains(tabletId)", "false"),
+            231, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
     EVERY_LEADER_ON_ONE_BRANCH(415, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
     A_COMMAND_THAT_IS_NEVER_WITHDRAWN(142, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
@@ -80,7 +80,7 @@ enum PlantedBug {
     A_LISTED_LOSS_BEGINNING_TOO_LATE(
             471,
             Runs.DISASTERS,
-            "control.keeper.HistoryKeeper",
+            "control.keeper.Histories",
             "loss.setNoticedAt(noticedAt)",
             "loss.setNoticedAt(noticedAt).setFrom(loss.getTo() - 1)"),
     RESTORED_CONTROLLERS_HALTING(

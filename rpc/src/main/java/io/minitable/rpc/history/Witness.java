@@ -86,6 +86,11 @@ public final class Witness {
     /** It keeps the latest {@code maxBranches} of each lineage, and cannot judge one that ended before those. */
     public Witness(List<WitnessedKeys> saved, int maxBranches) {
         this.maxBranches = maxBranches;
+        restore(saved);
+    }
+
+    /** Takes these lineages for their keys, whatever it had seen. */
+    public void restore(List<WitnessedKeys> saved) {
         for (WitnessedKeys keys : saved) {
             put(
                     Messages.range(keys.getKeys()),
@@ -237,6 +242,10 @@ public final class Witness {
 
     public List<WitnessedKeys> save() {
         return save(seen.parts());
+    }
+
+    public List<WitnessedKeys> saveWithin(KeyRange keys) {
+        return save(seen.within(keys));
     }
 
     /** What {@link #save} would give now, to be worked out later on any thread. It is not for a witness that follows tracks. */
