@@ -74,6 +74,10 @@ class StalledLeaderTest {
     void aServerWithASlowDiskIsSentEachWriteOnceAndItsPeersNone() {
         scene.put(7);
         scene.cluster.nodes(NodeRole.TABLET).forEach(node -> node.process().setMaxWorkTime(Duration.ofMillis(300)));
+        // The first slow syncs are stalls, for which a server hands over its tablets. Then they have become usual.
+        for (int i = 0; i < 40; i++) {
+            scene.put(7);
+        }
         List<String> receivers = new ArrayList<>();
         scene.network.observe(packet -> {
             if (packet.message() instanceof WriteRequest) {
