@@ -237,6 +237,18 @@ class ForwardingFaultsTest {
     }
 
     @Test
+    void aFullIntakeHasNoRowReadTwice() {
+        SampleScene scene = new SampleScene(
+                8, Map.of("tablet.forward_message_bytes", "100", "sample.intake_bytes", "1"), "30%");
+        long before = scene.count("forward.rows.read snapshot");
+        scene.createSample("100%");
+        scene.workload.awaitFresh(SampleScene.TABLE);
+
+        assertThat(scene.count("forward.rows.read snapshot") - before).isBetween(1L, (long) Workload.KEYS);
+        scene.finish();
+    }
+
+    @Test
     void aReplicaIsTriedLastUntilItHasCaughtUpAndSettled() {
         SampleScene scene = new SampleScene(1, Map.of(), "100%");
         scene.churn();

@@ -4,6 +4,9 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.Empty;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.rpc.Futures;
@@ -42,6 +45,9 @@ final class Backfill {
 
     /** How long the replicas wait for a slow one to keep sharing their scan. It gets what it missed afterwards. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private static final int OFFERS = 15;
+    private static final Duration BETWEEN_OFFERS = Duration.ofMillis(100);
 
     private static final int CHUNKS_A_TURN = 8;
 
@@ -225,14 +231,11 @@ final class Backfill {
                 .setBandId(feed.id().bandId())
                 .build();
         Feed.Advance advance = new Feed.Advance(keys, Feed.NOTHING, message.getAt());
-        traffic.sent(message.getSerializedSize());
         busyFeeds.add(feed);
         busyPeers.add(target.peer);
         CompletableFuture<Void> answered = new CompletableFuture<>();
         long sentNanos = loop.nanoTime();
-        calls.call(timeout -> context.environment()
-                        .rpc()
-                        .call(target.peer.address(), ForwardMethods.INSTALL, message, timeout))
+        install(target.peer, message, OFFERS)
                 .whenComplete((_, failure) -> {
                     chunkSize.observe(
                             failure == null ? message.getSerializedSize() : 0,
@@ -248,6 +251,20 @@ final class Backfill {
                     Futures.complete(answered);
                 });
         return answered;
+    }
+
+    /** A replica whose intake is full is offered the same chunk again. If the scan went on without it, all the rest would be read twice. */
+    private CompletableFuture<Empty> install(Peer peer, SnapshotChunk chunk, int offersLeft) {
+        traffic.sent(chunk.getSerializedSize());
+        return calls.call(timeout -> context.environment().rpc().call(peer.address(), ForwardMethods.INSTALL, chunk, timeout))
+                .exceptionallyCompose(failure -> {
+                    if (offersLeft == 1 || !MinitableException.from(failure).is(SqlState.OVERLOADED)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    CompletableFuture<Void> pause = new CompletableFuture<>();
+                    loop.schedule(BETWEEN_OFFERS, () -> Futures.complete(pause));
+                    return pause.thenCompose(_ -> install(peer, chunk, offersLeft - 1));
+                });
     }
 
     private void release(Target target) {
