@@ -64,7 +64,7 @@ public final class StandingResults {
 
     public StandingResults(long maxBytes, MemoryAccount memory, MeterRegistry meters) {
         this.maxBytes = maxBytes;
-        this.cache = new ShapeCache<>(maxBytes, 0);
+        this.cache = new ShapeCache<>(maxBytes);
         this.memory = memory;
         Gauge.builder("minitable.gateway.standing.bytes", cache::sizeBytes)
                 .description("Memory of the merged groups that are kept for repeated queries")

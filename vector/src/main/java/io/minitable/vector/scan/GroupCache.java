@@ -28,7 +28,7 @@ final class GroupCache {
         this.indexes = new TimeIndexes(maxBytes / 4);
         this.wideCodes = new WideCodes(maxBytes / 8);
         this.maxBytes = maxBytes - maxBytes / 4 - maxBytes / 8;
-        this.results = new ShapeCache<>(this.maxBytes, this.maxBytes / 5 * 2);
+        this.results = new ShapeCache<>(this.maxBytes);
     }
 
     TimeIndexes indexes() {

@@ -34,7 +34,10 @@ public final class ShapeCache<V> {
     private static final long ROUND_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final long maxBytes;
+
+    /** So much goes first to the entries that were just used, whatever their worth: their queries may have more rounds, or run again to be younger. */
     private final long roundBytes;
+
     private final Map<Key, List<Entry>> entries = new HashMap<>();
 
     /** A shape holds on to the sides of its joins, and many hold the same. This has how many entries count each batch of them. */
@@ -162,10 +165,9 @@ public final class ShapeCache<V> {
         }
     }
 
-    /** Up to {@code roundBytes} go first to the entries that were just used, whatever their worth, since their queries may have more rounds. */
-    public ShapeCache(long maxBytes, long roundBytes) {
+    public ShapeCache(long maxBytes) {
         this.maxBytes = maxBytes;
-        this.roundBytes = roundBytes;
+        this.roundBytes = maxBytes / 5 * 2;
     }
 
     /**
@@ -219,21 +221,22 @@ public final class ShapeCache<V> {
     /** Leaves a tenth of the room free.  */
     private void trim(long now) {
         trimmedNanos = now;
-        List<Entry> best = entries.values().stream()
+        List<Entry> latestFirst = entries.values().stream()
                 .flatMap(List::stream)
                 .filter(entry -> entry.uses > 0)
-                .sorted(Comparator.comparingDouble(entry -> -entry.worth(now)))
+                .sorted(Comparator.comparingLong(entry -> now - entry.usedNanos))
                 .toList();
         long room = sizeBytes() > maxBytes ? maxBytes - maxBytes / 10 : maxBytes;
         List<Entry> rest = new ArrayList<>();
         long roomOfOthers = room - roundBytes;
-        for (Entry entry : best) {
+        for (Entry entry : latestFirst) {
             if (now - entry.usedNanos < ROUND_NANOS && room - entry.weight() > roomOfOthers) {
                 room -= entry.weight();
             } else {
                 rest.add(entry);
             }
         }
+        rest.sort(Comparator.comparingDouble(entry -> -entry.worth(now)));
         for (Entry entry : rest) {
             if (entry.weight() <= room && !entry.isIdle(now)) {
                 room -= entry.weight();

@@ -49,6 +49,14 @@ class GroupCacheTest {
     }
 
     @Test
+    void aFullCacheKeepsALargeEntryForTheRestOfItsQuery() {
+        IntStream.range(0, 20).forEach(shape -> claim(shape).weigh(MEGABYTE, 1_000_000));
+        ShapeCache<Kept<?>>.Entry newest = claim(20);
+        newest.weigh(3L * MEGABYTE, 1);
+        assertThat(claim(20)).isSameAs(newest);
+    }
+
+    @Test
     void largeEntriesNeitherKeepSmallOnesOutNorPushThemOut() {
         for (int shape = 100; shape < 120; shape++) {
             claim(shape).weigh(MEGABYTE, 1000);
