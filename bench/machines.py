@@ -175,8 +175,9 @@ class Machine:
         failed = [part for part, process in parts.items() if process.wait()]
         for part in parts:
             (self.results / run).mkdir(exist_ok=True)
-            for file in (self.data / "history" / run / part.name).glob("*.measurements.json"):
-                shutil.copy(file, self.results / run)
+            for pattern in ("*.measurements.json", "*.evidence.json.gz"):
+                for file in (self.data / "history" / run / part.name).glob(pattern):
+                    shutil.copy(file, self.results / run)
         if failed:
             sys.exit(f"{failed[0].name} failed:\n" + (self.data / "logs" / f"{failed[0].name}-{run}.log").read_text()[-2000:])
 

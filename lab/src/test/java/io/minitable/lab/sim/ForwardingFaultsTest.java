@@ -238,8 +238,8 @@ class ForwardingFaultsTest {
 
     @Test
     void aFullIntakeHasNoRowReadTwice() {
-        SampleScene scene = new SampleScene(
-                8, Map.of("tablet.forward_message_bytes", "100", "sample.intake_bytes", "1"), "30%");
+        SampleScene scene =
+                new SampleScene(8, Map.of("tablet.forward_message_bytes", "100", "sample.intake_bytes", "1"), "30%");
         long before = scene.count("forward.rows.read snapshot");
         scene.createSample("100%");
         scene.workload.awaitFresh(SampleScene.TABLE);

@@ -235,28 +235,27 @@ final class Backfill {
         busyPeers.add(target.peer);
         CompletableFuture<Void> answered = new CompletableFuture<>();
         long sentNanos = loop.nanoTime();
-        install(target.peer, message, OFFERS)
-                .whenComplete((_, failure) -> {
-                    chunkSize.observe(
-                            failure == null ? message.getSerializedSize() : 0,
-                            Duration.ofNanos(loop.nanoTime() - sentNanos));
-                    if (failure == null) {
-                        feed.bulkAnswered(advance);
-                        release(target);
-                    } else {
-                        LOG.debug("A snapshot for {} failed", target.peer.address(), failure);
-                        traffic.failures().increment();
-                        loop.schedule(REST_AFTER_FAILURE, () -> release(target));
-                    }
-                    Futures.complete(answered);
-                });
+        install(target.peer, message, OFFERS).whenComplete((_, failure) -> {
+            chunkSize.observe(
+                    failure == null ? message.getSerializedSize() : 0, Duration.ofNanos(loop.nanoTime() - sentNanos));
+            if (failure == null) {
+                feed.bulkAnswered(advance);
+                release(target);
+            } else {
+                LOG.debug("A snapshot for {} failed", target.peer.address(), failure);
+                traffic.failures().increment();
+                loop.schedule(REST_AFTER_FAILURE, () -> release(target));
+            }
+            Futures.complete(answered);
+        });
         return answered;
     }
 
     /** A replica whose intake is full is offered the same chunk again. If the scan went on without it, all the rest would be read twice. */
     private CompletableFuture<Empty> install(Peer peer, SnapshotChunk chunk, int offersLeft) {
         traffic.sent(chunk.getSerializedSize());
-        return calls.call(timeout -> context.environment().rpc().call(peer.address(), ForwardMethods.INSTALL, chunk, timeout))
+        return calls.call(timeout ->
+                        context.environment().rpc().call(peer.address(), ForwardMethods.INSTALL, chunk, timeout))
                 .exceptionallyCompose(failure -> {
                     if (offersLeft == 1 || !MinitableException.from(failure).is(SqlState.OVERLOADED)) {
                         return CompletableFuture.failedFuture(failure);

@@ -3,6 +3,7 @@ package io.minitable.workload.corpus;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.minitable.client.Row;
 import io.minitable.core.ArrayText;
+import io.minitable.core.Rate;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -14,6 +15,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * any watermark. All values are text that PostgreSQL reads.
  */
 public record Evidence(List<Answer> answers, List<Replaced> replaced) {
-    private static final String SUFFIX = ".evidence.json";
+    private static final String SUFFIX = ".evidence.json.gz";
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    /** From the source, or a sample that holds every row of it. Its counts and sums are multiplied by the scale. */
+    /** Its counts and sums are multiplied by the scale. */
     public record Answer(String panel, String sql, double scale, long watermark, List<List<@Nullable String>> rows) {}
 
     /** A version of a row that was current from one commit timestamp until just before another. */
@@ -34,6 +37,10 @@ public record Evidence(List<Answer> answers, List<Replaced> replaced) {
             row.values().forEach(value -> values.add(value == null ? null : text(value)));
             return new Replaced(table, values, row.commitTimestamp(), until);
         }
+    }
+
+    public static double scaleOf(Rate rate) {
+        return 100 / rate.percent().doubleValue();
     }
 
     public static String text(Object value) {
@@ -61,7 +68,9 @@ public record Evidence(List<Answer> answers, List<Replaced> replaced) {
     }
 
     public void save(Path dir) throws IOException {
-        JSON.writeValue(Files.createTempFile(dir, "run-", SUFFIX).toFile(), this);
+        try (var file = new GZIPOutputStream(Files.newOutputStream(Files.createTempFile(dir, "run-", SUFFIX)))) {
+            JSON.writeValue(file, this);
+        }
     }
 
     /** That of all the runs in and under the folder. */
@@ -70,9 +79,11 @@ public record Evidence(List<Answer> answers, List<Replaced> replaced) {
         try (Stream<Path> files = Files.walk(dir)) {
             for (Path file :
                     files.filter(each -> each.toString().endsWith(SUFFIX)).toList()) {
-                Evidence run = JSON.readValue(file.toFile(), Evidence.class);
-                all.answers.addAll(run.answers);
-                all.replaced.addAll(run.replaced);
+                try (var text = new GZIPInputStream(Files.newInputStream(file))) {
+                    Evidence run = JSON.readValue(text, Evidence.class);
+                    all.answers.addAll(run.answers);
+                    all.replaced.addAll(run.replaced);
+                }
             }
         }
         return all;

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,12 +28,13 @@ public interface Judge {
     String settingsFor(Answer answer);
 
     /** How the answer differs from the rows of {@link #queryFor its query}, if it does. */
-    default Optional<String> fault(Answer answer, String query) throws SQLException {
+    default Optional<String> fault(Answer answer, String query, Duration limit) throws SQLException {
         List<List<@Nullable String>> exact = new ArrayList<>();
         List<String> labels = new ArrayList<>();
         try (Connection connection = connect();
                 Statement statement = connection.createStatement()) {
-            statement.execute("SET TIME ZONE 'UTC'; " + settingsFor(answer));
+            statement.execute(
+                    "SET TIME ZONE 'UTC'; SET statement_timeout = " + limit.toMillis() + "; " + settingsFor(answer));
             // A prepared statement would take the JSON operator ? for a parameter.
             ResultSet rows = statement.executeQuery(query);
             for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
@@ -65,13 +66,19 @@ public final class Oracle implements Judge {
         }
     }
 
-    /** Takes the source's present rows that meet the condition. */
-    public void copy(String table, String condition, Connection source) throws SQLException {
+    /** Takes the present rows that meet the condition: the source's, or else a sample's. */
+    public void copy(String table, @Nullable Rate sample, String condition, Connection source) throws SQLException {
         Sql.execute(source, "SET minitable.allow_large_scans = on; SET statement_timeout = 0");
         CopyOut present = source.unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyOut("COPY (SELECT *, _commit_ts, NULL::bigint FROM %s WHERE %s) TO STDOUT (FORMAT csv)"
-                        .formatted(table, condition));
+                .copyOut("COPY (SELECT *, _commit_ts, NULL::bigint FROM %s %s WHERE %s) TO STDOUT (FORMAT csv)"
+                        .formatted(
+                                table,
+                                sample == null
+                                        ? ""
+                                        : "TABLESAMPLE BERNOULLI ("
+                                                + sample.percent().toPlainString() + ")",
+                                condition));
         try (Connection connection = server.connect()) {
             CopyIn versions = copyInto(table, connection);
             for (byte[] line = present.readFromCopy(); line != null; line = present.readFromCopy()) {

@@ -43,7 +43,7 @@ public final class SourceJudge implements Judge {
     @Override
     public String settingsFor(Answer answer) {
         return """
-                SET minitable.allow_large_scans = on; SET statement_timeout = '2min';
+                SET minitable.allow_large_scans = on;
                 SET minitable.max_staleness = '1h'; SET minitable.read_at = %d""".formatted(answer.watermark());
     }
 }

@@ -1,5 +1,6 @@
 package io.minitable.workload.run;
 
+import com.google.common.base.Stopwatch;
 import io.minitable.client.MinitableClient;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Has a {@link Judge} give the answers that runs of a folder of dashboards have recorded. */
 final class CorpusCheck {
@@ -32,22 +34,24 @@ final class CorpusCheck {
     private final Target target;
     private final Corpus corpus;
     private final Rate keysWithin;
+    private final CorpusOptions options;
     private final AtomicInteger checked = new AtomicInteger();
     private final AtomicInteger failed = new AtomicInteger();
     private final AtomicInteger wrong = new AtomicInteger();
 
     /** @param keysWithin the sample that holds every key of the large tables */
-    CorpusCheck(Target target, Corpus corpus, Rate keysWithin) {
+    CorpusCheck(Target target, Corpus corpus, Rate keysWithin, CorpusOptions options) {
+        this.options = options;
         this.target = target;
         this.corpus = corpus;
         this.keysWithin = keysWithin;
     }
 
     /** Fails if any answer differs. */
-    void askPostgres(Evidence evidence, Path postgresBin, int port) throws IOException, SQLException {
+    void askPostgres(Evidence evidence, Path postgresBin) throws IOException, SQLException {
         Path folder = Files.createTempDirectory("minitable-oracle-");
         PostgresServer.prepare(folder);
-        PostgresServer server = new PostgresServer(postgresBin, folder.resolve("data"), port);
+        PostgresServer server = new PostgresServer(postgresBin, folder.resolve("data"), options.postgresPort);
         try (MinitableClient client = target.newClient()) {
             server.initialize("C.UTF-8");
             server.start(List.of(
@@ -62,7 +66,7 @@ final class CorpusCheck {
             try (Connection connection = server.connect()) {
                 Sql.execute(connection, "ANALYZE");
             }
-            checkAll(oracle, evidence);
+            checkAll(oracle, answersFrom(options.postgresSample, evidence));
         } finally {
             server.stop();
             Folders.delete(folder);
@@ -72,27 +76,56 @@ final class CorpusCheck {
     /** Fails if any answer differs, or the source cannot give it. */
     void askSource(Evidence evidence) {
         try (MinitableClient client = target.newClient()) {
-            checkAll(new SourceJudge(corpus, client, () -> target.connect(COPY_TIMEOUT)), evidence);
+            checkAll(new SourceJudge(corpus, client, () -> target.connect(COPY_TIMEOUT)), answersFrom(null, evidence));
         }
     }
 
-    private void checkAll(Judge judge, Evidence evidence) {
-        Queue<Evidence.Answer> unchecked = new ConcurrentLinkedQueue<>(evidence.answers());
+    /** Those from a smaller sample, or else those from all the rows. */
+    private List<Evidence.Answer> answersFrom(@Nullable Rate smaller, Evidence evidence) {
+        return evidence.answers().stream()
+                .filter(answer -> smaller == null
+                        ? answer.scale() <= Evidence.scaleOf(keysWithin)
+                        : answer.scale() == Evidence.scaleOf(smaller))
+                .toList();
+    }
+
+    private record Question(Evidence.Answer answer, String query) {}
+
+    private void checkAll(Judge judge, List<Evidence.Answer> answers) {
+        Queue<Question> unchecked = new ConcurrentLinkedQueue<>();
+        answers.forEach(
+                answer -> judge.queryFor(answer).ifPresent(query -> unchecked.add(new Question(answer, query))));
+        int questions = unchecked.size();
+        Stopwatch time = Stopwatch.createStarted();
         Crew checkers = new Crew();
         for (int i = 0; i < CHECKS_AT_ONCE; i++) {
-            checkers.start(Crew.PLATFORM_THREAD, () -> check(judge, unchecked));
+            checkers.start(Crew.PLATFORM_THREAD, () -> {
+                for (Question next = unchecked.poll(); next != null && secondsLeft(time) > 0; next = unchecked.poll()) {
+                    String outcome = check(judge, next, time);
+                    System.out.printf(
+                            "%d s, %d of %d: %s at %d %s%n",
+                            time.elapsed().toSeconds(),
+                            checked.get(),
+                            questions,
+                            next.answer.panel(),
+                            next.answer.watermark(),
+                            outcome);
+                }
+            });
         }
         checkers.await();
         System.out.println(checked + " answers were checked, and " + wrong + " were wrong");
-        int extrapolated = evidence.answers().size() - checked.get() - failed.get();
-        if (extrapolated > 0) {
-            System.out.println(extrapolated + " more have an estimate of distinct values, which no exact query gives");
+        if (questions < answers.size()) {
+            System.out.println(answers.size() - questions
+                    + " more have an estimate of distinct values, which no exact query gives");
         }
+        int late = questions - checked.get() - failed.get();
         if (wrong.get() > 0) {
             throw SqlState.DATA_CORRUPTED.error("some answers differ from the exact ones");
         }
-        if (failed.get() > 0) {
-            throw SqlState.UNAVAILABLE.error(failed + " exact queries failed");
+        if (failed.get() + late > 0) {
+            throw SqlState.UNAVAILABLE.error(
+                    failed + " exact queries failed, and --check-seconds left no time for " + late);
         }
     }
 
@@ -107,7 +140,7 @@ final class CorpusCheck {
                         : Oracle.parts(table.name(), schema, keysWithin, COPIES_AT_ONCE, connection)) {
                     loaders.start(Crew.PLATFORM_THREAD, () -> {
                         try (Connection source = target.connect(COPY_TIMEOUT)) {
-                            oracle.copy(table.name(), part, source);
+                            oracle.copy(table.name(), table.dimension() ? null : options.postgresSample, part, source);
                         }
                     });
                 }
@@ -116,23 +149,27 @@ final class CorpusCheck {
         loaders.await();
     }
 
-    private void check(Judge judge, Queue<Evidence.Answer> unchecked) {
-        for (Evidence.Answer answer = unchecked.poll(); answer != null; answer = unchecked.poll()) {
-            String query = judge.queryFor(answer).orElse(null);
-            if (query == null) {
-                continue;
+    private long secondsLeft(Stopwatch time) {
+        return options.checkSeconds - time.elapsed().toSeconds();
+    }
+
+    /** Counts the outcome, and puts it into words. */
+    private String check(Judge judge, Question question, Stopwatch time) {
+        try {
+            String fault = judge.fault(
+                            question.answer, question.query, Duration.ofSeconds(Math.max(1, secondsLeft(time))))
+                    .orElse(null);
+            checked.incrementAndGet();
+            if (fault == null) {
+                return "is right";
             }
-            try {
-                String fault = judge.fault(answer, query).orElse(null);
-                checked.incrementAndGet();
-                if (fault != null) {
-                    wrong.incrementAndGet();
-                    System.out.println(answer.panel() + " at " + answer.watermark() + " had " + fault + "\n" + query);
-                }
-            } catch (SQLException failure) {
+            wrong.incrementAndGet();
+            return "had " + fault + "\n" + question.query;
+        } catch (SQLException failure) {
+            if (secondsLeft(time) > 0) {
                 failed.incrementAndGet();
-                System.out.println(answer.panel() + " could not be checked: " + failure.getMessage());
             }
+            return "could not be checked: " + failure.getMessage();
         }
     }
 }

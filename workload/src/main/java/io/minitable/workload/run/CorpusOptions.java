@@ -1,5 +1,6 @@
 package io.minitable.workload.run;
 
+import io.minitable.core.Rate;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -45,6 +46,17 @@ final class CorpusOptions {
             names = "--ask-source",
             description = "Or exact queries check them. No row may have changed since they were given.")
     boolean askSource;
+
+    @Option(
+            names = "--postgres-sample",
+            paramLabel = "RATE",
+            description =
+                    "For tables too large to copy: PostgreSQL gets this smaller sample, and checks its answers. Give it to the runs too.")
+    @Nullable
+    Rate postgresSample;
+
+    @Option(names = "--check-seconds", description = "After this long, the remaining answers are left unchecked.")
+    int checkSeconds = 3_600;
 
     @Option(names = "--postgres-port", description = "PostgreSQL's port.")
     int postgresPort = 7399;

@@ -64,9 +64,10 @@ final class CorpusWorkload implements Phases {
     CorpusWorkload(Target target, Plan plan, CorpusOptions options, Path historyDir, Duration length)
             throws IOException {
         plan.validate();
-        if (plan.parts > 1 && options.postgres != null) {
+        if (plan.parts > 1 && options.postgres != null && options.postgresSample == null) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(
-                    "several parts do not keep the replaced rows that --postgres needs", "Use --ask-source.");
+                    "several parts do not keep the replaced rows that --postgres needs",
+                    "Use --postgres-sample or --ask-source.");
         }
         this.target = target;
         this.plan = plan;
@@ -234,7 +235,7 @@ final class CorpusWorkload implements Phases {
             throw failed;
         }
         Rate read = Rate.parse(stamp.percentOfKeys() + "%");
-        if (read.compareTo(keysWithin) >= 0) {
+        if (read.compareTo(keysWithin) >= 0 || read.equals(options.postgresSample)) {
             run.measurements()
                     .record(
                             "  at " + stamp.origin() + ", " + statement.panel() + ":",
@@ -247,7 +248,7 @@ final class CorpusWorkload implements Phases {
                             new Evidence.Answer(
                                     statement.panel(),
                                     statement.sql(),
-                                    100 / read.percent().doubleValue(),
+                                    Evidence.scaleOf(read),
                                     stamp.watermark(),
                                     rows)),
                     (one, other) -> one.lot < other.lot ? one : other);
@@ -279,7 +280,7 @@ final class CorpusWorkload implements Phases {
                     return;
                 }
                 measurements.record(Measurements.WRITE, end, end - due);
-                if (plan.parts == 1 && result.applied() && change.before() != null) {
+                if (result.applied() && change.before() != null && isForPostgres(change.before())) {
                     replaced.add(
                             Evidence.Replaced.of(changes.table().name(), change.before(), result.commitTimestamp()));
                 }
@@ -287,11 +288,17 @@ final class CorpusWorkload implements Phases {
         }
     }
 
+    private boolean isForPostgres(Row replaced) {
+        return options.postgresSample == null
+                ? plan.parts == 1
+                : options.postgresSample.hashes().contains(replaced.key().hash());
+    }
+
     @Override
     public void verify() throws IOException, SQLException {
-        CorpusCheck check = new CorpusCheck(target, corpus, keysWithin);
+        CorpusCheck check = new CorpusCheck(target, corpus, keysWithin, options);
         if (options.postgres != null) {
-            check.askPostgres(Evidence.gather(historyDir), options.postgres, options.postgresPort);
+            check.askPostgres(Evidence.gather(historyDir), options.postgres);
         } else if (options.askSource) {
             check.askSource(Evidence.gather(historyDir));
         } else {
