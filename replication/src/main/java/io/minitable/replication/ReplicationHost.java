@@ -70,6 +70,9 @@ public interface ReplicationHost<R> {
      */
     void end(long groupId);
 
+    /** Removes the local replica though its group has not asked for that, once the store has released it. */
+    void leave(long groupId);
+
     /** The index of the members by which this node left the group, or above all if it ended. It is 0 if it has not, or the group was dissolved. */
     long leftAtIndex(long groupId);
 

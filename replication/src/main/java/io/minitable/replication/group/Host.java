@@ -261,6 +261,14 @@ public final class Host<R> implements ReplicationHost<R> {
     }
 
     @Override
+    public void leave(long groupId) {
+        Replica<R> replica = replicas.get(groupId);
+        if (replica != null) {
+            remove(replica, replica.log().committedMembers());
+        }
+    }
+
+    @Override
     public long leftAtIndex(long groupId) {
         return remnants.contains(groupId) && !log(groupId).committedMembers().equals(DISSOLVED)
                 ? log(groupId).committedMembers().getIndex()

@@ -198,7 +198,7 @@ public final class Abandonments {
         return environment.loop().after(RETRY).thenCompose(_ -> finish(replica, request));
     }
 
-    /** Ends a replica that no controller has given up, and keeps its rows. */
+    /** Ends a replica of a forced tablet without the controllers' order, and keeps its rows. */
     void begin(Replica replica, Catalog catalog) {
         begin(request(replica.tablet().record(), catalog));
     }
@@ -216,8 +216,8 @@ public final class Abandonments {
                 .thenAccept(_ -> {});
     }
 
-    CompletableFuture<Void> discard(String name) {
-        return writer.run(() -> aside.discard(name));
+    PendingFiles pendingFiles() {
+        return new PendingFiles(writer, aside);
     }
 
     static String fileName(FrozenTablet tablet, String mark) {

@@ -201,7 +201,12 @@ public final class Merger {
         } else if (other.id() == right.tabletId() || other.isFrozen()) {
             host.end(other.id());
         } else if (now - blockedSinceNanos.computeIfAbsent(other.id(), _ -> now) > PATIENCE.toNanos()) {
-            abandonments.begin(other, cluster.catalog());
+            if (replicas.isFenced(other.id())) {
+                abandonments.begin(other, cluster.catalog());
+            } else {
+                // It may only have missed a merge. The controllers judge its rows, as those of any replica that leaves.
+                host.leave(other.id());
+            }
         }
     }
 }

@@ -70,6 +70,7 @@ public final class Recollections implements RowGuard {
     private final ControllerChannel controllers;
     private final Replicas replicas;
     private final Abandonments abandonments;
+    private final PendingFiles pendingFiles;
     private final StoreKeeper keeper;
     private final List<Destroyed> waiting = new ArrayList<>();
 
@@ -130,6 +131,7 @@ public final class Recollections implements RowGuard {
         this.controllers = new ControllerChannel(environment, cluster);
         this.replicas = replicas;
         this.abandonments = abandonments;
+        this.pendingFiles = abandonments.pendingFiles();
     }
 
     /** Call it before any group has had a turn. */
@@ -139,10 +141,20 @@ public final class Recollections implements RowGuard {
         } catch (StoreException damage) {
             LOG.warn("What destroyed replicas had seen cannot be read: {}", damage.getMessage());
         }
+        pendingFiles
+                .questions()
+                .thenAccept(questions -> questions.forEach(this::resume))
+                .whenComplete((_, failure) -> keeper.warn("Reading the marks of kept files", failure));
         replicas.guardWith(this);
         abandonments.onLoss(this::rememberLosses);
         repeat(INTERVAL, this::tellOfTheDestroyed);
         repeat(LEADERLESS_INTERVAL, this::tellOfTheLeaderless);
+    }
+
+    private void resume(Recollection question) {
+        if (waiting.stream().noneMatch(known -> known.recollection.equals(question))) {
+            waiting.add(new Destroyed(question, null));
+        }
     }
 
     @Override
@@ -306,6 +318,11 @@ public final class Recollections implements RowGuard {
         FrozenTablet rows = destroyed.rows;
         if (rows != null && destroyed.filed.isDone()) {
             destroyed.mayHaveFile = true;
+            if (waiting.contains(destroyed)) {
+                pendingFiles
+                        .mark(destroyed.recollection)
+                        .whenComplete((_, failure) -> keeper.warn("Marking a file", failure));
+            }
             destroyed.filed = abandonments
                     .copyAside(rows, destroyed.recollection.getFileName(), fate, cluster.catalog())
                     .thenRun(destroyed::dropRows);
@@ -349,8 +366,13 @@ public final class Recollections implements RowGuard {
             unfiled++;
             told.dropped.thenRun(() -> unfiled--);
         }
-        fileSoon(told, fate);
         forget(told);
+        if (told.mayHaveFile) {
+            pendingFiles
+                    .keepForGood(told.recollection.getFileName())
+                    .whenComplete((_, failure) -> keeper.warn("Deleting a mark", failure));
+        }
+        fileSoon(told, fate);
     }
 
     private void acquit(Destroyed told) {
@@ -363,7 +385,8 @@ public final class Recollections implements RowGuard {
             return;
         } else {
             told.dropRows();
-            abandonments
+            LOG.info("Nothing in {} was lost, so it is deleted", told.recollection.getFileName());
+            pendingFiles
                     .discard(told.recollection.getFileName())
                     .whenComplete((_, failure) -> keeper.warn("Deleting a file", failure));
         }
