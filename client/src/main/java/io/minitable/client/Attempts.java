@@ -67,6 +67,7 @@ final class Attempts<R extends MessageLite> {
 
     /** Asks the replica after this one whether some other leads the tablet now. Only a leader answers without a redirect. */
     private CompletableFuture<Boolean> isDeposed(TabletRoute tablet, NodeRef node) {
+        servers.suggestRelays(node, tablet);
         NodeRef other = tablet.getReplicas((tablet.getReplicasList().indexOf(node) + 1) % tablet.getReplicasCount());
         VersionRequest request = VersionRequest.newBuilder()
                 .setTableId(tablet.getTableId())

@@ -12,6 +12,7 @@ import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.PackedRoutes;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import java.time.Duration;
@@ -51,6 +52,13 @@ final class Routes {
 
     private long lastLocateNanos;
     private boolean tableIsGone;
+
+    private enum Source {
+        REPLICA,
+        CONTROLLERS,
+        /** It may be seconds old, so it only fills gaps. */
+        PAGE
+    }
 
     /** A tablet, and which of its replicas to try. */
     static final class Route {
@@ -159,7 +167,7 @@ final class Routes {
         if (route.target().equals(node) && (cause.is(SqlState.UNAVAILABLE) || cause.is(SqlState.OUTCOME_UNKNOWN))) {
             route.target = (route.target + 1) % route.tablet.getReplicasCount();
         }
-        learn(redirect.getRoutesList(), true);
+        learn(redirect.getRoutesList(), Source.REPLICA);
     }
 
     /** Asks the controllers for the routes from this key on, unless they were asked a moment ago. Never fails. */
@@ -180,6 +188,7 @@ final class Routes {
         LocateRequest.Builder request = LocateRequest.newBuilder()
                 .setTableId(tableId)
                 .setStartKey(key.toByteString())
+                .setTakesPage(true)
                 .setMaxRoutes(find(key) == null ? ROUTES_A_REQUEST : 16);
         Iterator<KeyRangeMap.Part<Route>> later = routes.partsFrom(key).iterator();
         if (partAt(key) == null && later.hasNext()) {
@@ -192,7 +201,10 @@ final class Routes {
                 if (failure == null) {
                     tableIsGone = false;
                     abandon(response.getAbandonedTabletIdsList());
-                    learn(response.getRoutesList(), false);
+                    learn(response.getRoutesList(), Source.CONTROLLERS);
+                    if (response.hasPage()) {
+                        learn(PackedRoutes.unpack(response.getPage()), Source.PAGE);
+                    }
                     locateNextAfter(key);
                 } else {
                     tableIsGone |= MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE);
@@ -216,7 +228,7 @@ final class Routes {
     }
 
     /** A replica's word on who leads is fresher than the controllers', so only that overrules what we have. */
-    private void learn(List<TabletRoute> tablets, boolean fromReplica) {
+    private void learn(List<TabletRoute> tablets, Source source) {
         recent = null;
         for (TabletRoute tablet : tablets) {
             if (tablet.getTableId() != tableId || tablet.getReplicasCount() == 0 || isAbandoned(tablet)) {
@@ -224,13 +236,16 @@ final class Routes {
             }
             Route route = new Route(tablet);
             routes.gaps(route.keys).forEach(gap -> routes.put(gap, route));
+            if (source == Source.PAGE) {
+                continue;
+            }
             for (KeyRangeMap.Part<Route> part : routes.within(route.keys)) {
                 TabletRoute known = part.value().tablet;
                 if (known.getEpoch() < tablet.getEpoch()
                         || isAbandoned(known)
-                        || (!fromReplica && part.value().givesWayTo(tablet))) {
+                        || (source == Source.CONTROLLERS && part.value().givesWayTo(tablet))) {
                     routes.put(part.range(), route);
-                } else if (fromReplica && known.getTabletId() == tablet.getTabletId()) {
+                } else if (source == Source.REPLICA && known.getTabletId() == tablet.getTabletId()) {
                     part.value().prefer(tablet.getLeaderId());
                 }
             }

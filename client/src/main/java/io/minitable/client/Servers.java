@@ -2,6 +2,8 @@ package io.minitable.client;
 
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Method;
@@ -91,6 +93,17 @@ final class Servers {
     <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callAside(
             String address, Method<Q, R> method, Q request, Duration timeout) {
         return environment.rpc().call(address, method, request, timeout);
+    }
+
+    /** Offers the servers that share a tablet with a silent one as relays, in case it is only the link to that one that is cut. */
+    void suggestRelays(NodeRef silent, TabletRoute tablet) {
+        environment
+                .rpc()
+                .nameNeighbours(
+                        silent.getAddress(),
+                        tablet.getReplicasList().stream()
+                                .map(NodeRef::getAddress)
+                                .toList());
     }
 
     Server at(String address) {

@@ -9,6 +9,7 @@ import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.LocateResponse;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.PackedRoutes;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import io.minitable.simulation.VirtualProcess;
@@ -77,6 +78,9 @@ class ColdRoutesTest {
                 .map(tablets::get)
                 .toList();
         answerSizes.add(page.size());
-        return LocateResponse.newBuilder().addAllRoutes(page).build();
+        return LocateResponse.newBuilder()
+                .addRoutes(page.getFirst())
+                .setPage(PackedRoutes.pack(request.getTakesPage() ? page : List.of()))
+                .build();
     }
 }

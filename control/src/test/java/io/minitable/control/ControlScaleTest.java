@@ -2,6 +2,7 @@ package io.minitable.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.protocol.Empty;
@@ -9,6 +10,8 @@ import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogResponse;
+import io.minitable.protocol.TabletRoute;
+import io.minitable.rpc.PackedRoutes;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.KeeperMethods;
@@ -18,8 +21,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Counts what the controllers receive. {@code -Dcontrol.servers=1000} runs it at the size that they are designed for. */
@@ -113,6 +118,57 @@ class ControlScaleTest {
         assertThat(answer).isCompleted();
         assertThat(routes).doesNotContain(0);
         assertThat(LongStream.of(routes).sum()).isBetween(50_000L, 120_000L);
+    }
+
+    @Test
+    void aHundredNewClientsHaveAllTheRoutesOfALargeTableWithinSeconds() {
+        cluster.createTable("docs", 6_000);
+        ControllerChannel leader = new ControllerChannel(cluster.gateway.process, cluster.gateway.agent);
+        LocateRequest request = LocateRequest.newBuilder()
+                .setTableId(cluster.table("docs").getId())
+                .setMaxRoutes(2_000)
+                .setTakesPage(true)
+                .build();
+        List<CompletableFuture<Integer>> counts = Stream.generate(() -> countRoutes(leader, request, new HashSet<>()))
+                .limit(100)
+                .toList();
+
+        cluster.runSeconds(3);
+
+        assertThat(counts).allSatisfy(count -> assertThat(count).isCompletedWithValue(6_000));
+    }
+
+    private static CompletableFuture<Integer> countRoutes(
+            ControllerChannel leader, LocateRequest request, Set<Long> ids) {
+        return leader.call(RoutingMethods.LOCATE, request, Duration.ofSeconds(2))
+                .thenCompose(response -> {
+                    List<TabletRoute> routes =
+                            response.hasPage() ? PackedRoutes.unpack(response.getPage()) : response.getRoutesList();
+                    routes.forEach(route -> ids.add(route.getTabletId()));
+                    ByteString end = routes.getLast().getKeys().getEnd();
+                    return end.isEmpty()
+                            ? CompletableFuture.completedFuture(ids.size())
+                            : countRoutes(
+                                    leader, request.toBuilder().setStartKey(end).build(), ids);
+                });
+    }
+
+    @Test
+    void clientsThatAllMissTheirLeadersAreSlowedDown() {
+        cluster.createTable("docs", 100);
+        ControllerChannel leader = new ControllerChannel(cluster.gateway.process, cluster.gateway.agent);
+        LocateRequest one = LocateRequest.newBuilder()
+                .setTableId(cluster.table("docs").getId())
+                .build();
+        long[] routes = new long[100];
+        for (int client = 0; client < routes.length; client++) {
+            askAgainAndAgain(leader, one, routes, client);
+        }
+
+        cluster.runSeconds(1);
+
+        assertThat(routes).doesNotContain(0);
+        assertThat(LongStream.of(routes).sum()).isLessThan(1_100);
     }
 
     private static void askAgainAndAgain(ControllerChannel leader, LocateRequest request, long[] routes, int client) {

@@ -2,9 +2,11 @@ package io.minitable.rpc;
 
 import com.google.protobuf.MessageLite;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.Roster;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -31,11 +33,14 @@ public interface Rpc {
     <Q extends MessageLite, R extends MessageLite> void serve(
             Method<Q, R> method, Function<Q, CompletableFuture<R>> handler);
 
-    /** Names nodes that can relay a call round a cut link to any other. */
-    default void useRelays(Collection<String> addresses) {}
+    /** Names the controllers. They relay calls round a cut link to each other, and to nobody else. */
+    default void nameControllers(Collection<String> addresses) {}
 
-    /** Lets others relay calls to these addresses through this process, as they may to those that it calls itself. */
-    default void relayTo(Collection<String> addresses) {}
+    /** Names all nodes, and says whether this one has a role other than controller. Those that do relay calls to all. */
+    default void nameNodes(Roster roster, boolean isServer) {}
+
+    /** Names nodes that talk to the address anyway, and so are the best relays to it. */
+    default void nameNeighbours(String address, List<String> neighbours) {}
 
     /** Whether the last calls of this process to the address have had no answer. Only a hint, and it may be old. */
     default boolean isSilent(String address) {

@@ -15,6 +15,11 @@ public final class Throttle {
         this.paidUntilNanos = loop.nanoTime();
     }
 
+    /** How long it is until the next piece may start. */
+    public Duration owed() {
+        return Duration.ofNanos(Math.max(0, paidUntilNanos - loop.nanoTime()));
+    }
+
     /** Completes when the next piece may start. */
     public CompletableFuture<Void> pay(long bytes) {
         long nowNanos = loop.nanoTime();

@@ -62,7 +62,7 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
         this.monotonicOffsetNanos = random.nextLong(-(1L << 50), 1L << 50);
         this.onHalt = (reason, cause) -> world.fail(self.getName() + " halted: " + reason, cause);
         this.routedRpc = world.network().hasRelays()
-                ? new Detours(this, rpc, rpc::hangUp, random, meters()).rpcOn(this, rpc)
+                ? new Detours(self.getAddress(), this, rpc, rpc::hangUp, random, meters()).rpcOn(this, rpc)
                 : rpc;
     }
 

@@ -3,6 +3,7 @@ package io.minitable.control.agent;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.clock.NodeClock;
+import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.Locality;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -16,6 +17,7 @@ import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.ReadCatalogResponse;
+import io.minitable.protocol.Roster;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
@@ -75,6 +77,8 @@ public final class NodeAgent implements Cluster, Role {
     private volatile long clusterId;
     private List<KeptData> setAside = List.of();
     private boolean lookedAside;
+    private long rosterFingerprint;
+    private boolean namesRoster = true;
     private int quickHeartbeatsLeft = MAX_QUICK_HEARTBEATS;
     private volatile String lastComplaint = "";
     private long lastComplaintNanos;
@@ -117,6 +121,7 @@ public final class NodeAgent implements Cluster, Role {
             Environment environment, List<String> controllerAddresses, Collection<NodeRole> roles, NodeMemory memory) {
         try {
             NodeAgent agent = new NodeAgent(environment, controllerAddresses, roles, memory);
+            agent.adopt(Roster.getDefaultInstance());
             environment.loop().execute(agent::sendHeartbeat);
             environment.loop().execute(agent::lookAside);
             environment.rpc().serve(ControlMethods.LOOK_ASIDE, _ -> agent.lookForTheLastTime());
@@ -195,7 +200,7 @@ public final class NodeAgent implements Cluster, Role {
     /** A leader that does not know this node asks for a second heartbeat, which shows that the first was not a late one. */
     private CompletableFuture<Void> beat(long askedAtMicros) {
         long sentNanos = environment.loop().nanoTime();
-        HeartbeatRequest request = HeartbeatRequest.newBuilder()
+        HeartbeatRequest.Builder request = HeartbeatRequest.newBuilder()
                 .setNode(description)
                 .setClusterId(clusterId)
                 .setAskedAtMicros(askedAtMicros)
@@ -208,10 +213,12 @@ public final class NodeAgent implements Cluster, Role {
                 .setHungMicros(TimeUnit.MICROSECONDS.convert(hungFor.get()))
                 .setVotes(votes.getAsBoolean())
                 .setUnansweredMicros(hearsControllers() ? 0 : (sentNanos - lastAnswerNanos) / 1_000)
-                .putAllDetours(environment.rpc().detours())
-                .build();
+                .putAllDetours(environment.rpc().detours());
+        if (namesRoster) {
+            request.setRosterFingerprint(rosterFingerprint);
+        }
         return controllers
-                .call(ControlMethods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)
+                .call(ControlMethods.HEARTBEAT, request.build(), HEARTBEAT_TIMEOUT)
                 .thenCompose(response -> {
                     lastAnswerNanos = environment.loop().nanoTime();
                     if (response.getWantsReminder()) {
@@ -256,10 +263,19 @@ public final class NodeAgent implements Cluster, Role {
                 .setLeasesAcrossZones(response.getWitnesses().getAcrossZones())
                 .build();
         nearNodeIds = Set.copyOf(response.getNearNodeIdsList());
+        namesRoster = response.getAsksForRoster();
+        if (response.hasRoster()) {
+            adopt(response.getRoster());
+        }
         if (!lastComplaint.isEmpty()) {
             LOG.info("The controllers answer");
             lastComplaint = "";
         }
+    }
+
+    private void adopt(Roster roster) {
+        rosterFingerprint = roster.getFingerprint();
+        environment.rpc().nameNodes(roster, NodeRegistry.isServer(description));
     }
 
     private void complain(MinitableException error) {

@@ -5,7 +5,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.agent.NodeMemory;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.state.ControlState;
-import io.minitable.control.state.NodeRegistry;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
@@ -39,7 +38,6 @@ public final class ControlGroup {
     private static final Logger LOG = LoggerFactory.getLogger(ControlGroup.class);
     private static final long GROUP_ID = 1;
     private static final Duration UPKEEP_INTERVAL = Duration.ofMillis(100);
-    private static final Duration RELAY_LIST_INTERVAL = Duration.ofSeconds(1);
     private static final int UPKEEPS_BETWEEN_COMPLAINTS = 100;
     private static final int UPKEEPS_BETWEEN_ASKING = 10;
     private static final Duration HANDOVER_TIME = Duration.ofMillis(300);
@@ -94,7 +92,6 @@ public final class ControlGroup {
             forceUnlessOutdated(environment.loop().nanoTime() + FORCE_PATIENCE.toNanos());
         }
         environment.loop().every(UPKEEP_INTERVAL, this::keepUp);
-        environment.loop().every(RELAY_LIST_INTERVAL, this::offerToRelay);
     }
 
     private Optional<ReplicatedGroup<ControlResult>> replica() {
@@ -202,15 +199,6 @@ public final class ControlGroup {
         LOG.warn("Forced by an operator: this controller goes on alone, and what only the others knew is lost");
         leadership.noteLostHistory(rememberedForce);
         var _ = group.force();
-    }
-
-    /** Every controller knows every node, and so can relay calls to it. */
-    private void offerToRelay() {
-        environment
-                .rpc()
-                .relayTo(state.nodes().all().stream()
-                        .map(record -> NodeRegistry.refOf(record).getAddress())
-                        .toList());
     }
 
     private void keepUp() {

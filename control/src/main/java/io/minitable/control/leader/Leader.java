@@ -84,9 +84,11 @@ public final class Leader {
     private final ZoneRisks risks;
     private final ForcedRecovery forcedRecovery;
     private final Listings listings;
+    private final Locator locator;
     private final Reminders reminders;
     private final KeptDataKeeper kept;
     private final CatalogPolls polls;
+    private final Rosters rosters;
     private final Deadline nextCeiling = new Deadline();
 
     private final Loop.Timer timer;
@@ -123,12 +125,14 @@ public final class Leader {
         forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations, lifecycle);
         reminders = new Reminders(term, tablets);
         kept = new KeptDataKeeper(term, nodes, tablets, commands);
-        listings = new Listings(term, listingSurvey, routeSurvey, totals, risks, nodes, tablets);
+        listings = new Listings(term, listingSurvey, totals, risks, nodes, tablets);
+        locator = new Locator(term, routeSurvey, totals, tablets);
         rounds = new Rounds(
                 term, survey, totals, risks, nodes, tablets, lifecycle, placement, listings, kept, spread, copies);
         tablets.afterRecording(merges::pursueAll);
         rounds.scheduleNext();
         polls = new CatalogPolls(term);
+        rosters = new Rosters(term);
         timer = term.environment().loop().every(TICK, this::tick);
     }
 
@@ -237,6 +241,7 @@ public final class Leader {
                     HeartbeatResponse.newBuilder().setAskedAtMicros(nowMicros).build());
         }
         spread.witnessesFor(request.getNode()).ifPresent(response::setWitnesses);
+        rosters.update(request, response);
         copies.noteHeartbeat(request);
         response.setDraining(term.state()
                 .nodes()
@@ -289,7 +294,7 @@ public final class Leader {
     }
 
     public CompletableFuture<LocateResponse> locate(LocateRequest request) {
-        return term.log().barrier().thenCompose(_ -> listings.locate(request));
+        return term.log().barrier().thenCompose(_ -> locator.locate(request));
     }
 
     public CompletableFuture<ListTabletsResponse> listTablets(ListTabletsRequest request) {

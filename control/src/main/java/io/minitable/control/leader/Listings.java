@@ -7,12 +7,9 @@ import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.TableTablets;
 import io.minitable.control.state.TabletDirectory.Place;
 import io.minitable.core.Key;
-import io.minitable.core.SqlState;
 import io.minitable.protocol.ListNodesResponse;
 import io.minitable.protocol.ListTabletsRequest;
 import io.minitable.protocol.ListTabletsResponse;
-import io.minitable.protocol.LocateRequest;
-import io.minitable.protocol.LocateResponse;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
@@ -20,7 +17,6 @@ import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletReplicaReport;
 import io.minitable.protocol.TabletReport;
 import io.minitable.protocol.TabletRoute;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,124 +26,37 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Describes tablets and nodes: routes for clients, and listings for people. */
+/** Describes tablets and nodes for people. */
 final class Listings {
-    /** A route costs a small part of what a survey's look at a tablet does. */
-    private static final int MAX_ROUTES = 4 * Survey.TABLETS_PER_TASK;
-
-    /** A client that has missed a leader asks for no more than this, and waits for no turn. */
-    private static final int FEW_ROUTES = 64;
-
     private static final int TABLETS_PER_PAGE = 4 * Survey.TABLETS_PER_TASK;
 
     /** With more, a page would outlast its caller's patience. */
     private static final int MAX_PAGES_AT_ONCE = 32;
 
-    /** Beyond so many, a client would give up before its turn. It gets a few routes instead, late enough to keep it from asking often. */
-    private static final int MAX_WAITING_FOR_ROUTES = 32;
-
-    private static final Duration CROWDED_WAIT = Duration.ofMillis(200);
-    private static final int CROWDED_ROUTES = 16;
-
     private static final String READY = "ready";
 
     private final Term term;
     private final Survey survey;
-    private final Survey routeSurvey;
     private final Totals totals;
     private final ZoneRisks risks;
     private final NodeTracker nodes;
     private final TabletTracker tablets;
 
-    Listings(
-            Term term,
-            Survey survey,
-            Survey routeSurvey,
-            Totals totals,
-            ZoneRisks risks,
-            NodeTracker nodes,
-            TabletTracker tablets) {
+    Listings(Term term, Survey survey, Totals totals, ZoneRisks risks, NodeTracker nodes, TabletTracker tablets) {
         this.term = term;
         this.survey = survey;
-        this.routeSurvey = routeSurvey;
         this.totals = totals;
         this.risks = risks;
         this.nodes = nodes;
         this.tablets = tablets;
     }
 
-    /** Stops before a tablet that has not started, so that nothing is written to one that may be created again. */
-    CompletableFuture<LocateResponse> locate(LocateRequest request) {
-        int count = Math.clamp(Integer.toUnsignedLong(request.getMaxRoutes()), 1, MAX_ROUTES);
-        long wanted = term.directory()
-                .table(request.getTableId())
-                .map(table ->
-                        wantedTablets(table, request).limit(FEW_ROUTES + 1).count())
-                .orElse(0L);
-        if (Math.min(count, wanted) <= FEW_ROUTES) {
-            return locate(request, Math.min(count, FEW_ROUTES));
-        } else if (routeSurvey.walksUnderWay() >= MAX_WAITING_FOR_ROUTES) {
-            return term.environment().loop().after(CROWDED_WAIT).thenCompose(_ -> locate(request, CROWDED_ROUTES));
-        }
-        return routeSurvey.turn().thenCompose(_ -> locate(request, count));
-    }
-
-    private static Stream<TabletEntry> wantedTablets(TableTablets table, LocateRequest request) {
-        Key end = Key.from(request.getEndKey());
-        return table.tabletsFrom(Key.from(request.getStartKey()))
-                .takeWhile(entry -> end.equals(Key.EMPTY)
-                        || Key.from(entry.getTablet().getKeys().getStart()).compareTo(end) < 0);
-    }
-
-    private CompletableFuture<LocateResponse> locate(LocateRequest request, int count) {
-        TableTablets table = term.directory()
-                .table(request.getTableId())
-                .filter(found -> !found.isRetired())
-                .orElseThrow(() -> SqlState.UNDEFINED_TABLE.error("the table has been dropped or truncated"));
-        List<TabletDescriptor> found = wantedTablets(table, request)
-                .limit(count)
-                .takeWhile(TabletEntry::getStarted)
-                .map(TabletEntry::getTablet)
-                .toList();
-        List<TabletRoute> routes = new ArrayList<>(found.size());
-        for (int i = 0; i < found.size(); i++) {
-            TabletDescriptor tablet = found.get(i);
-            routes.add(
-                    count <= FEW_ROUTES || i + 1 == found.size()
-                            ? route(table, tablet)
-                            : tablets.likelyRoute(
-                                    tablet,
-                                    tablet.getKeys().toBuilder()
-                                            .setEnd(found.get(i + 1).getKeys().getStart())
-                                            .build()));
-        }
-        if (routes.isEmpty()) {
-            throw term.tryAgain();
-        }
-        LocateResponse.Builder response =
-                LocateResponse.newBuilder().addAllRoutes(routes).addAllAbandonedTabletIds(table.abandonedIds());
-        if (!request.getWantsSize()) {
-            return CompletableFuture.completedFuture(response.build());
-        }
-        return totals.recent().thenApply(tally -> {
-            tally.bytesOf(table.id()).ifPresent(response::setTableBytes);
-            return response.build();
-        });
-    }
-
     /** Of the tablets that the function picks from a table in service. */
     List<TabletRoute> routes(long tableId, Function<TableTablets, List<TabletEntry>> pick) {
         return term.directory().table(tableId).stream()
                 .filter(table -> !table.isRetired())
-                .flatMap(table -> pick.apply(table).stream().map(entry -> route(table, entry.getTablet())))
+                .flatMap(table -> pick.apply(table).stream().map(entry -> tablets.route(table, entry.getTablet())))
                 .toList();
-    }
-
-    private TabletRoute route(TableTablets table, TabletDescriptor tablet) {
-        TabletRoute route = tablets.route(tablet);
-        return table.isTiled()
-                ? route
-                : route.toBuilder().setKeys(table.rangeOf(tablet)).build();
     }
 
     /** One page. */
@@ -183,7 +92,7 @@ final class Listings {
         String state = state(table, entry);
         TabletListing.Builder listing = TabletListing.newBuilder()
                 .setTableName(table.name())
-                .setRoute(route(table, tablet))
+                .setRoute(tablets.route(table, tablet))
                 .setBytes(report.getBytes())
                 .setWritesPerSecond(report.getWritesPerSecond())
                 .setState(state);

@@ -3,6 +3,7 @@ package io.minitable.control.leader;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.minitable.control.placement.Tablet;
+import io.minitable.control.state.TableTablets;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
@@ -334,6 +335,14 @@ final class TabletTracker {
     TabletRoute route(TabletDescriptor tablet) {
         return route(
                 tablet, tablet.getKeys(), leader(tablet).map(NodeRef::getId).orElse(Tablet.NO_LEADER));
+    }
+
+    /** The same with the keys that the tablet has in its table, where those of two may overlap for a while. */
+    TabletRoute route(TableTablets table, TabletDescriptor tablet) {
+        TabletRoute route = route(tablet);
+        return table.isTiled()
+                ? route
+                : route.toBuilder().setKeys(table.rangeOf(tablet)).build();
     }
 
     /** A route that names the last leader to report, if that is up. Leaving out the other checks of {@link #leader} saves most of the work. */

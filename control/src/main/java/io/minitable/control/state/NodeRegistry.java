@@ -107,6 +107,11 @@ public final class NodeRegistry {
         return zones;
     }
 
+    /** Whether the node has any role but controller. */
+    public static boolean isServer(NodeDescription node) {
+        return node.getRolesList().stream().anyMatch(role -> role != NodeRole.CONTROLLER);
+    }
+
     public static boolean hasRole(NodeRecord record, NodeRole role) {
         return record.getDescription().getRolesList().contains(role);
     }

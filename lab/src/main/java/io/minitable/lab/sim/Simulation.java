@@ -5,8 +5,10 @@ import static com.google.common.base.Preconditions.checkState;
 import io.minitable.core.DurableFiles;
 import io.minitable.core.Rate;
 import io.minitable.lab.sim.history.Excuses;
+import io.minitable.protocol.RelayedCall;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.TabletListing;
+import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +56,7 @@ public final class Simulation {
         note("settings " + settings);
         if (random.nextInt(4) > 0) {
             world.network().allowRelays();
+            world.network().tap(Simulation::checkRelay);
         }
         this.cluster = hasZones(seed)
                 ? new SimulatedCluster(world, settings, 6, 3, 3)
@@ -106,6 +109,15 @@ public final class Simulation {
             return Optional.empty();
         } catch (AssertionError | RuntimeException failure) {
             return Optional.of(failure);
+        }
+    }
+
+    private static void checkRelay(VirtualNetwork.Packet packet) {
+        if (packet.message() instanceof RelayedCall call
+                && packet.to().equals(call.getTarget())
+                && SimulatedCluster.CONTROLLERS.contains(packet.from())
+                && !SimulatedCluster.CONTROLLERS.contains(packet.to())) {
+            throw new AssertionError(packet.from() + " relays " + call.getMethod() + " to " + packet.to());
         }
     }
 

@@ -2,14 +2,19 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.RelayedCall;
+import io.minitable.protocol.Roster;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.NotLeaderException;
+import io.minitable.rpc.Rpc;
 import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.detour.Detours;
 import io.minitable.simulation.VirtualNetwork;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
@@ -18,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +37,7 @@ class DetoursTest {
     private final World world = new World(1);
     private final VirtualNetwork network = world.network();
     private final List<NodeRef> notes = new ArrayList<>();
+    private final VirtualProcess bare = world.start("late", Settings.defaults());
     private final VirtualProcess caller = start("caller");
     private final VirtualProcess target = start("target");
     private final List<VirtualProcess> relays = List.of(start("r1"), start("r2"));
@@ -42,7 +49,8 @@ class DetoursTest {
 
     @BeforeEach
     void serve() {
-        caller.rpc().useRelays(List.of("r1", "r2"));
+        caller.rpc()
+                .nameNodes(Roster.newBuilder().addServers("r1").addServers("r2").build(), true);
         target.rpc().receive(NOTE, notes::add);
         target.rpc()
                 .serve(
@@ -149,8 +157,109 @@ class DetoursTest {
         assertThat(answer).isCompleted();
     }
 
+    @Test
+    void aControllerRelaysOnlyToItsLike() {
+        Roster roster = Roster.newBuilder().addServers("target").build();
+        for (VirtualProcess relay : relays) {
+            relay.rpc().nameNodes(roster, false);
+            world.await(relay.rpc().call("target", ECHO, relay.self(), Duration.ofSeconds(1)));
+        }
+        keepCalling();
+        network.cut("caller", "target");
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(changes()).isZero();
+
+        relays.forEach(relay -> relay.rpc()
+                .nameNodes(Roster.newBuilder().addControllers("target").build(), false));
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(caller.rpc().detours()).containsKey("target");
+    }
+
+    @Test
+    void aLinkThatBringsOtherAnswersIsNotCutHoweverLongThePingsWait() {
+        introduceTarget();
+        network.hold(packet -> packet.from().equals("target") && packet.to().equals("caller"));
+        caller.every(
+                Duration.ofMillis(100), () -> caller.rpc().call("target", ECHO, caller.self(), Duration.ofMinutes(1)));
+        for (int round = 0; round < 20; round++) {
+            world.runFor(Duration.ofMillis(900));
+            network.release(packet -> packet.method().equals(ECHO));
+        }
+        assertThat(changes()).isZero();
+    }
+
+    @Test
+    void aProcessWhoseThreadIsLateWaitsLongerButStillGetsRoundACut() {
+        introduceTarget();
+        Rpc late = withLateThread(bare, Duration.ofMillis(1_500));
+        late.nameNeighbours("target", List.of("r1"));
+        caller.every(Duration.ofMillis(100), () -> late.send("target", NOTE, caller.self()));
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(late.detours()).isEmpty();
+
+        network.cut("late", "target");
+        assertThat(world.runUntil(() -> late.detours().containsKey("target"), Duration.ofSeconds(30)))
+                .isTrue();
+    }
+
+    @Test
+    void aLostZoneCostsTheRelaysFewPingsAndHoldsUpNoDetour() {
+        introduceTarget();
+        for (int number = 0; number < 300; number++) {
+            String lost = "lost-" + number;
+            List.of("caller", "r1", "r2").forEach(name -> network.cut(name, lost));
+            relays.forEach(relay -> relay.rpc().nameControllers(List.of(lost)));
+            caller.every(Duration.ofMillis(100), () -> caller.rpc().send(lost, NOTE, caller.self()));
+        }
+        List<String> pinged = new ArrayList<>();
+        network.observe(packet -> {
+            if (packet.from().equals("caller") && packet.message() instanceof RelayedCall call) {
+                pinged.add(call.getTarget());
+            }
+        });
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(pinged).hasSizeBetween(1, 300);
+
+        keepCalling();
+        network.cut("caller", "target");
+        assertThat(world.runUntil(() -> caller.rpc().detours().containsKey("target"), Duration.ofSeconds(3)))
+                .isTrue();
+    }
+
+    /** The calls of a process whose connection to the target is served by a thread that sees answers and timeouts so late. */
+    private Rpc withLateThread(VirtualProcess process, Duration lateness) {
+        Rpc direct = new Rpc() {
+            @Override
+            public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+                    String address, Method<Q, R> method, Q request, Duration timeout) {
+                CompletableFuture<R> answer = process.rpc().call(address, method, request, timeout);
+                return !address.equals("target")
+                        ? answer
+                        : process.after(lateness)
+                                .thenCompose(_ -> timeout.compareTo(lateness) > 0
+                                        ? answer
+                                        : CompletableFuture.failedFuture(
+                                                new NoAnswerException(address, "timed out", true)));
+            }
+
+            @Override
+            public <Q extends MessageLite> void send(String address, Method<Q, Empty> method, Q message) {
+                process.rpc().send(address, method, message);
+            }
+
+            @Override
+            public <Q extends MessageLite, R extends MessageLite> void serve(
+                    Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+                process.rpc().serve(method, handler);
+            }
+        };
+        return new Detours(process.self().getAddress(), process, direct, _ -> {}, world.random(), process.meters())
+                .rpcOn(process, direct);
+    }
+
     private void introduceTarget() {
-        relays.forEach(relay -> relay.rpc().relayTo(List.of("target")));
+        relays.forEach(relay ->
+                relay.rpc().nameNodes(Roster.newBuilder().addServers("target").build(), true));
     }
 
     private void keepCalling() {

@@ -31,8 +31,7 @@ public final class ControllerChannel {
         this.rpc = rpc;
         this.addresses = List.copyOf(addresses);
         this.leader = addresses.getFirst();
-        rpc.useRelays(addresses);
-        rpc.relayTo(addresses);
+        rpc.nameControllers(addresses);
     }
 
     public ControllerChannel(Environment environment, Cluster cluster) {

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.Roster;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Method;
@@ -13,22 +14,18 @@ import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.Rpc;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses, for each peer of one process, between the direct link and a relay. A peer that keeps answering is never pinged. */
@@ -40,7 +37,6 @@ public final class Detours {
     private static final Duration PING_TIMEOUT = Duration.ofMillis(400);
     private static final Duration LATE_PING_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration ONE_WAY_TIMEOUT = Duration.ofSeconds(1);
-    private static final int SILENT_CHECKS = 2;
     private static final int RESTING_CHECKS = 4;
 
     /** A peer that is not called for ten minutes is forgotten. */
@@ -49,30 +45,31 @@ public final class Detours {
     /** A link has to work for about ten seconds on end before it is used again, so one that comes and goes is left alone. */
     private static final int ANSWERS_TO_RETURN = 10;
 
-    /** So many of the named relays are tried at once, and so many other peers. */
-    private static final int CANDIDATES = 3;
+    /** A process whose own timers ran 0.2 s late gives a silent peer 2 s more, since the answer may wait in that same queue. */
+    private static final int PATIENCE_PER_LATENESS = 10;
 
     private final Loop loop;
     private final Rpc direct;
     private final Consumer<String> hangUp;
-    private final RandomGenerator random;
+    private final RelaySearches searches;
     private final Relays relays;
     private final Counter changes;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
-    private final Set<String> namedRelays = ConcurrentHashMap.newKeySet();
-    private final Set<String> namedTargets = ConcurrentHashMap.newKeySet();
+    private final KnownNodes nodes = new KnownNodes();
 
     /**
      * Starts to check the peers on the loop that {@code direct} belongs to.
      *
+     * @param self this process's address, if it has one
      * @param hangUp fails the direct calls to an address that are in flight
      */
-    public Detours(Loop loop, Rpc direct, Consumer<String> hangUp, RandomGenerator random, MeterRegistry meters) {
+    public Detours(
+            String self, Loop loop, Rpc direct, Consumer<String> hangUp, RandomGenerator random, MeterRegistry meters) {
         this.loop = loop;
         this.direct = direct;
         this.hangUp = hangUp;
-        this.random = random;
-        this.relays = new Relays(direct, address -> namedTargets.contains(address) || peers.containsKey(address));
+        this.searches = new RelaySearches(self, peers, nodes, random, (peer, relay) -> ping(peer, relay, PING_TIMEOUT));
+        this.relays = new Relays(direct, address -> nodes.relaysTo(address, peers.containsKey(address)));
         this.changes = Counter.builder("minitable.rpc.detour.changes")
                 .description("Times that this node changed its way to a peer")
                 .register(meters);
@@ -93,6 +90,7 @@ public final class Detours {
         peer.called = false;
         if (peer.answered) {
             peer.answered = false;
+            peer.answeredChecks++;
             peer.lost = false;
             peer.silentChecks = 0;
         } else if (called || peer.silentChecks > 0) {
@@ -103,7 +101,7 @@ public final class Detours {
             peers.remove(peer.address);
         } else if (peer.restingChecks > 0 && peer.lost) {
             peer.restingChecks--;
-        } else if (!peer.pinging && peer.silentChecks >= SILENT_CHECKS) {
+        } else if (!peer.pinging && peer.isOverdue()) {
             whilePinging(peer, findWay(peer));
         } else if (!peer.pinging && peer.relay != null && --peer.restingChecks < 0) {
             whilePinging(peer, tryToReturn(peer));
@@ -118,11 +116,16 @@ public final class Detours {
         });
     }
 
+    /** Any answer meanwhile shows that the present way works, however long the ping waits behind other calls. */
     private CompletableFuture<Void> findWay(Peer peer) {
+        int answeredChecks = peer.answeredChecks;
         CompletableFuture<Boolean> present = ping(peer, peer.relay, LATE_PING_TIMEOUT);
-        return present.applyToEither(loop.after(PING_TIMEOUT).thenApply(_ -> false), works -> works)
-                .thenCompose(
-                        works -> works ? present : findRelay(peer).thenCompose(relay -> choose(peer, present, relay)))
+        BooleanSupplier hasAnswered =
+                () -> present.getNow(false) || peer.answered || peer.answeredChecks != answeredChecks;
+        return present.runAfterEither(loop.after(PING_TIMEOUT), () -> {})
+                .thenCompose(_ -> hasAnswered.getAsBoolean()
+                        ? CompletableFuture.completedFuture(true)
+                        : searches.find(peer, hasAnswered).thenCompose(relay -> choose(peer, hasAnswered, relay)))
                 .thenAccept(found -> {
                     peer.lost = !found;
                     peer.silentChecks = 0;
@@ -131,40 +134,30 @@ public final class Detours {
 
     /**
      * A peer that only stalled has answered the first ping by the time that it answers a relay's. One that was only starting answers
-     * the direct ping that follows.
+     * the direct ping that follows. That ping times out on the thread that serves the peer's connection, and so shows how late
+     * that thread is.
      */
-    private CompletableFuture<Boolean> choose(Peer peer, CompletableFuture<Boolean> present, Optional<String> relay) {
-        return ping(peer, null, PING_TIMEOUT).thenApply(directWorks -> {
-            if (present.getNow(false)) {
-                return true;
-            }
-            if (directWorks || relay.isPresent()) {
-                change(peer, directWorks ? null : relay.get());
-            }
-            return directWorks || relay.isPresent();
-        });
-    }
-
-    private CompletableFuture<Optional<String>> findRelay(Peer peer) {
-        CompletableFuture<Optional<String>> first = new CompletableFuture<>();
-        Futures.all(Stream.concat(candidates(peer, peers.keySet()), candidates(peer, namedRelays))
-                        .distinct()
-                        .map(relay -> ping(peer, relay, PING_TIMEOUT)
-                                .thenApply(works -> works && first.complete(Optional.of(relay))))
-                        .toList())
-                .whenComplete((_, _) -> first.complete(Optional.empty()));
-        return first;
-    }
-
-    private Stream<String> candidates(Peer target, Set<String> addresses) {
-        List<String> usable = new ArrayList<>(new TreeSet<>(addresses));
-        usable.removeIf(address -> {
-            Peer peer = peers.get(address);
-            return address.equals(target.address)
-                    || (peer != null && (peer.relay != null || peer.silentChecks >= SILENT_CHECKS));
-        });
-        Collections.shuffle(usable, random);
-        return usable.stream().limit(CANDIDATES);
+    private CompletableFuture<Boolean> choose(Peer peer, BooleanSupplier hasAnswered, Optional<String> relay) {
+        long dueNanos = loop.nanoTime() + PING_TIMEOUT.toNanos();
+        return ping(peer, null, PING_TIMEOUT)
+                .thenCompose(works -> works || relay.isEmpty()
+                        ? CompletableFuture.completedFuture(works)
+                        : ping(
+                                peer,
+                                null,
+                                Duration.ofNanos(Math.clamp(
+                                        PATIENCE_PER_LATENESS * (loop.nanoTime() - dueNanos),
+                                        1,
+                                        LATE_PING_TIMEOUT.toNanos()))))
+                .thenApply(directWorks -> {
+                    if (hasAnswered.getAsBoolean()) {
+                        return true;
+                    }
+                    if (directWorks || relay.isPresent()) {
+                        change(peer, directWorks ? null : relay.get());
+                    }
+                    return directWorks || relay.isPresent();
+                });
     }
 
     private CompletableFuture<Void> tryToReturn(Peer peer) {
@@ -260,13 +253,18 @@ public final class Detours {
         }
 
         @Override
-        public void useRelays(Collection<String> addresses) {
-            namedRelays.addAll(addresses);
+        public void nameControllers(Collection<String> addresses) {
+            nodes.addControllers(addresses);
         }
 
         @Override
-        public void relayTo(Collection<String> addresses) {
-            namedTargets.addAll(addresses);
+        public void nameNodes(Roster roster, boolean isServer) {
+            nodes.adopt(roster, isServer);
+        }
+
+        @Override
+        public void nameNeighbours(String address, List<String> neighbours) {
+            peers.computeIfAbsent(address, Peer::new).neighbours = neighbours;
         }
 
         @Override

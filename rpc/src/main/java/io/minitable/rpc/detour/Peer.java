@@ -1,10 +1,16 @@
 package io.minitable.rpc.detour;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a process knows of its way to one address. Callers on any thread use the volatile fields; the rest is {@link Detours}'. */
 final class Peer {
+    private static final int SILENT_CHECKS = 2;
+
     final String address;
+
+    /** Nodes that are connected to it anyway. */
+    volatile List<String> neighbours = List.of();
 
     /** The address through which it is called, or null. */
     volatile @Nullable String relay;
@@ -19,6 +25,9 @@ final class Peer {
 
     int idleChecks;
 
+    /** Counts the checks that found an answer. */
+    int answeredChecks;
+
     /** Checks to pass over before the next ping. */
     int restingChecks;
 
@@ -32,5 +41,9 @@ final class Peer {
 
     Peer(String address) {
         this.address = address;
+    }
+
+    boolean isOverdue() {
+        return silentChecks >= SILENT_CHECKS;
     }
 }

@@ -85,6 +85,7 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
         List<ExecutorService> threads = new CopyOnWriteArrayList<>(ioThreads);
         MemoryAccount memory = new MemoryAccount(Runtime.getRuntime().maxMemory()).reportingTo(meters);
         Switchboard switchboard = new Switchboard(
+                self.getAddress(),
                 ioThreads.getFirst(),
                 ioThreads.getLast(),
                 () -> {

@@ -42,6 +42,7 @@ final class Switchboard {
 
     /** The bulk lane's calls are made on {@code bulkThread}, which may be the I/O thread. */
     Switchboard(
+            String selfAddress,
             EventLoop ioThread,
             EventLoop bulkThread,
             Supplier<EventLoop> newThread,
@@ -70,6 +71,7 @@ final class Switchboard {
                 .description("Connections that this node has opened to others")
                 .register(meters);
         this.detours = new Detours(
+                selfAddress,
                 ioLoop,
                 new LoopRpc(ioLoop),
                 address -> List.of(live.of(address), bulk).forEach(dialer -> dialer.hangUp(address)),
