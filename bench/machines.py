@@ -9,7 +9,7 @@ the certificates, and the plan, whose lines are of three kinds:
   set controller.team_servers=3        a setting for every node
 
 A host may have several lines, so a plan can be rehearsed on localhost. The admin's password is in the file 'password' among the
-certificates. docs/workload.md has a whole run, and machines-report.py sums up the folders that 'collect' fills.
+certificates. docs/internals/workload.md has a whole run, and machines-report.py sums up the folders that 'collect' fills.
 """
 
 import argparse

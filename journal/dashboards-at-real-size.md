@@ -75,7 +75,7 @@ An idle cluster answered a repeated panel of the 1% sample in 17 ms, of which th
 RATES=100%,10%,1% STAGES='first steady' bench/dashboards
 ```
 
-The job is [the corpus](../docs/workload.md#your-own-tables-and-panels) on two tables of 40 million rows, each in two shards with samples of 100%, 10% and 1%.
+The job is [the corpus](../docs/internals/workload.md#your-own-tables-and-panels) on two tables of 40 million rows, each in two shards with samples of 100%, 10% and 1%.
 That is what one server holds of a 1% sample of 40 billion rows. Each table changes by 0.3% a minute, and 300 analysts send ten panels at once, every minute.
 
 The figures come from the same load on nine AMD EPYC virtual machines of 8 cores and 32 GB, with TLS and a round trip of 3 to 7 ms: two sample servers, four tablet

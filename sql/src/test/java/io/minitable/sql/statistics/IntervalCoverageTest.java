@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Holds each kind of interval to the target, but for the {@link KnownMisses}, and prints the rows of the tables in
- * docs/accuracy.md: the median error, the coverage, and the share of open intervals.
+ * docs/internals/intervals.md: the median error, the coverage, and the share of open intervals.
  */
 class IntervalCoverageTest {
     private static final List<Integer> SAMPLED_ROWS = List.of(10, 100, 300, 1_000, 10_000);

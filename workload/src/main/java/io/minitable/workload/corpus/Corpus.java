@@ -126,7 +126,7 @@ public record Corpus(List<Table> tables, List<Panel> panels, JsonNode holes) {
                 statement.matcher(Files.readString(file)).results().toList();
         if (found.isEmpty()) {
             throw SqlState.CONFIGURATION_ERROR.error(
-                    file + " has no statement", "docs/workload.md describes the folder.");
+                    file + " has no statement", "docs/internals/workload.md describes the folder.");
         }
         return found;
     }

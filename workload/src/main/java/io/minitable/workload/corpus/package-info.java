@@ -1,5 +1,5 @@
 /**
- * A folder of tables and dashboard panels, as docs/workload.md describes it. Nothing here knows any table or column by
+ * A folder of tables and dashboard panels, as docs/internals/workload.md describes it. Nothing here knows any table or column by
  * name, so the same code loads, churns and checks any such folder.
  *
  * <p>{@link Corpus} reads the folder, and {@link Analyst} turns its panels into statements. {@link Changes} prepares a
