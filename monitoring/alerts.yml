@@ -135,3 +135,16 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} is full.
           description: Its replicas are about to fall behind, or have. Free some space.
+      - alert: MinitableCertificateRefused
+        expr: minitable_certificate_refused > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps its earlier certificates, since those in its folder do not work."
+          description: Its log says why. Mend the files before it restarts.
+      - alert: MinitableCertificateExpiring
+        expr: minitable_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires within two weeks.
+          description: Run minitable certs again, and copy node.crt and node.key into its folder.

@@ -8,6 +8,7 @@ import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.AddColumn;
+import io.minitable.protocol.AlterSettings;
 import io.minitable.protocol.AlterTable;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CreateTable;
@@ -193,6 +194,11 @@ public final class ControlClient {
 
     public CompletableFuture<String> dropRole(String name) {
         return change(CatalogChange.newBuilder().setDropRole(name));
+    }
+
+    /** Completes once every node that is up uses the new values. The notice names the others. */
+    public CompletableFuture<String> alterSettings(AlterSettings settings) {
+        return change(CatalogChange.newBuilder().setAlterSettings(settings));
     }
 
     public CompletableFuture<String> splitTablet(String table, Key key) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,36 @@ class SettingsTest {
         assertThat(settings.count("count", 0)).isEqualTo(7);
         assertThat(settings.flag("absent", true)).isTrue();
         assertThat(settings.unread()).containsExactly("typo");
+    }
+
+    @Test
+    void aLiveValueComesFromAlterSystemThenTheCommandLineThenItsDefault() {
+        Settings settings = new Settings(Map.of("gateway.max_sessions", "5"));
+        List<Integer> heard = new ArrayList<>();
+        settings.onChange(LiveSettings.MAX_SESSIONS, heard::add);
+
+        assertThat(settings.alter(
+                        Map.of("gateway.max_sessions", "70", "of.a_newer_build", "1", "tablet.max_pins", "auto")))
+                .containsExactly(new Settings.Entry("gateway.max_sessions", 70, "70", Settings.Source.ALTER_SYSTEM));
+        assertThat(settings.alter(Map.of()))
+                .containsExactly(new Settings.Entry("gateway.max_sessions", 5, "5", Settings.Source.COMMAND_LINE));
+
+        assertThat(heard).containsExactly(70, 5);
+        assertThat(settings.get(LiveSettings.MAX_PINS)).isEqualTo(20_000);
+        assertThat(settings.unread()).isEmpty();
+    }
+
+    @Test
+    void aBadLiveValueIsRefusedAtTheStartAndEveryDefaultCanBeSet() {
+        assertThatThrownBy(() -> new Settings(Map.of("backup.bytes_per_second", "0")))
+                .hasMessageContaining("above zero");
+        assertThatThrownBy(() -> new Settings(Map.of("gateway.spool_disk", "big")))
+                .hasMessageContaining("must be a size");
+
+        assertThat(Settings.defaults().inUse())
+                .allSatisfy(entry -> assertThat(
+                                LiveSettings.named(entry.name()).orElseThrow().checked(entry.text()))
+                        .isEqualTo(entry.text()));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.minitable.gateway;
 
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.Settings;
 import io.minitable.gateway.backup.Backups;
 import io.minitable.gateway.login.Login;
@@ -23,9 +24,11 @@ import io.minitable.query.execute.ClusterQueryRunner;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Role;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.net.Certificates;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Puts a gateway together. */
@@ -36,12 +39,13 @@ public final class GatewayRole implements Role {
     private final SessionRegistry sessions;
     private final SqlServer server;
 
-    private GatewayRole(Environment environment, Cluster cluster, Path dataDir) {
+    private GatewayRole(Environment environment, Cluster cluster, Path dataDir, Optional<Certificates> certificates) {
         this.cluster = cluster;
         Settings settings = environment.settings();
         InetSocketAddress address = new InetSocketAddress(
                 settings.text("node.listen", "127.0.0.1"), settings.orZero().count("gateway.sql_port", 5432));
-        Security security = Security.read(settings, address.getAddress().isLoopbackAddress());
+        Security security =
+                Security.read(settings, certificates, address.getAddress().isLoopbackAddress());
         GatewayMeters meters = new GatewayMeters(environment.meters());
         MinitableClient client = MinitableClient.on(
                 environment.withNewLoop("gateway-client"), cluster.controllerAddresses(), ClientOptions.DEFAULTS);
@@ -60,7 +64,7 @@ public final class GatewayRole implements Role {
                 new Backups(environment, cluster, controllers.commands(), client, gateways),
                 new SpoolSpace(
                         dataDir.resolve("spool"),
-                        settings.bytes("gateway.write_spool_disk", 16L << 30),
+                        () -> settings.get(LiveSettings.WRITE_SPOOL_DISK),
                         environment.meters()),
                 environment.memory(),
                 new SendWindows(System::nanoTime),
@@ -70,14 +74,14 @@ public final class GatewayRole implements Role {
                 new SlowStatements(environment, open, gateways),
                 meters,
                 security.adminPassword() != null);
-        sessions = new SessionRegistry(
-                services, new Login(services, security), settings.count("gateway.max_sessions", 1000));
+        sessions = new SessionRegistry(services, new Login(services, security), settings);
         server = new SqlServer(address, security.tls(), sessions, environment.memory());
         environment.loop().every(TICK, sessions::enforceTimeLimits);
     }
 
-    public static GatewayRole start(Environment environment, Cluster cluster, Path dataDir) {
-        return new GatewayRole(environment, cluster, dataDir);
+    public static GatewayRole start(
+            Environment environment, Cluster cluster, Path dataDir, Optional<Certificates> certificates) {
+        return new GatewayRole(environment, cluster, dataDir, certificates);
     }
 
     /** No login or statement begins without the lease on the catalog. */

@@ -7,8 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.minitable.rpc.net.Credentials;
-import io.minitable.rpc.net.ProcessEnvironment;
+import io.minitable.rpc.net.Certificates;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -23,9 +22,8 @@ public final class HttpPort {
     private HttpPort() {}
 
     /** Call it before the roles start, so that a node that takes minutes to recover its files is seen to live. */
-    static HttpServer open(NodeOptions options, Health health) throws IOException {
-        HttpServer server =
-                bind(options.listenOn(options.httpPort()), ProcessEnvironment.credentials(options.settings()));
+    static HttpServer open(NodeOptions options, Optional<Certificates> certificates, Health health) throws IOException {
+        HttpServer server = bind(options.listenOn(options.httpPort()), certificates);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         serveCheck(server, "/live", Optional::empty);
         serveCheck(server, "/health", () -> health.trouble().map(why -> "not serving: " + why));
@@ -48,12 +46,12 @@ public final class HttpPort {
                 "/metrics", exchange -> respond(exchange, 200, "text/plain; version=0.0.4", meters.scrape()));
     }
 
-    private static HttpServer bind(InetSocketAddress address, Optional<Credentials> credentials) throws IOException {
-        if (credentials.isEmpty()) {
+    private static HttpServer bind(InetSocketAddress address, Optional<Certificates> certificates) throws IOException {
+        if (certificates.isEmpty()) {
             return HttpServer.create(address, 0);
         }
         HttpsServer server = HttpsServer.create(address, 0);
-        server.setHttpsConfigurator(new HttpsConfigurator(credentials.get().forHttpsServer()));
+        server.setHttpsConfigurator(new HttpsConfigurator(certificates.get().forHttpsServer()));
         return server;
     }
 

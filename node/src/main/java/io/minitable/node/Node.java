@@ -64,7 +64,7 @@ final class Node {
                 ProcessEnvironment.start(folder.self(), options.settings(), meters, Node::halt);
         environment.listen(options.listenOn(options.address().port()));
         Health health = new Health();
-        HttpServer http = HttpPort.open(options, health);
+        HttpServer http = HttpPort.open(options, environment.certificates(), health);
 
         // The busiest role shares the I/O thread, and each of the others has a loop of its own.
         RoleName busiest = options.roles().contains(RoleName.TABLET)
@@ -102,13 +102,13 @@ final class Node {
         return copies;
     }
 
-    private static Role startRole(RoleName role, Environment environment, NodeAgent agent, Path dataDir) {
+    private static Role startRole(RoleName role, ProcessEnvironment environment, NodeAgent agent, Path dataDir) {
         return Futures.await(CompletableFuture.supplyAsync(
                 () -> switch (role) {
                     case CONTROLLER -> ControllerRole.start(environment, agent, dataDir);
                     case TABLET -> TabletRole.start(environment, agent, dataDir);
                     case SAMPLE -> SampleRole.start(environment, agent, dataDir);
-                    case GATEWAY -> GatewayRole.start(environment, agent, dataDir);
+                    case GATEWAY -> GatewayRole.start(environment, agent, dataDir, environment.certificates());
                 },
                 environment.loop()));
     }

@@ -198,6 +198,13 @@ class PinTest {
     }
 
     @Test
+    void theBoundOnPinsIsLive() {
+        var _ = pinNow(1);
+        replicas.forEach(server -> server.process.settings().alter(Map.of("tablet.max_pins", "1")));
+        assertFails(() -> hold(2), SqlState.OVERLOADED);
+    }
+
+    @Test
     void pinsAreBoundedInNumberAndLastOnlyWhileRenewed() {
         cluster.write(puts(0, 3, "a"));
         PinRef renewed = pinNow(1);

@@ -42,6 +42,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TabletFaultsTest {
     private static final Span ALL_ROWS = new Span(Space.ROWS, new byte[0], new byte[] {-1});
@@ -238,6 +240,23 @@ class TabletFaultsTest {
         cluster.awaitSameRows(0, damaged);
         cluster.awaitSameRows(50, damaged);
         assertThat(damaged.rowsAround(0)).hasSize(49);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"tablet.change_log_bytes, 100kB", "tablet.change_log_age, 3s"})
+    void theBoundsOfTheChangeLogAreLive(String name, String value) {
+        VirtualServers cluster = new VirtualServers(Map.of());
+        cluster.sampleEverything();
+        for (int i = 0; i < 100; i++) {
+            cluster.write(List.of(put(i, "x".repeat(5000))));
+            cluster.world.runFor(Duration.ofMillis(100));
+        }
+        Server server = cluster.leader(0);
+        assertThat(server.store.approximateBytes(ChangeLog.since(TABLE, 0))).isGreaterThan(400 << 10);
+
+        var _ = server.process.settings().alter(Map.of(name, value));
+        cluster.world.runFor(Duration.ofSeconds(5));
+        assertThat(server.store.approximateBytes(ChangeLog.since(TABLE, 0))).isLessThanOrEqualTo(100 << 10);
     }
 
     @Test

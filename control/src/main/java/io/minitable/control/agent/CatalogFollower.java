@@ -42,6 +42,7 @@ final class CatalogFollower {
     private volatile Catalog current = Catalog.EMPTY;
     private final NodeMemory memory;
     private final Worker disk;
+    private final SettingsFollower settings;
     private CatalogState remembered;
     private CompletableFuture<Void> saved = Futures.done();
     private long savedVersion;
@@ -52,7 +53,13 @@ final class CatalogFollower {
     private boolean reading;
     private @Nullable CompletableFuture<Catalog> nextRead;
 
-    CatalogFollower(long nodeId, Loop loop, ControllerChannel controllers, NodeMemory memory, Worker disk)
+    CatalogFollower(
+            long nodeId,
+            Loop loop,
+            ControllerChannel controllers,
+            NodeMemory memory,
+            Worker disk,
+            SettingsFollower settings)
             throws IOException {
         this.nodeId = nodeId;
         this.memory = memory;
@@ -61,13 +68,15 @@ final class CatalogFollower {
         this.savedVersion = remembered.getVersion();
         this.loop = loop;
         this.controllers = controllers;
+        this.settings = settings;
+        settings.follow(remembered);
     }
 
     Catalog current() {
         return current;
     }
 
-    /** The last catalog that this node had. One from before a restart is not used, since it may be any age. */
+    /** The last catalog that this node had. Of one from before a restart only the settings are used, since it may be any age. */
     CatalogState remembered() {
         return remembered;
     }
@@ -160,6 +169,8 @@ final class CatalogFollower {
             if (!newer.accountsFor(remembered.getVersion())) {
                 throw new NoAnswerException("the controllers", "they have forgotten this node's catalog", false);
             }
+            // Before the version, which tells the controllers that this node uses them.
+            settings.follow(newer.state());
             current = newer;
             remember(newer.state());
             subscribers.forEach(subscriber -> subscriber.accept(newer));

@@ -64,6 +64,7 @@ public final class NodeAgent implements Cluster, Role {
     private final Worker disk;
     private final ControllerChannel controllers;
     private final NodeClock clock;
+    private final SettingsFollower settings;
     private final CatalogFollower catalog;
     private final CatalogLease lease;
     private final long run;
@@ -95,7 +96,9 @@ public final class NodeAgent implements Cluster, Role {
         this.disk = environment.newWorker("node-memory", 1);
         this.clusterId = memory.clusterId();
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
-        this.catalog = new CatalogFollower(environment.self().getId(), environment.loop(), controllers, memory, disk);
+        this.settings = new SettingsFollower(environment.settings(), roles);
+        this.catalog = new CatalogFollower(
+                environment.self().getId(), environment.loop(), controllers, memory, disk, settings);
         this.run = environment.random().nextLong() | 1;
         this.lease = new CatalogLease(environment, catalog, description.getZone());
         this.clock = new NodeClock(environment);
@@ -125,6 +128,9 @@ public final class NodeAgent implements Cluster, Role {
             environment.loop().execute(agent::sendHeartbeat);
             environment.loop().execute(agent::lookAside);
             environment.rpc().serve(ControlMethods.LOOK_ASIDE, _ -> agent.lookForTheLastTime());
+            environment
+                    .rpc()
+                    .serve(ControlMethods.LIST_SETTINGS, _ -> CompletableFuture.completedFuture(agent.settings.list()));
             if (roles.contains(NodeRole.GATEWAY)) {
                 environment.loop().execute(agent.lease::keepRenewing);
             }

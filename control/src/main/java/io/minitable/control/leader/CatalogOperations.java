@@ -49,6 +49,8 @@ final class CatalogOperations {
     /** The commands that are in the log but not applied yet, and may give a name to a table that has rows. */
     private int undecidedNamings;
 
+    private boolean isAlteringSettings;
+
     CatalogOperations(
             Term term,
             Timekeeper time,
@@ -78,6 +80,9 @@ final class CatalogOperations {
                 .setSealFully(true)
                 .setProposedMicros(time.nowMicros())
                 .setChange(change);
+        if (change.hasAlterSettings()) {
+            return alterSettings(command);
+        }
         if (change.hasAddColumn()) {
             // Whatever cannot be decoded has to fail here, because in the state machine it would halt every controller.
             var _ = Messages.column(change.getAddColumn().getColumn());
@@ -121,6 +126,21 @@ final class CatalogOperations {
                 place(change.getCreateTable(), command).thenCompose(this::commit);
         placing.add(requestId);
         return created.whenComplete((_, _) -> placing.remove(requestId));
+    }
+
+    /** One at a time, since two changes that each fit the present settings may not fit each other. */
+    private CompletableFuture<Operation> alterSettings(ControlCommand.ChangeCatalog.Builder command) {
+        if (isAlteringSettings) {
+            throw term.tryAgain();
+        }
+        command.getChangeBuilder()
+                .setAlterSettings(SettingChecks.checked(
+                        command.getChange().getAlterSettings(),
+                        term.state().catalog().state(),
+                        term.environment().settings()));
+        CompletableFuture<Operation> committed = commit(command);
+        isAlteringSettings = true;
+        return committed.whenComplete((_, _) -> isAlteringSettings = false);
     }
 
     private CompletableFuture<Operation> commit(ControlCommand.ChangeCatalog.Builder command) {

@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -89,6 +90,9 @@ final class CatalogWaits {
         if (change.hasCreateSample() || change.hasDropSample()) {
             return Operation.done();
         }
+        if (change.hasAlterSettings()) {
+            return awaitSettings(requestId);
+        }
         OperationResponse ofTablets = change.hasAlterTable()
                 ? awaitTabletServers(requestId, change)
                 : awaitTablets(requestId, change, tableId);
@@ -99,6 +103,21 @@ final class CatalogWaits {
             return ofTablets;
         }
         return ofGateways;
+    }
+
+    /** Nothing rests on a live setting, so a node that is away holds no change up. */
+    private OperationResponse awaitSettings(long requestId) {
+        long version = alteredVersions.of(requestId, term.state().catalog().state()::getSettingsVersion);
+        List<NodeRef> behind =
+                nodes.unawareOf(version).stream().map(NodeRegistry::refOf).toList();
+        if (behind.isEmpty()) {
+            return Operation.done();
+        }
+        String detail = "these nodes will take the change when they are back in touch: "
+                + String.join(", ", TabletChanges.names(behind));
+        return behind.stream().anyMatch(node -> nodes.isUp(node.getId())) && isWithin(PATIENCE, requestId)
+                ? Operation.waiting(detail)
+                : Operation.done(detail);
     }
 
     OperationResponse awaitGateways(long requestId, boolean freesName) {

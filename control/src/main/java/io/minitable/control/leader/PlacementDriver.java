@@ -66,7 +66,7 @@ final class PlacementDriver {
         this.tablets = tablets;
         this.changes = changes;
         this.merges = merges;
-        this.imbalances = new Imbalances(term.settings().balancePatience());
+        this.imbalances = new Imbalances(term.settings()::balancePatience);
     }
 
     /** The replicas for new tablets. */

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Tells a lasting imbalance from a passing one. A move copies a whole tablet, and the bulk load or wave of splits that
@@ -16,14 +17,14 @@ import java.util.Set;
 public final class Imbalances {
     private static final double PLAINLY_UNEVEN_RATIO = 1.5;
 
-    private final long patienceNanos;
+    private final Supplier<Duration> patience;
     private Map<Long, Spell> spells = Map.of();
 
     /** An unbroken time on one side of the mean load. */
-    private record Spell(boolean heavy, long lastingAtNanos) {}
+    private record Spell(boolean heavy, long sinceNanos, boolean wasPlain) {}
 
-    public Imbalances(Duration patience) {
-        this.patienceNanos = patience.toNanos();
+    public Imbalances(Supplier<Duration> patience) {
+        this.patience = patience;
     }
 
     /** The servers whose load is worth a move. Call it for each pass. */
@@ -44,12 +45,13 @@ public final class Imbalances {
                 double ratio = holder.tabletIds.size() / meanCount;
                 Spell spell = before.get(holder.id());
                 if ((heavy ? ratio : 1 / ratio) > PLAINLY_UNEVEN_RATIO) {
-                    spell = new Spell(heavy, nowNanos);
+                    spell = new Spell(heavy, nowNanos, true);
                 } else if (spell == null || spell.heavy != heavy) {
-                    spell = new Spell(heavy, nowNanos + patienceNanos);
+                    spell = new Spell(heavy, nowNanos, false);
                 }
                 spells.put(holder.id(), spell);
-                if (nowNanos - spell.lastingAtNanos >= 0) {
+                if (spell.wasPlain
+                        || nowNanos - spell.sinceNanos >= patience.get().toNanos()) {
                     lasting.add(holder.id());
                 }
             }

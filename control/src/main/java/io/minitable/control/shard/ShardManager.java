@@ -3,14 +3,15 @@ package io.minitable.control.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.keeper.WatermarkKeeper;
-import io.minitable.control.leader.ControlSettings;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.plugin.PluginState;
 import io.minitable.control.state.Goals;
 import io.minitable.core.Key;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.Micros;
+import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.MergeKeys;
@@ -59,9 +60,8 @@ public final class ShardManager implements ControlPlugin {
     private final WatermarkKeeper keeper;
     private final Loop loop;
     private final long retentionMicros;
-    private final int maxShardRows;
+    private final Settings settings;
     private final SmallShards small;
-    private final boolean balancing;
     private boolean leading;
     private long ledSinceNanos;
     private long lastRoundNanos;
@@ -72,12 +72,8 @@ public final class ShardManager implements ControlPlugin {
         this.keeper = keeper;
         this.loop = context.environment().loop();
         this.retentionMicros = Retention.micros(context.environment().settings());
-        this.maxShardRows = context.environment().settings().count("controller.shard_rows", 20_000_000);
-        this.small = new SmallShards(
-                keeper.reports(),
-                maxShardRows,
-                ControlSettings.mergePatience(context.environment().settings()));
-        this.balancing = context.environment().settings().flag("controller.balance", true);
+        this.settings = context.environment().settings();
+        this.small = new SmallShards(keeper.reports(), settings);
         loop.every(INTERVAL, this::round);
     }
 
@@ -176,7 +172,7 @@ public final class ShardManager implements ControlPlugin {
         lastRoundNanos = loop.nanoTime();
         SampleServers servers = servers();
         small.observe(tables, loop.nanoTime());
-        boolean mayBalance = balancing
+        boolean mayBalance = settings.get(LiveSettings.BALANCE)
                 && tables.stream()
                         .flatMap(table -> table.getShardsList().stream())
                         .allMatch(shard -> !shard.getBuilding() && shard.getReplicasCount() <= ShardPlanner.REPLICAS);
@@ -206,7 +202,7 @@ public final class ShardManager implements ControlPlugin {
     private Optional<List<ShardDescriptor>> splitLargest(TableDescriptor table, ShardPlanner planner) {
         Counterparts counterparts = new Counterparts(table.getShardsList());
         for (ShardDescriptor shard : table.getShardsList()) {
-            if (counterparts.isAtRest(shard) && keeper.reports().rows(shard) > maxShardRows) {
+            if (counterparts.isAtRest(shard) && keeper.reports().rows(shard) > settings.get(LiveSettings.SHARD_ROWS)) {
                 Optional<Key> middle = context.middleBoundary(table.getId(), Messages.range(shard.getKeys()));
                 if (middle.isPresent()) {
                     return Optional.of(planner.split(table.getShardsList(), shard, middle.get(), false));
@@ -270,7 +266,7 @@ public final class ShardManager implements ControlPlugin {
             return waiting(Futures.done());
         }
         long rows = run.stream().mapToLong(keeper.reports()::rows).sum();
-        if (rows > maxShardRows) {
+        if (rows > settings.get(LiveSettings.SHARD_ROWS)) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "the merged shard would have " + rows + " rows, and split again",
                     "Raise controller.shard_rows first.");

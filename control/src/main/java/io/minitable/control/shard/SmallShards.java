@@ -1,6 +1,8 @@
 package io.minitable.control.shard;
 
 import io.minitable.control.keeper.Reports;
+import io.minitable.core.LiveSettings;
+import io.minitable.core.Settings;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TableDescriptor;
@@ -18,14 +20,16 @@ final class SmallShards {
     private static final int SHARE_OF_A_SPLIT = 4;
 
     private final Reports reports;
-    private final long maxRows;
-    private final Duration patience;
+    private final Settings settings;
     private final Map<Long, Long> smallSinceNanos = new HashMap<>();
 
-    SmallShards(Reports reports, long splitRows, Duration patience) {
+    SmallShards(Reports reports, Settings settings) {
         this.reports = reports;
-        this.maxRows = splitRows / SHARE_OF_A_SPLIT;
-        this.patience = patience;
+        this.settings = settings;
+    }
+
+    private long maxRows() {
+        return settings.get(LiveSettings.SHARD_ROWS) / SHARE_OF_A_SPLIT;
     }
 
     /** A shard's rows mean nothing while it is silent, or a sample is being filled. */
@@ -36,7 +40,7 @@ final class SmallShards {
                 .flatMap(table -> table.getShardsList().stream()
                         .filter(shard ->
                                 !reports.spans(shard, table.getBandsList()).isEmpty()))
-                .filter(shard -> reports.rows(shard) <= maxRows)
+                .filter(shard -> reports.rows(shard) <= maxRows())
                 .map(ShardDescriptor::getId)
                 .collect(Collectors.toSet());
         smallSinceNanos.keySet().retainAll(smallIds);
@@ -47,11 +51,12 @@ final class SmallShards {
     Optional<List<ShardDescriptor>> run(List<ShardDescriptor> shards, long nowNanos) {
         List<ShardDescriptor> run = new ArrayList<>();
         Counterparts counterparts = new Counterparts(shards);
+        Duration patience = settings.get(LiveSettings.MERGE_PATIENCE);
         long rows = 0;
         for (ShardDescriptor shard : shards) {
             boolean small = nowNanos - smallSinceNanos.getOrDefault(shard.getId(), nowNanos) > patience.toNanos()
                     && counterparts.isAtRest(shard);
-            if (!small || shard.getPinned() || rows + reports.rows(shard) > maxRows) {
+            if (!small || shard.getPinned() || rows + reports.rows(shard) > maxRows()) {
                 if (run.size() > 1) {
                     break;
                 }

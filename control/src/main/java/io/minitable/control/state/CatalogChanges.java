@@ -68,6 +68,7 @@ final class CatalogChanges {
             case ALTER_ROLE -> roles.replace(change.getAlterRole());
             case EDIT_ROLE -> roles.edit(change.getEditRole());
             case DROP_ROLE -> roles.drop(change.getDropRole());
+            case ALTER_SETTINGS -> SettingChanges.apply(change.getAlterSettings(), store);
             case FINISH_RESTORE -> Restores.finish(change.getFinishRestore(), store, directory);
             case CHANGE_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown change to the catalog");
         }

@@ -93,6 +93,9 @@ final class ForgottenHistory {
                 .clearViews()
                 .addAllViews(views)
                 .setViewsVersion(Math.max(next.getViewsVersion(), remembered.getViewsVersion()))
+                .clearSettings()
+                .putAllSettings(reconciler.settings())
+                .setSettingsVersion(Math.max(next.getSettingsVersion(), remembered.getSettingsVersion()))
                 .clearRoles()
                 .addAllRoles(reconciler.roles())
                 .setRolesVersion(Math.max(next.getRolesVersion(), remembered.getRolesVersion())));

@@ -20,11 +20,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins the roles, views and sample rates of two histories, so that each keeps what only it has changed.
+ * Joins the roles, views, settings and sample rates of two histories, so that each keeps what only it has changed.
  *
  * @param own the controllers' catalog before the recall
  */
@@ -76,6 +77,15 @@ record Reconciler(Catalog own, Catalog remembered, Divergence divergence) {
         return divergence.own().contains(subject)
                 ? Comparators.min(ours.getKind(), theirs.getKind())
                 : theirs.getKind();
+    }
+
+    /** What {@code ALTER SYSTEM} has set, by name. */
+    Map<String, String> settings() {
+        Predicate<String> takesTheirs = name -> divergence.takesTheirs(Subjects.systemSetting(name));
+        Map<String, String> settings = new TreeMap<>(own.state().getSettingsMap());
+        settings.keySet().removeIf(takesTheirs);
+        settings.putAll(Maps.filterKeys(remembered.state().getSettingsMap(), takesTheirs::test));
+        return settings;
     }
 
     /** The table with the rates that it is to have. If they are too many, some of the remembered ones are left out. */

@@ -93,6 +93,10 @@ final class Subjects {
         return of("setting", role, name);
     }
 
+    static long systemSetting(String name) {
+        return of("system", name);
+    }
+
     private static long of(String... parts) {
         return Hashing.farmHashFingerprint64()
                 .hashString(String.join("\0", parts), UTF_8)
@@ -123,6 +127,8 @@ final class Subjects {
         }
         edit.getSettingsMap().keySet().forEach(name -> changed.add(setting(edit.getName(), name)));
         edit.getResetSettingsList().forEach(name -> changed.add(setting(edit.getName(), name)));
+        change.getAlterSettings().getSetMap().keySet().forEach(name -> changed.add(systemSetting(name)));
+        change.getAlterSettings().getResetList().forEach(name -> changed.add(systemSetting(name)));
         return changed;
     }
 
@@ -184,6 +190,9 @@ final class Subjects {
                     .forEach((setting, value) ->
                             facts.put(setting(name, setting), ofRole(setting + " of ", name, value)));
         }
+        catalog.getSettingsMap()
+                .forEach((name, value) -> facts.put(
+                        systemSetting(name), new Fact("setting " + name, value, CatalogState::getSettingsVersion)));
         return facts;
     }
 

@@ -90,7 +90,8 @@ class DiskBalanceTest {
         cluster.resize(tablet -> tablet.id() <= 100 ? 400 * MB : 45 * MB).settle();
 
         assertThat(cluster.replicasOn(1)).isEqualTo(1);
-        assertThat(new Imbalances(Duration.ZERO).lasting(cluster.layout(), 0)).isEmpty();
+        assertThat(new Imbalances(() -> Duration.ZERO).lasting(cluster.layout(), 0))
+                .isEmpty();
     }
 
     @Test

@@ -101,7 +101,7 @@ final class ModelCluster {
         for (int pass = 0; pass < 2_000; pass++) {
             Layout layout = layout();
             List<Move> moves = new ArrayList<>(new ReplicaRepairer(layout, 3, 4).plan());
-            moves.addAll(new ReplicaBalancer(layout, 2, new Imbalances(Duration.ZERO).lasting(layout, 0)).plan());
+            moves.addAll(new ReplicaBalancer(layout, 2, new Imbalances(() -> Duration.ZERO).lasting(layout, 0)).plan());
             List<LeaderBalancer.Handover> handovers = new LeaderBalancer(layout).plan();
             if (moves.isEmpty() && handovers.isEmpty()) {
                 return all;

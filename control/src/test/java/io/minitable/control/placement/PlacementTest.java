@@ -122,7 +122,7 @@ class PlacementTest {
 
     @Test
     void aDifferenceInLoadMustLastButANewServerIsFilledAtOnce() {
-        Imbalances imbalances = new Imbalances(Duration.ofNanos(100));
+        Imbalances imbalances = new Imbalances(() -> Duration.ofNanos(100));
         cluster.addServers(6).put(List.of(1L, 2L, 3L), 20_000);
         cluster.put(List.of(4L, 5L, 6L), 0);
 
@@ -133,7 +133,7 @@ class PlacementTest {
 
     @Test
     void theTimeForWhichAServerWasSlowDoesNotCountTowardsItsImbalance() {
-        Imbalances imbalances = new Imbalances(Duration.ofNanos(100));
+        Imbalances imbalances = new Imbalances(() -> Duration.ofNanos(100));
         cluster.addServers(6).put(List.of(1L, 2L, 3L), 20_000);
         cluster.put(List.of(4L, 5L, 6L), 0);
         cluster.mark(4, Liveness.UP, false, true);

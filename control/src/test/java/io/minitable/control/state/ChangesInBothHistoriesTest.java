@@ -12,6 +12,7 @@ import io.minitable.core.ColumnType;
 import io.minitable.core.Generation;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.AddColumn;
+import io.minitable.protocol.AlterSettings;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ClockState;
@@ -27,6 +28,7 @@ import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,27 @@ class ChangesInBothHistoriesTest {
         assertThat(ann.getScramVerifier()).isEqualTo("new");
         assertThat(ann.getConnectionLimit()).isEqualTo(39);
         assertThat(ann.getSettingsMap()).containsOnlyKeys("a", "b");
+    }
+
+    @Test
+    void eachKeepsWhatItDidToSettings() throws Exception {
+        change(
+                lost,
+                CatalogChange.newBuilder()
+                        .setAlterSettings(AlterSettings.newBuilder()
+                                .putSet("a", "lost")
+                                .putSet("b", "lost")
+                                .putSet("c", "lost")));
+        change(
+                restored,
+                CatalogChange.newBuilder()
+                        .setAlterSettings(AlterSettings.newBuilder()
+                                .putSet("b", "restored")
+                                .addReset("c")));
+
+        recall(lost.catalog().state());
+
+        assertThat(restored.catalog().state().getSettingsMap()).isEqualTo(Map.of("a", "lost", "b", "restored"));
     }
 
     @Test

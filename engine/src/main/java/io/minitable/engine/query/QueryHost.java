@@ -3,7 +3,9 @@ package io.minitable.engine.query;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.MinitableException;
+import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.engine.QuerySession;
 import io.minitable.protocol.FetchPageRequest;
@@ -49,10 +51,8 @@ public final class QueryHost<S extends QuerySession> {
     private final Function<Lane, QuerySlots> lanes;
     private final SharedBuilds builds = new SharedBuilds();
 
-    private final int maxQueries;
-    private final int maxCursors;
-    private final Duration timeLimit;
-    private final Duration idleLimit;
+    private final Settings settings;
+    private final LiveSettings.QueryLimits limits;
     private final Map<Long, Paged> queries = new ConcurrentHashMap<>();
     private final Counter refused;
     private final Timer pageTime;
@@ -71,10 +71,8 @@ public final class QueryHost<S extends QuerySession> {
         this.sessions = sessions;
         Map<Lane, QuerySlots> used = new EnumMap<>(Lane.class);
         this.lanes = lane -> used.computeIfAbsent(lane, _ -> new QuerySlots(environment, role, lane, threads));
-        this.maxQueries = environment.settings().count(role + ".max_queries", 8192);
-        this.maxCursors = environment.settings().count(role + ".max_cursors", 128);
-        this.timeLimit = environment.settings().duration(role + ".query_time_limit", Duration.ofMinutes(10));
-        this.idleLimit = environment.settings().duration(role + ".cursor_idle_limit", Duration.ofMinutes(5));
+        this.settings = environment.settings();
+        this.limits = LiveSettings.queryLimitsOf(role);
         this.refused = Counter.builder("minitable." + role + ".queries.refused")
                 .description("Queries refused because too many were open")
                 .register(environment.meters());
@@ -111,9 +109,10 @@ public final class QueryHost<S extends QuerySession> {
         if (repeated != null) {
             return repeated.page(0);
         }
-        if (queries.size() >= maxQueries) {
+        if (queries.size() >= settings.get(limits.maxQueries())) {
             return CompletableFuture.failedFuture(overloaded("queries"));
         }
+        Duration timeLimit = settings.get(limits.timeLimit());
         long limitMillis = timeoutMillis > 0 ? Math.min(timeoutMillis, timeLimit.toMillis()) : timeLimit.toMillis();
         var query = new Paged(queryId, requester, Duration.ofMillis(limitMillis), admission.get());
         queries.put(queryId, query);
@@ -185,8 +184,8 @@ public final class QueryHost<S extends QuerySession> {
     private CompletableFuture<QueryPage> lost() {
         return CompletableFuture.failedFuture(SqlState.UNAVAILABLE.error(
                 "the server no longer has the rest of this result",
-                "It restarted, it did not hear from the gateway, or the result went unread for " + idleLimit.toSeconds()
-                        + " s. Run the query again."));
+                "It restarted, it did not hear from the gateway, or the result went unread for "
+                        + settings.get(limits.idleLimit()).toSeconds() + " s. Run the query again."));
     }
 
     /** A query that is either computing a page or idle between two. It is forgotten with its last page. */
@@ -284,7 +283,7 @@ public final class QueryHost<S extends QuerySession> {
             }
             kept.resize(page.getSerializedSize());
             setIdle(true);
-            boolean isCrowded = cursors > maxCursors || !hasRoom;
+            boolean isCrowded = cursors > settings.get(limits.maxCursors()) || !hasRoom;
             if (hosted.isStopped() || isCrowded) {
                 MinitableException reason = isCrowded ? overloaded("results") : null;
                 release();
@@ -292,7 +291,7 @@ public final class QueryHost<S extends QuerySession> {
                     throw reason;
                 }
             } else {
-                stopAfter(idleLimit, "the result went unread");
+                stopAfter(settings.get(limits.idleLimit()), "the result went unread");
             }
         }
 

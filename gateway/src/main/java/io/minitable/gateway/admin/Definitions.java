@@ -67,6 +67,8 @@ public final class Definitions {
             case Statement.CreateRole create -> tables.ofAdmin("CREATE ROLE", () -> roles.create(create));
             case Statement.AlterRole alter -> Plan.command("ALTER ROLE", () -> roles.alter(alter));
             case Statement.SetRoleSetting set -> tables.ofAdmin("ALTER ROLE", () -> roles.set(set));
+            case Statement.AlterSystem alter ->
+                tables.ofAdmin("ALTER SYSTEM", () -> SystemSettings.alter(alter, context));
             case Statement.DropRole drop -> tables.ofAdmin("DROP ROLE", () -> roles.drop(drop));
             case Statement.GrantRole grant ->
                 tables.ofAdmin(grant.revoke() ? "REVOKE ROLE" : "GRANT ROLE", () -> roles.grant(grant));

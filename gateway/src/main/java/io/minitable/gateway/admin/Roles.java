@@ -102,7 +102,7 @@ final class Roles {
     }
 
     /** The controllers check the user's right again, which only the built-in admin cannot lose. */
-    private ControlClient controllers(SqlRole.Kind needed) {
+    ControlClient controllers(SqlRole.Kind needed) {
         ControlClient controllers = context.services().controllers().commands();
         SqlRole user = context.session().role().get();
         return user.getName().equals(Users.BUILT_IN)

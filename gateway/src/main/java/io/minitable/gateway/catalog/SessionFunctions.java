@@ -52,6 +52,8 @@ final class SessionFunctions {
             case "inet_client_port" ->
                 constant(SqlType.INTEGER, session.connection().clientAddress().getPort());
             case "pg_is_in_recovery" -> constant(SqlType.BOOLEAN, false);
+            // ALTER SYSTEM has taken effect when it returns, but scripts for PostgreSQL call this next.
+            case "pg_reload_conf" -> constant(SqlType.BOOLEAN, true);
             case "pg_my_temp_schema" ->
                 constant(SqlType.OID, view.session().temporaries().isEmpty() ? 0L : Schema.PG_TEMP.oid());
             case "pg_client_encoding" -> constant(SqlType.NAME, settings.get("client_encoding"));

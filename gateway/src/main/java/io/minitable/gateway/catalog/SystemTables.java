@@ -13,6 +13,7 @@ final class SystemTables {
                     PgTypes.TABLES,
                     PgServer.TABLES,
                     SessionTables.TABLES,
+                    List.of(SettingsTable.TABLE),
                     AbsentTables.TABLES,
                     InformationSchema.TABLES,
                     ClusterTables.TABLES)

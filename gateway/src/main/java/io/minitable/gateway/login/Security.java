@@ -2,9 +2,7 @@ package io.minitable.gateway.login;
 
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
-import io.minitable.rpc.net.Credentials;
-import io.minitable.rpc.net.ProcessEnvironment;
-import io.netty.handler.ssl.SslContext;
+import io.minitable.rpc.net.Certificates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,24 +14,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param adminPassword that of the built-in admin, until ALTER ROLE sets one
  */
-public record Security(@Nullable SslContext tls, @Nullable ScramVerifier adminPassword) {
+public record Security(@Nullable Certificates tls, @Nullable ScramVerifier adminPassword) {
     public static final String PASSWORD_FILE_SETTING = "gateway.admin_password_file";
 
-    public static Security read(Settings settings, boolean isLoopback) {
-        Optional<Credentials> credentials = ProcessEnvironment.credentials(settings);
+    public static Security read(Settings settings, Optional<Certificates> certificates, boolean isLoopback) {
         String passwordFile = settings.text(PASSWORD_FILE_SETTING, "");
-        if (!isLoopback && credentials.isEmpty()) {
+        if (!isLoopback && certificates.isEmpty()) {
             throw SqlState.CONFIGURATION_ERROR.error(
                     "a gateway that listens beyond loopback needs certificates", "Make them with: minitable certs");
         }
-        if (credentials.isPresent() && passwordFile.isEmpty()) {
+        if (certificates.isPresent() && passwordFile.isEmpty()) {
             throw SqlState.CONFIGURATION_ERROR.error(
                     "a gateway with certificates lets nobody in without a password, and its admin has none",
                     "Put one in a file, and pass --set gateway.admin_password_file=FILE.");
         }
         return new Security(
-                credentials.map(Credentials::forPublicServer).orElse(null),
-                passwordFile.isEmpty() ? null : readPassword(Path.of(passwordFile)));
+                certificates.orElse(null), passwordFile.isEmpty() ? null : readPassword(Path.of(passwordFile)));
     }
 
     private static ScramVerifier readPassword(Path file) {

@@ -1,6 +1,8 @@
 package io.minitable.gateway.session;
 
+import io.minitable.core.LiveSettings;
 import io.minitable.core.MinitableException;
+import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.login.Login;
 import io.minitable.gateway.statement.Services;
@@ -27,7 +29,7 @@ public final class SessionRegistry implements Sessions {
 
     private final Services services;
     private final Login login;
-    private final int maxSessions;
+    private final Settings settings;
     private final Map<Integer, Entry> byProcessId = new ConcurrentHashMap<>();
     private final SecureRandom random = new SecureRandom();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -36,10 +38,10 @@ public final class SessionRegistry implements Sessions {
     /** Those of sessions, and of ended ones whose last answers are still being sent. */
     private int openConnections;
 
-    public SessionRegistry(Services services, Login login, int maxSessions) {
+    public SessionRegistry(Services services, Login login, Settings settings) {
         this.services = services;
         this.login = login;
-        this.maxSessions = maxSessions;
+        this.settings = settings;
         services.meters().watchSessions(byProcessId);
     }
 
@@ -48,6 +50,7 @@ public final class SessionRegistry implements Sessions {
         if (draining) {
             throw SqlState.UNAVAILABLE.error("the gateway is shutting down", "Connect to another gateway.");
         }
+        int maxSessions = settings.get(LiveSettings.MAX_SESSIONS);
         if (byProcessId.size() >= maxSessions) {
             throw new SqlState("53300")
                     .error(

@@ -6,15 +6,19 @@ import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.LostWritesList;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SampleStatusReply;
+import io.minitable.protocol.SettingsInUse;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.Rpc;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +33,7 @@ public final class Controllers {
     /** While heartbeats fail: long enough only for controllers that have just come back. */
     private static final long BRIEF_PATIENCE_MILLIS = 200;
 
+    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration BACKFILL_POLL = Duration.ofMillis(100);
 
     private final Cluster cluster;
@@ -37,6 +42,7 @@ public final class Controllers {
     private final ControllerChannel channel;
     private final WatermarkReader watermarks;
     private final Loop loop;
+    private final Rpc rpc;
 
     public Controllers(Environment environment, Cluster cluster) {
         this.cluster = cluster;
@@ -45,6 +51,7 @@ public final class Controllers {
         this.channel = new ControllerChannel(environment, cluster);
         this.watermarks = new WatermarkReader(environment, cluster);
         this.loop = environment.loop();
+        this.rpc = environment.rpc();
     }
 
     public ControlClient commands() {
@@ -122,6 +129,11 @@ public final class Controllers {
             }
             cancellation.await(loop.after(BACKFILL_POLL).thenApply(_ -> true));
         }
+    }
+
+    /** Asks the node itself, since the controllers know neither its command line nor its defaults. */
+    public CompletableFuture<SettingsInUse> settingsOf(NodeRef node) {
+        return rpc.call(node.getAddress(), ControlMethods.LIST_SETTINGS, Empty.getDefaultInstance(), NODE_TIMEOUT);
     }
 
     public CompletableFuture<LostWritesList> lostWrites() {

@@ -2,6 +2,8 @@ package io.minitable.gateway.statement;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.protobuf.TextFormat;
+import io.minitable.core.LiveSettings;
+import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.peers.Gateways;
 import io.minitable.protocol.Empty;
@@ -11,7 +13,6 @@ import io.minitable.protocol.SlowStatementList;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.methods.GatewayMethods;
-import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -27,22 +28,19 @@ public final class SlowStatements {
 
     private final OpenSessions sessions;
     private final Gateways gateways;
-    private final long slowNanos;
+    private final Settings settings;
     private final Queue<SlowStatement> latest = EvictingQueue.create(KEPT);
 
     public SlowStatements(Environment environment, OpenSessions sessions, Gateways gateways) {
         this.sessions = sessions;
         this.gateways = gateways;
-        this.slowNanos = environment
-                .settings()
-                .duration("gateway.slow_statement", Duration.ofSeconds(1))
-                .toNanos();
+        this.settings = environment.settings();
         environment.rpc().serve(GatewayMethods.LIST_SLOW_STATEMENTS, _ -> CompletableFuture.completedFuture(list()));
     }
 
     /** Notes that the session's present statement has ended, with this error if any. */
     public void ended(SessionState session, long tookNanos, @Nullable SqlState error) {
-        if (tookNanos < slowNanos) {
+        if (tookNanos < settings.get(LiveSettings.SLOW_STATEMENT).toNanos()) {
             return;
         }
         SessionListing listing = sessions.listing(session);

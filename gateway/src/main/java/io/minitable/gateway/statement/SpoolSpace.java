@@ -9,17 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** The folder in which statements keep rows that are checked but not yet written, and the bound on its size. */
 public final class SpoolSpace {
 
     private final Path folder;
-    private final long capacityBytes;
+    private final LongSupplier capacity;
     private final AtomicLong usedBytes = new AtomicLong();
 
-    public SpoolSpace(Path folder, long capacityBytes, MeterRegistry meters) {
+    public SpoolSpace(Path folder, LongSupplier capacity, MeterRegistry meters) {
         this.folder = folder;
-        this.capacityBytes = capacityBytes;
+        this.capacity = capacity;
         Gauge.builder("minitable.gateway.write.spool.bytes", usedBytes, AtomicLong::get)
                 .description("Disk used by rows that wait to be written")
                 .register(meters);
@@ -35,6 +36,7 @@ public final class SpoolSpace {
     }
 
     public void reserve(long bytes) {
+        long capacityBytes = capacity.getAsLong();
         if (usedBytes.addAndGet(bytes) > capacityBytes) {
             release(bytes);
             throw SqlState.LIMIT_EXCEEDED.error(

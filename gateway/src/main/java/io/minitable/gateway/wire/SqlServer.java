@@ -1,6 +1,7 @@
 package io.minitable.gateway.wire;
 
 import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.net.Certificates;
 import io.minitable.rpc.net.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -22,8 +23,9 @@ public final class SqlServer implements AutoCloseable {
 
     private final EventLoopGroup threads;
 
-    /** Binds the address. Without {@code tls}, requests for encryption are declined. */
-    public SqlServer(InetSocketAddress address, @Nullable SslContext tls, Sessions sessions, MemoryAccount memory) {
+    /** Binds the address. Without certificates, requests for encryption are declined. */
+    public SqlServer(
+            InetSocketAddress address, @Nullable Certificates certificates, Sessions sessions, MemoryAccount memory) {
         threads = new MultiThreadIoEventLoopGroup(
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
                 new DefaultThreadFactory("sql-io", true),
@@ -40,6 +42,7 @@ public final class SqlServer implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         FrameDecoder decoder = new FrameDecoder(memory);
                         Connection connection = new Connection(channel, decoder, memory);
+                        SslContext tls = certificates == null ? null : certificates.forSqlServer();
                         if (tls != null) {
                             channel.pipeline().addLast(new DirectTls(tls));
                         }

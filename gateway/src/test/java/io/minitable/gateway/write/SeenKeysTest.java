@@ -24,7 +24,7 @@ class SeenKeysTest {
     @ValueSource(ints = {1 << 30, 1 << 20, 0})
     void aRepeatedKeyIsFoundAmongManyWhateverMemoryIsLeft(int memoryBytes) {
         var memory = new MemoryAccount(4L * memoryBytes);
-        var disk = new SpoolSpace(folder, 1 << 30, new SimpleMeterRegistry());
+        var disk = new SpoolSpace(folder, () -> 1 << 30, new SimpleMeterRegistry());
         try (SeenKeys keys = new SeenKeys(memory, disk)) {
             assertThat(countNew(keys)).isEqualTo(200_000);
         }
@@ -34,7 +34,7 @@ class SeenKeysTest {
 
     @Test
     void withNeitherMemoryNorDiskItFailsInsteadOfForgetting() {
-        var disk = new SpoolSpace(folder, 1 << 20, new SimpleMeterRegistry());
+        var disk = new SpoolSpace(folder, () -> 1 << 20, new SimpleMeterRegistry());
         try (SeenKeys keys = new SeenKeys(new MemoryAccount(0), disk)) {
             assertThatThrownBy(() -> countNew(keys)).hasMessageContaining("exceed the gateway's spool");
         }

@@ -28,8 +28,8 @@ class SpoolTest {
         List<Change> changes = IntStream.range(0, 3 * Spool.BATCH_ROWS + 5)
                 .mapToObj(SpoolTest::change)
                 .toList();
-        try (Spool spool =
-                new Spool(new SpoolSpace(folder, 1 << 30, new SimpleMeterRegistry()), new MemoryAccount(1 << 30))) {
+        try (Spool spool = new Spool(
+                new SpoolSpace(folder, () -> 1 << 30, new SimpleMeterRegistry()), new MemoryAccount(1 << 30))) {
             changes.forEach(spool::add);
             assertThat(Stream.generate(spool::takeBatch)
                             .takeWhile(batch -> !batch.isEmpty())
@@ -46,8 +46,8 @@ class SpoolTest {
                 .mapToObj(SpoolTest::change)
                 .toList();
         List<List<Change>> batches = Lists.partition(changes, Spool.BATCH_ROWS);
-        try (Spool spool =
-                new Spool(new SpoolSpace(folder, 1 << 30, new SimpleMeterRegistry()), new MemoryAccount(1 << 30))) {
+        try (Spool spool = new Spool(
+                new SpoolSpace(folder, () -> 1 << 30, new SimpleMeterRegistry()), new MemoryAccount(1 << 30))) {
             changes.forEach(spool::add);
 
             spool.interleave();
@@ -61,7 +61,7 @@ class SpoolTest {
 
     @Test
     void aFullSpoolRefusesAndItsSpaceIsFreeAgainAfterwards() {
-        SpoolSpace space = new SpoolSpace(folder, 1 << 20, new SimpleMeterRegistry());
+        SpoolSpace space = new SpoolSpace(folder, () -> 1 << 20, new SimpleMeterRegistry());
         try (Spool spool = new Spool(space, new MemoryAccount(1 << 30))) {
             assertThatThrownBy(() -> IntStream.range(0, 100_000)
                             .mapToObj(SpoolTest::change)

@@ -6,6 +6,7 @@ import io.minitable.client.Table;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.NodeRole;
 import io.minitable.simulation.World;
@@ -147,7 +148,7 @@ final class Ordeals {
             require("a large write", table.put(List.of(key, LARGE_BODY)));
         }
         // A merge whose outcome would split again is refused.
-        if (cluster.settings().bytes("controller.split_bytes", 0) > 4L * LARGE_ROWS * LARGE_BODY.length()) {
+        if (cluster.settings().get(LiveSettings.SPLIT_BYTES) > 4L * LARGE_ROWS * LARGE_BODY.length()) {
             require("a large merge", cluster.control().mergeTablet(table.id(), Key.of(1L)));
         }
         require("a later write", table.put(List.of(1L, "")));

@@ -200,9 +200,6 @@ public final class SimulatedCluster {
     }
 
     Settings settingsOf(String name, Map<String, String> more) {
-        if (!hasZones() && more.isEmpty()) {
-            return settings;
-        }
         Map<String, String> all = new TreeMap<>(values);
         all.putAll(more);
         if (hasZones()) {

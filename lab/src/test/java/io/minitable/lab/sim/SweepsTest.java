@@ -19,6 +19,7 @@ import io.minitable.core.Rate;
 import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.AlterSettings;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.SweepRequest;
@@ -138,6 +139,26 @@ class SweepsTest {
 
         assertThat(world.await(refresh).applied()).isTrue();
         awaitRows(keys(id -> id == 1 || !isOld(id)));
+    }
+
+    @Test
+    void aSweepTakesANewPaceAtOnce() {
+        start(1);
+        setPace("256kB");
+        world.await(alter(RULE));
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(storedKeys()).hasSizeGreaterThan(ROWS / 2);
+
+        setPace("1GB");
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(storedKeys()).isEqualTo(keys(id -> !isOld(id)));
+    }
+
+    private void setPace(String pace) {
+        world.await(cluster.control()
+                .alterSettings(AlterSettings.newBuilder()
+                        .putSet("tablet.sweep_bytes_per_second", pace)
+                        .build()));
     }
 
     @Test

@@ -14,8 +14,8 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.minitable.core.MinitableException;
 import io.minitable.node.HttpPort;
-import io.minitable.rpc.Environment;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.net.ProcessEnvironment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.sql.SQLException;
@@ -46,8 +46,8 @@ public final class Console {
     }
 
     public static void serve(
-            HttpServer server, Environment environment, Cluster cluster, InetSocketAddress sqlAddress) {
-        SqlAccess sql = new SqlAccess(sqlAddress, environment.settings());
+            HttpServer server, ProcessEnvironment environment, Cluster cluster, InetSocketAddress sqlAddress) {
+        SqlAccess sql = new SqlAccess(sqlAddress, environment.certificates());
         HttpContext context = server.createContext("/", new Console(new Overview(environment, cluster), sql)::handle);
         if (sql.needsLogin()) {
             context.setAuthenticator(new BasicAuthenticator("Minitable", UTF_8) {

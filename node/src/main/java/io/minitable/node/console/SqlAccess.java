@@ -3,9 +3,8 @@ package io.minitable.node.console;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.net.HostAndPort;
-import io.minitable.core.Settings;
+import io.minitable.rpc.net.Certificates;
 import io.minitable.rpc.net.Credentials;
-import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.sql.parse.Parser;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,7 +27,7 @@ final class SqlAccess {
     private static final String MAX_ROW_BYTES = "8M";
 
     private final String url;
-    private final Optional<Credentials> credentials;
+    private final Optional<Certificates> certificates;
     private final Semaphore turns = new Semaphore(MAX_QUERIES, true);
     // A page asks every two seconds, and a login is slow on purpose.
     private final Cache<Login, Boolean> recentLogins = Caffeine.newBuilder()
@@ -46,16 +45,16 @@ final class SqlAccess {
     /** A query, and the value of {@code minitable.sample} to run it under. */
     record Query(String sql, String sample) {}
 
-    SqlAccess(InetSocketAddress address, Settings settings) {
+    SqlAccess(InetSocketAddress address, Optional<Certificates> certificates) {
         InetAddress host =
                 address.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address.getAddress();
         this.url =
                 "jdbc:postgresql://" + HostAndPort.fromParts(host.getHostAddress(), address.getPort()) + "/minitable";
-        this.credentials = ProcessEnvironment.credentials(settings);
+        this.certificates = certificates;
     }
 
     boolean needsLogin() {
-        return credentials.isPresent();
+        return certificates.isPresent();
     }
 
     boolean accepts(Login login) {
@@ -71,7 +70,9 @@ final class SqlAccess {
     }
 
     private Connection connect(Login login) throws SQLException {
-        Properties properties = Credentials.jdbcProperties(credentials);
+        Properties properties = certificates
+                .map(Certificates::jdbcPropertiesForOwnGateway)
+                .orElseGet(() -> Credentials.jdbcProperties(Optional.empty()));
         properties.setProperty("user", login.user);
         properties.setProperty("password", login.password);
         // The driver then sends a statement's text as it is, and does not split it by a grammar of its own.

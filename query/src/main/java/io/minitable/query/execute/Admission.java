@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.engine.query.Lane;
@@ -43,13 +44,13 @@ final class Admission {
     private final ShapeCosts costs = new ShapeCosts();
     private final SharedBuilds builds = new SharedBuilds();
     private final AtomicInteger savedAnswers = new AtomicInteger(MAX_SAVED_ANSWERS);
-    private final Duration waitLimit;
+    private final Settings settings;
     private final Background background;
 
     /** {@code lowThreads} makes so many threads that give way to others. */
     Admission(Settings settings, MeterRegistry meters, IntFunction<Executor> lowThreads) {
         int seats = settings.count("gateway.sample_queries_at_once", 8);
-        this.waitLimit = settings.duration("gateway.sample_wait_limit", Duration.ofMinutes(5));
+        this.settings = settings;
         for (Lane lane : Lane.values()) {
             Turns turns = lane.newGatewayTurns(seats, System::nanoTime, Admission::runAfter);
             Turns own = lane.newNarrowTurns(
@@ -133,7 +134,7 @@ final class Admission {
 
     /** Fails with 53000 if a query has waited for too long. */
     void requireWithinLimit(Duration waited) {
-        if (waited.compareTo(waitLimit) >= 0) {
+        if (waited.compareTo(settings.get(LiveSettings.SAMPLE_WAIT_LIMIT)) >= 0) {
             throw SqlState.OVERLOADED.error(
                     "the cluster is overloaded with queries as dear as this one, which has waited %d ms for its turn"
                             .formatted(waited.toMillis()),
@@ -143,8 +144,11 @@ final class Admission {
 
     /** Blocks until the event, for a query that has waited so long already. */
     void await(CompletableFuture<?> event, Duration waited, Cancellation cancellation) {
+        Duration waitLimit = settings.get(LiveSettings.SAMPLE_WAIT_LIMIT);
         if (!cancellation.awaitAny(List.of(event), waitLimit.minus(waited))) {
             requireWithinLimit(waitLimit);
+            // The limit was raised meanwhile.
+            await(event, waitLimit, cancellation);
         }
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.LocateRequest;
@@ -30,31 +31,26 @@ final class ScanGuard {
     private static final int REMEMBERED_TABLES = 10_000;
 
     private final Function<LocateRequest, CompletableFuture<LocateResponse>> locator;
-    private final int maxTablets;
-    private final long freeBytes;
-    private final int maxSmallRows;
+    private final Settings settings;
     private final Cache<Long, Long> lastBytesByTable =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_TABLES).build();
-    private final LoadingCache<Long, CompletableFuture<Boolean>> lightByTable = CacheBuilder.newBuilder()
+    private final LoadingCache<Long, CompletableFuture<Long>> bytesByTable = CacheBuilder.newBuilder()
             .expireAfterWrite(SIZE_LIFETIME)
-            .build(CacheLoader.from(tableId -> isLight(tableId, System.nanoTime())));
+            .build(CacheLoader.from(tableId -> awaitBytes(tableId, System.nanoTime())));
 
     static ScanGuard of(Environment environment, Cluster cluster) {
         var controllers = new ControllerChannel(environment, cluster);
         return new ScanGuard(
-                environment.settings().orZero(),
-                request -> controllers.call(RoutingMethods.LOCATE, request, SIZE_TIMEOUT));
+                environment.settings(), request -> controllers.call(RoutingMethods.LOCATE, request, SIZE_TIMEOUT));
     }
 
     ScanGuard(Settings settings, Function<LocateRequest, CompletableFuture<LocateResponse>> locator) {
         this.locator = locator;
-        this.maxTablets = settings.count("gateway.max_scan_tablets", 200);
-        this.freeBytes = settings.bytes("gateway.free_scan_bytes", 1L << 30);
-        this.maxSmallRows = settings.count("gateway.small_table_rows", 100_000);
+        this.settings = settings;
     }
 
     int maxTablets() {
-        return maxTablets;
+        return settings.get(LiveSettings.MAX_SCAN_TABLETS);
     }
 
     /** Asks the controllers. If they cannot say, a table is as large as it last was. */
@@ -74,23 +70,26 @@ final class ScanGuard {
     }
 
     /** A table has no size until its tablets have reported, as when it or the controllers' leader is new. One that gets none is heavy. */
-    private CompletableFuture<Boolean> isLight(long tableId, long sinceNanos) {
+    private CompletableFuture<Long> awaitBytes(long tableId, long sinceNanos) {
         return askBytes(tableId)
                 .thenCompose(bytes -> bytes.isPresent() || System.nanoTime() - sinceNanos > WAIT_FOR_SIZE.toNanos()
-                        ? CompletableFuture.completedFuture(bytes.isPresent() && bytes.get() < freeBytes)
-                        : Futures.done().thenComposeAsync(_ -> isLight(tableId, sinceNanos), AFTER_A_PAUSE));
+                        ? CompletableFuture.completedFuture(bytes.orElse(Long.MAX_VALUE))
+                        : Futures.done().thenComposeAsync(_ -> awaitBytes(tableId, sinceNanos), AFTER_A_PAUSE));
     }
 
     /** It blocks for the table's size if the tablets are too many, since they may hold next to nothing. */
     void check(Stored table, int tablets, boolean allowLargeScans, Cancellation cancellation) {
+        int maxTablets = maxTablets();
+        long freeBytes = settings.get(LiveSettings.FREE_SCAN_BYTES);
         if (tablets > maxTablets
                 && !allowLargeScans
-                && (freeBytes == 0 || !cancellation.await(lightByTable.getUnchecked(table.id())))) {
+                && (freeBytes == 0 || cancellation.await(bytesByTable.getUnchecked(table.id())) >= freeBytes)) {
             throw new ScanTooLarge(table.name(), maxTablets);
         }
     }
 
     void checkSmall(String table, long rows) {
+        int maxSmallRows = settings.get(LiveSettings.SMALL_TABLE_ROWS);
         if (rows > maxSmallRows) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
                     "table \"" + table + "\" has no sample, and more than the " + maxSmallRows

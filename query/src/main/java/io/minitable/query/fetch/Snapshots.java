@@ -3,12 +3,14 @@ package io.minitable.query.fetch;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.client.Table;
 import io.minitable.core.KeyRange;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.Environment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /** Takes snapshots of the source. A gateway has one. */
 public final class Snapshots {
@@ -16,7 +18,7 @@ public final class Snapshots {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
     private final Leases leases;
-    private final Duration lifetime;
+    private final Supplier<Duration> lifetime;
     private final Counter retries;
 
     /** Keys of a table, as ranges in order, of which there is at least one. */
@@ -27,10 +29,14 @@ public final class Snapshots {
     }
 
     public Snapshots(Environment environment) {
-        this(environment, environment.settings().duration("gateway.snapshot_lifetime", Duration.ofHours(1)));
+        this(environment, () -> environment.settings().get(LiveSettings.SNAPSHOT_LIFETIME));
     }
 
     public Snapshots(Environment environment, Duration lifetime) {
+        this(environment, () -> lifetime);
+    }
+
+    private Snapshots(Environment environment, Supplier<Duration> lifetime) {
         this.leases = new Leases(environment);
         this.lifetime = lifetime;
         this.retries = Counter.builder("minitable.gateway.snapshot.retries")
@@ -51,7 +57,7 @@ public final class Snapshots {
     private Snapshot take(List<Wanted> wanted, OptionalLong at, Cancellation cancellation) {
         long giveUpNanos = System.nanoTime() + RETRY_LIMIT.toNanos();
         for (int attempt = 0; ; attempt++) {
-            Leases.Lease lease = leases.open(lifetime);
+            Leases.Lease lease = leases.open(lifetime.get());
             Optional<Snapshot> snapshot = Optional.empty();
             try {
                 snapshot = new Pinning(lease, cancellation).run(wanted, at, attempt == 0);

@@ -4,6 +4,7 @@ import com.google.common.io.ByteStreams;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
@@ -38,7 +39,7 @@ public final class Spools {
     private final Path directory;
     private final MemoryAccount memory;
     private final long maxMemoryBytes;
-    private final long maxDiskBytes;
+    private final Settings settings;
     private final AtomicLong memoryBytes = new AtomicLong();
     private final AtomicLong diskBytes = new AtomicLong();
 
@@ -46,7 +47,7 @@ public final class Spools {
         this.directory = directory;
         this.memory = memory;
         this.maxMemoryBytes = settings.orZero().bytes("gateway.spool_memory", 64L << 20);
-        this.maxDiskBytes = settings.bytes("gateway.spool_disk", 16L << 30);
+        this.settings = settings;
         Gauge.builder("minitable.gateway.spool.memory.bytes", memoryBytes::get)
                 .description("Fetched rows held in memory")
                 .register(meters);
@@ -97,6 +98,7 @@ public final class Spools {
 
         /** Whether there is room for rows that nobody has asked for yet. They leave half of the disk to the others. */
         public boolean mayGrowAhead() {
+            long maxDiskBytes = settings.get(LiveSettings.SPOOL_DISK);
             return fileBytes < maxDiskBytes / AHEAD_SHARE && diskBytes.get() < maxDiskBytes / 2;
         }
 
@@ -169,6 +171,7 @@ public final class Spools {
                 rewind();
             }
             int size = piece.getSerializedSize();
+            long maxDiskBytes = settings.get(LiveSettings.SPOOL_DISK);
             if (!reserve(diskBytes, size, maxDiskBytes)) {
                 throw SqlState.LIMIT_EXCEEDED.error(
                         "the rows that queries have brought to this gateway exceed " + (maxDiskBytes >> 20) + " MB",

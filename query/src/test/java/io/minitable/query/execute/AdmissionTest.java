@@ -10,18 +10,20 @@ import io.minitable.engine.WorkClock;
 import io.minitable.engine.query.Lane;
 import io.minitable.engine.query.Requester;
 import io.minitable.engine.query.Turns;
+import io.minitable.query.fetch.Cancellation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class AdmissionTest {
+    private final Settings settings = Settings.defaults();
     private final Admission admission = new Admission(
-            Settings.defaults(),
-            new SimpleMeterRegistry(),
-            _ -> Thread.ofPlatform().name("low")::start);
+            settings, new SimpleMeterRegistry(), _ -> Thread.ofPlatform().name("low")::start);
 
     private void ask(Lane lane, String user, Duration patience) {
         admission.requireNoBacklog(lane, admission.turnsOf(lane, false), user, patience);
@@ -41,6 +43,15 @@ class AdmissionTest {
         for (Lane other : List.of(Lane.LIGHT, Lane.HUGE_BUILD, Lane.SHORT_REPEAT)) {
             ask(other, "ann", Duration.ZERO);
         }
+    }
+
+    @Test
+    void theLimitOfAWaitIsLive() {
+        admission.requireWithinLimit(Duration.ofMinutes(1));
+
+        var _ = settings.alter(Map.of("gateway.sample_wait_limit", "1ms"));
+        assertThatThrownBy(() -> admission.await(new CompletableFuture<>(), Duration.ZERO, new Cancellation()))
+                .hasMessageContaining("waited 1 ms");
     }
 
     @Test

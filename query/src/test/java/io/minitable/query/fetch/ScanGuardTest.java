@@ -11,6 +11,7 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.LocateResponse;
 import io.minitable.sql.tree.Table.Stored;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,25 @@ class ScanGuardTest {
                                 : LocateResponse.newBuilder()
                                         .setTableBytes(bytes)
                                         .build()));
+        guard.check(TABLE, 1_000, false, new Cancellation());
+    }
+
+    @Test
+    void itsLimitsAreLive() {
+        Settings settings = Settings.defaults();
+        var guard = new ScanGuard(
+                settings,
+                _ -> completedFuture(
+                        LocateResponse.newBuilder().setTableBytes(2 << 20).build()));
+        guard.check(TABLE, 1_000, false, new Cancellation());
+        guard.checkSmall("t", 11);
+
+        var _ = settings.alter(Map.of("gateway.free_scan_bytes", "1MB", "gateway.small_table_rows", "10"));
+        assertThatThrownBy(() -> guard.check(TABLE, 1_000, false, new Cancellation()))
+                .isInstanceOf(ScanTooLarge.class);
+        assertThatThrownBy(() -> guard.checkSmall("t", 11)).hasMessageContaining("the 10 rows");
+
+        var _ = settings.alter(Map.of("gateway.free_scan_bytes", "1MB", "gateway.max_scan_tablets", "1000"));
         guard.check(TABLE, 1_000, false, new Cancellation());
     }
 

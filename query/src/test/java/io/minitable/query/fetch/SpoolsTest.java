@@ -1,6 +1,7 @@
 package io.minitable.query.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -28,14 +29,14 @@ class SpoolsTest {
             RowBatches.of(List.of("VARCHAR"), List.<Object[]>of(new Object[] {"x".repeat(ROW_BYTES)}));
 
     private final MemoryAccount memory = new MemoryAccount(128 << 20);
+    private final Settings settings = new Settings(Map.of("gateway.spool_memory", "0"));
     private final List<Spools.Spool> open = new ArrayList<>();
 
     @TempDir
     private Path folder;
 
     private Spools.Spool newSpool(Cancellation cancellation) {
-        var spools = new Spools(
-                folder, memory, new Settings(Map.of("gateway.spool_memory", "0")), new SimpleMeterRegistry());
+        var spools = new Spools(folder, memory, settings, new SimpleMeterRegistry());
         open.add(spools.new Spool(cancellation));
         return open.getLast();
     }
@@ -45,6 +46,19 @@ class SpoolsTest {
         open.forEach(Spools.Spool::close);
         assertThat(Use.values())
                 .allSatisfy(use -> assertThat(memory.usedBytes(use)).isZero());
+    }
+
+    @Test
+    void theBoundOnTheDiskIsLive() {
+        Spools.Spool spool = newSpool(new Cancellation());
+        var _ = settings.alter(Map.of("gateway.spool_disk", "1MB"));
+
+        assertThatThrownBy(() -> {
+                    for (int row = 0; row < 40; row++) {
+                        spool.addPacked(LARGE_ROW, 1, bytes -> new Feed.Chunk.Encoded(RowBatch.parseFrom(bytes)));
+                    }
+                })
+                .hasMessageContaining("exceed 1 MB");
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.ReadCatalogResponse;
+import io.minitable.protocol.SettingsInUse;
 import io.minitable.rpc.Method;
 
 /** What nodes and gateways ask of the controllers' leader. */
@@ -46,6 +47,10 @@ public final class ControlMethods {
     /** Tells the leader of a catalog that it has forgotten. */
     public static final Method<CatalogState, Empty> REMIND =
             Method.bulk("control.remind", CatalogState.parser(), Empty.parser());
+
+    /** Every node serves it. */
+    public static final Method<Empty, SettingsInUse> LIST_SETTINGS =
+            Method.live("node.list_settings", Empty.parser(), SettingsInUse.parser());
 
     private ControlMethods() {}
 }

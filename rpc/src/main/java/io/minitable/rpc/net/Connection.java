@@ -38,14 +38,14 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean hasReceived;
     private boolean closed;
 
-    static ChannelInitializer<Channel> pipeline(@Nullable SslContext tls, Supplier<Connection> connection) {
+    static ChannelInitializer<Channel> pipeline(@Nullable Supplier<SslContext> tls, Supplier<Connection> connection) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 channel.config()
                         .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
                 if (tls != null) {
-                    channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
                 }
                 channel.pipeline().addLast(Frame.splitter(), connection.get());
             }

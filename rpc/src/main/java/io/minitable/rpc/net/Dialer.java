@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A process's connections to its peers for one lane, and the thread that encodes and sends on them. */
@@ -21,10 +22,10 @@ final class Dialer {
 
     private final EventLoop thread;
     private final ThreadLoop loop;
-    private final @Nullable SslContext tls;
+    private final @Nullable Supplier<SslContext> tls;
     private final Map<String, OutboundConnection> connections = new HashMap<>();
 
-    Dialer(EventLoop thread, ThreadLoop loop, @Nullable SslContext tls) {
+    Dialer(EventLoop thread, ThreadLoop loop, @Nullable Supplier<SslContext> tls) {
         this.thread = thread;
         this.loop = loop;
         this.tls = tls;

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -54,6 +55,7 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
             MeterRegistry meters,
             MemoryAccount memory,
             BiConsumer<String, Throwable> onHalt,
+            Optional<Certificates> certificates,
             Switchboard switchboard,
             List<ExecutorService> threads) {}
 
@@ -84,6 +86,11 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
             List<EventLoop> ioThreads) {
         List<ExecutorService> threads = new CopyOnWriteArrayList<>(ioThreads);
         MemoryAccount memory = new MemoryAccount(Runtime.getRuntime().maxMemory()).reportingTo(meters);
+        Optional<Certificates> certificates = Optional.of(settings.text(CERTIFICATES_SETTING, ""))
+                .filter(directory -> !directory.isEmpty())
+                .map(directory -> new Certificates(new Credentials(Path.of(directory))));
+        Certificates.report(certificates, meters);
+        certificates.map(ProcessEnvironment::keepReloading).ifPresent(threads::add);
         Switchboard switchboard = new Switchboard(
                 self.getAddress(),
                 ioThreads.getFirst(),
@@ -94,9 +101,9 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
                     return thread;
                 },
                 thread -> loopOn(thread, onHalt),
-                credentials(settings).orElse(null),
+                certificates.orElse(null),
                 meters);
-        Shared shared = new Shared(self, settings, meters, memory, onHalt, switchboard, threads);
+        Shared shared = new Shared(self, settings, meters, memory, onHalt, certificates, switchboard, threads);
         return new ProcessEnvironment(shared, loopOn(ioThreads.getFirst(), onHalt));
     }
 
@@ -116,9 +123,15 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
                 List.of(newIoThread("io")));
     }
 
-    public static Optional<Credentials> credentials(Settings settings) {
-        String directory = settings.text(CERTIFICATES_SETTING, "");
-        return directory.isEmpty() ? Optional.empty() : Optional.of(new Credentials(Path.of(directory)));
+    private static ExecutorService keepReloading(Certificates certificates) {
+        ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(threads("certificates"));
+        long millis = Certificates.RELOAD_INTERVAL.toMillis();
+        var _ = thread.scheduleWithFixedDelay(certificates::reload, millis, millis, TimeUnit.MILLISECONDS);
+        return thread;
+    }
+
+    public Optional<Certificates> certificates() {
+        return shared.certificates;
     }
 
     private static ThreadLoop loopOn(EventExecutor thread, BiConsumer<String, Throwable> onHalt) {

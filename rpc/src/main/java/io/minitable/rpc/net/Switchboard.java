@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class Switchboard {
     private final EventLoop ioThread;
     private final ThreadLoop ioLoop;
-    private final @Nullable Credentials credentials;
+    private final @Nullable Certificates certificates;
     private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
     private final Dialers live;
     private final Dialer bulk;
@@ -47,12 +47,12 @@ final class Switchboard {
             EventLoop bulkThread,
             Supplier<EventLoop> newThread,
             Function<EventLoop, ThreadLoop> loops,
-            @Nullable Credentials credentials,
+            @Nullable Certificates certificates,
             MeterRegistry meters) {
         this.ioThread = ioThread;
         this.ioLoop = loops.apply(ioThread);
-        this.credentials = credentials;
-        SslContext tls = credentials == null ? null : credentials.forNodeClient();
+        this.certificates = certificates;
+        Supplier<SslContext> tls = certificates == null ? null : certificates::forNodeClient;
         this.live = new Dialers(new Dialer(ioThread, ioLoop, tls), () -> {
             EventLoop thread = newThread.get();
             return new Dialer(thread, loops.apply(thread), tls);
@@ -86,7 +86,7 @@ final class Switchboard {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(Connection.pipeline(
-                        credentials == null ? null : credentials.forNodeServer(),
+                        certificates == null ? null : certificates::forNodeServer,
                         () -> new InboundConnection(services, ioLoop, memory)))
                 .bind(address)
                 .awaitUninterruptibly();

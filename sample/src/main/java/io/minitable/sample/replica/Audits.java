@@ -1,6 +1,7 @@
 package io.minitable.sample.replica;
 
 import io.minitable.core.HashBand;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.AuditReply;
@@ -43,9 +44,8 @@ final class Audits {
         this.loop = tools.environment().loop();
         this.replicas = replicas;
         this.interval = settings.duration("sample.audit_interval", Duration.ofHours(1));
-        this.askedThrottle = new Throttle(loop, settings.bytes("sample.audit_bytes_per_second", 256 << 20));
-        this.backgroundThrottle =
-                new Throttle(loop, settings.bytes("sample.background_audit_bytes_per_second", 4 << 20));
+        this.askedThrottle = new Throttle(tools.environment(), LiveSettings.AUDIT_PACE);
+        this.backgroundThrottle = new Throttle(tools.environment(), LiveSettings.BACKGROUND_AUDIT_PACE);
     }
 
     void start() {

@@ -1,6 +1,7 @@
 package io.minitable.sample.replica;
 
 import io.minitable.core.KeyRange;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ExportReply;
 import io.minitable.protocol.ExportRequest;
@@ -48,8 +49,7 @@ final class Exports {
         this.environment = environment;
         this.replicas = replicas;
         this.worker = environment.newBackgroundWorker("sample-export", THREADS);
-        this.throttle = new Throttle(
-                environment.loop(), environment.settings().bytes("sample.copy_bytes_per_second", 384 << 20));
+        this.throttle = new Throttle(environment, LiveSettings.COPY_PACE);
     }
 
     void start() {

@@ -2,6 +2,7 @@ package io.minitable.sql.parse;
 
 import io.minitable.sql.parse.Token.Kind;
 import io.minitable.sql.syntax.Errors;
+import io.minitable.sql.syntax.Statement.AlterSystem;
 import io.minitable.sql.syntax.Statement.Begin;
 import io.minitable.sql.syntax.Statement.Commit;
 import io.minitable.sql.syntax.Statement.Control;
@@ -46,6 +47,15 @@ final class ControlParser {
         String name = settingName();
         tokens.expectAny("to", "=");
         return new SetSetting(name, value(), local);
+    }
+
+    AlterSystem alterSystem() {
+        if (tokens.expectAny("set", "reset").equals("reset")) {
+            return new AlterSystem(tokens.accept("all") ? null : settingName(), null);
+        }
+        String name = settingName();
+        tokens.expectAny("to", "=");
+        return new AlterSystem(name, value());
     }
 
     String settingName() {

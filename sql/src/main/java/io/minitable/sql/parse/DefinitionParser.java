@@ -104,6 +104,9 @@ final class DefinitionParser {
     }
 
     Definition alter() {
+        if (tokens.accept("system")) {
+            return controls.alterSystem();
+        }
         boolean view = tokens.accept("view");
         if (!view && !tokens.accept("table")) {
             expectRole("ALTER");

@@ -162,6 +162,9 @@ public sealed interface Statement
     record SetRoleSetting(
             String role, String name, @Nullable String value) implements Definition {}
 
+    /** {@code ALTER SYSTEM}. A null value resets the setting, and a null name every one. */
+    record AlterSystem(@Nullable String name, @Nullable String value) implements Definition {}
+
     record DropRole(List<String> roles, boolean ifExists) implements Definition {}
 
     /** {@code GRANT role TO member}, or {@code REVOKE role FROM member}. */

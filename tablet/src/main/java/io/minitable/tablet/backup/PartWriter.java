@@ -4,6 +4,8 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.core.HashBand;
+import io.minitable.core.LiveSettings;
+import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupPart;
 import io.minitable.protocol.BackupTask;
@@ -21,11 +23,13 @@ import java.io.IOException;
 final class PartWriter {
     private static final int PACE_STEP_BYTES = 32 << 10;
 
+    private final Settings settings;
     private final RateLimiter pace;
     private final Counter bytesRead;
 
     PartWriter(Environment environment) {
-        pace = RateLimiter.create((double) environment.settings().bytes("backup.bytes_per_second", 64L << 20));
+        settings = environment.settings();
+        pace = RateLimiter.create(settings.get(LiveSettings.BACKUP_PACE).doubleValue());
         bytesRead = Counter.builder("minitable.backup.read.bytes")
                 .description("Rows that this node has read for backups")
                 .register(environment.meters());
@@ -76,6 +80,7 @@ final class PartWriter {
     private void keepPace(long bytes, Cancellation cancellation) {
         if (bytes > 0) {
             bytesRead.increment((double) bytes);
+            pace.setRate(settings.get(LiveSettings.BACKUP_PACE).doubleValue());
             pace.acquire(Math.toIntExact(bytes));
         }
         cancellation.check();

@@ -1,6 +1,7 @@
 package io.minitable.tablet.forward;
 
 import io.minitable.core.KeyRange;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.Settings;
 import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.NodeRef;
@@ -48,13 +49,8 @@ public final class Forwarder {
                 tablets,
                 environment.newWorker("forward-read", READER_THREADS),
                 Math.clamp(settings.bytes("tablet.forward_message_bytes", 2 << 20), 1, (int) MAX_MESSAGE_BYTES));
-        this.catchUpThrottle =
-                new Throttle(environment.loop(), settings.bytes("tablet.forward_catch_up_bytes_per_second", 128 << 20));
-        this.backfill = new Backfill(
-                context,
-                this::peers,
-                new Throttle(
-                        environment.loop(), settings.bytes("tablet.forward_snapshot_bytes_per_second", 128 << 20)));
+        this.catchUpThrottle = new Throttle(environment, LiveSettings.CATCH_UP_PACE);
+        this.backfill = new Backfill(context, this::peers, new Throttle(environment, LiveSettings.BACKFILL_PACE));
     }
 
     /** Reads its settings now, and starts on the environment's loop, which must be the tablets' own. */

@@ -1,6 +1,8 @@
 package io.minitable.tablet.pin;
 
 import io.micrometer.core.instrument.Gauge;
+import io.minitable.core.LiveSettings;
+import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.PinLease;
 import io.minitable.protocol.PinRef;
@@ -28,7 +30,7 @@ public final class Pins {
 
     private final Environment environment;
     private final Loop loop;
-    private final int maxPins;
+    private final Settings settings;
     private final long maxBytes;
     private final Map<Long, Lease> leases = new LinkedHashMap<>();
     private final Map<Long, List<Pin>> openByTablet = new HashMap<>();
@@ -46,7 +48,7 @@ public final class Pins {
     public Pins(Environment environment) {
         this.environment = environment;
         this.loop = environment.loop();
-        this.maxPins = environment.settings().count("tablet.max_pins", 20_000);
+        this.settings = environment.settings();
         this.maxBytes = environment.settings().bytes("tablet.pin_bytes", 64L << 20);
         Gauge.builder("minitable.tablet.pins", () -> count)
                 .description("Replicas kept at an earlier timestamp for exact queries, counted once for each query")
@@ -118,7 +120,7 @@ public final class Pins {
     }
 
     public boolean isFull() {
-        return count >= maxPins;
+        return count >= settings.get(LiveSettings.MAX_PINS);
     }
 
     public @Nullable Pin find(long pinId, long tabletId) {

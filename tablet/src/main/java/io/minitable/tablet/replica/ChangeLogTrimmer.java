@@ -1,6 +1,8 @@
 package io.minitable.tablet.replica;
 
 import io.micrometer.core.instrument.Gauge;
+import io.minitable.core.LiveSettings;
+import io.minitable.core.Settings;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Worker;
 import io.minitable.tablet.state.ChangeLog;
@@ -21,7 +23,8 @@ public final class ChangeLogTrimmer {
     private final Worker worker;
     private final Replicas replicas;
     private final StoreKeeper keeper;
-    private final TabletSettings settings;
+    private final Settings settings;
+    private final long reservedDiskBytes;
     private final AtomicLong bytes = new AtomicLong();
 
     /** Everything before this was dropped. Replicas that lag, or arrive, can add older changes again. */
@@ -32,16 +35,16 @@ public final class ChangeLogTrimmer {
 
     private record Cut(long at, List<Long> tableIds) {}
 
-    private ChangeLogTrimmer(Worker worker, Replicas replicas, StoreKeeper keeper, TabletSettings settings) {
-        this.worker = worker;
+    private ChangeLogTrimmer(Environment environment, Replicas replicas, StoreKeeper keeper, TabletSettings settings) {
+        this.worker = environment.newWorker("tablet-trim", 1);
         this.replicas = replicas;
         this.keeper = keeper;
-        this.settings = settings;
+        this.settings = environment.settings();
+        this.reservedDiskBytes = settings.reservedDiskBytes();
     }
 
     public static void start(Environment environment, Replicas replicas, StoreKeeper keeper, TabletSettings settings) {
-        ChangeLogTrimmer trimmer =
-                new ChangeLogTrimmer(environment.newWorker("tablet-trim", 1), replicas, keeper, settings);
+        ChangeLogTrimmer trimmer = new ChangeLogTrimmer(environment, replicas, keeper, settings);
         Gauge.builder("minitable.tablet.change.log.bytes", trimmer.bytes::get)
                 .description("The size of the node's change log")
                 .register(environment.meters());
@@ -56,8 +59,8 @@ public final class ChangeLogTrimmer {
         List<Long> tableIds = List.copyOf(replicas.tableIds());
         long newest = replicas.trimTails();
         long maxBytes = keeper.isDiskFull()
-                ? Math.min(settings.changeLogBytes(), settings.reservedDiskBytes() / PARTS_OF_THE_RESERVE)
-                : settings.changeLogBytes();
+                ? Math.min(settings.get(LiveSettings.CHANGE_LOG_BYTES), reservedDiskBytes / PARTS_OF_THE_RESERVE)
+                : settings.get(LiveSettings.CHANGE_LOG_BYTES);
         worker.call(() -> plan(tableIds, newest, maxBytes)).whenComplete((planned, failure) -> {
             measuring = false;
             keeper.haltUnlessWatched("read", failure);
@@ -69,7 +72,7 @@ public final class ChangeLogTrimmer {
     }
 
     private Cut plan(List<Long> tableIds, long newest, long maxBytes) {
-        long ageMicros = TimeUnit.MICROSECONDS.convert(settings.changeLogAge());
+        long ageMicros = TimeUnit.MICROSECONDS.convert(settings.get(LiveSettings.CHANGE_LOG_AGE));
         bytes.set(bytesSince(tableIds, cut));
         // Each cut leaves some slack, so that cuts, which slow reads until they are compacted, are rare.
         if (bytes.get() > maxBytes) {

@@ -85,7 +85,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.clock = clock;
         this.keeper = keeper;
         this.store = keeper.store();
-        this.pace = new TransferPace(environment, keeper, settings.transferBytesPerSecond());
+        this.pace = new TransferPace(environment, keeper);
         this.turns = new ProposalTurns(environment.loop(), clock, settings.proposalInterval());
         keeper.loader().hurryWhile(turns::isHurried);
         this.sender = environment.newWorker("tablet-snapshot", 1);

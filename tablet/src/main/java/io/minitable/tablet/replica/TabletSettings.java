@@ -7,16 +7,13 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
- * A tablet server's bounds and intervals. Each is described in {@code docs/settings.md}.
+ * The bounds and intervals that a tablet server reads as it starts. Each is described in {@code docs/settings.md}.
  */
 public record TabletSettings(
         Duration tick,
         Duration shortestTick,
         Duration proposalInterval,
-        long changeLogBytes,
-        Duration changeLogAge,
         long pendingWriteBytes,
-        long transferBytesPerSecond,
         long mergeBytes,
         Duration scrubInterval,
         StoreOptions store) {
@@ -30,10 +27,7 @@ public record TabletSettings(
                 settings.duration("tablet.tick", Duration.ofMillis(50)),
                 settings.duration("tablet.shortest_tick", Duration.ofMillis(10)),
                 settings.orZero().duration("tablet.proposal_interval", Duration.ofMillis(2)),
-                settings.bytes("tablet.change_log_bytes", 1L << 30),
-                settings.duration("tablet.change_log_age", Duration.ofMinutes(15)),
                 settings.bytes("tablet.pending_write_bytes", 32L << 20),
-                settings.bytes("tablet.transfer_bytes_per_second", 128L << 20),
                 Math.min(settings.bytes("tablet.merge_bytes", MAX_MERGE_BYTES), MAX_MERGE_BYTES),
                 settings.duration("tablet.scrub_interval", Duration.ofSeconds(30)),
                 new StoreOptions(

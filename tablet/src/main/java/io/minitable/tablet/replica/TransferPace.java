@@ -1,13 +1,14 @@
 package io.minitable.tablet.replica;
 
 import io.micrometer.core.instrument.Counter;
+import io.minitable.core.LiveSettings;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.Throttle;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Holds all the snapshots that arrive at a node to one rate, and behind its live writes. */
 final class TransferPace {
@@ -15,26 +16,22 @@ final class TransferPace {
 
     private final Loop loop;
     private final StoreKeeper keeper;
-    private final long bytesPerSecond;
+    private final Throttle throttle;
     private final Counter receivedBytes;
-    private long freeAtNanos;
 
-    TransferPace(Environment environment, StoreKeeper keeper, long bytesPerSecond) {
+    TransferPace(Environment environment, StoreKeeper keeper) {
         this.loop = environment.loop();
         this.keeper = keeper;
-        this.bytesPerSecond = Math.max(1, bytesPerSecond);
+        this.throttle = new Throttle(environment, LiveSettings.TRANSFER_PACE);
         this.receivedBytes = Counter.builder("minitable.tablet.snapshot.received.bytes")
                 .description("Data that arrived for moves and repairs")
                 .register(environment.meters());
-        this.freeAtNanos = loop.nanoTime();
     }
 
     /** Completes when the rate allows the bytes, and fails if the disk has no room. */
     CompletableFuture<Void> admit(int bytes) {
-        long waitNanos = Math.max(0, freeAtNanos - loop.nanoTime());
-        freeAtNanos = loop.nanoTime() + waitNanos + TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond;
         receivedBytes.increment(bytes);
-        return loop.after(Duration.ofNanos(waitNanos)).thenRun(this::requireRoom);
+        return throttle.admit(bytes).thenRun(this::requireRoom);
     }
 
     /** Completes when the store may be given a chunk or a file, and fails if the disk has no room. */

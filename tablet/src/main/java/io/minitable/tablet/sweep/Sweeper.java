@@ -2,6 +2,7 @@ package io.minitable.tablet.sweep;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.KeyRange;
+import io.minitable.core.LiveSettings;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
@@ -50,8 +51,7 @@ public final class Sweeper {
 
     public Sweeper(Environment environment) {
         this.readers = environment.newBackgroundWorker("tablet-sweep", PAGES_AT_ONCE);
-        this.pace = new Throttle(
-                environment.loop(), environment.settings().bytes("tablet.sweep_bytes_per_second", 64L << 20));
+        this.pace = new Throttle(environment, LiveSettings.SWEEP_PACE);
     }
 
     /** Whether callers from other nodes should come back later. */

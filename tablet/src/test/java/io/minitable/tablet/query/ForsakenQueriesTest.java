@@ -38,20 +38,21 @@ class ForsakenQueriesTest {
 
     private QueryPage startEndless(long queryId) {
         held.add(queryId);
-        return world.await(host.start(
-                queryId,
-                0,
-                () -> CompletableFuture.completedFuture(new PageSource<>() {
-                    @Override
-                    public QueryPage next(QuerySession session) {
-                        return QueryPage.newBuilder().setMore(true).build();
-                    }
+        return world.await(host.start(queryId, 0, () -> CompletableFuture.completedFuture(endless(queryId))));
+    }
 
-                    @Override
-                    public void close() {
-                        held.remove(queryId);
-                    }
-                })));
+    private PageSource<QuerySession> endless(long queryId) {
+        return new PageSource<>() {
+            @Override
+            public QueryPage next(QuerySession session) {
+                return QueryPage.newBuilder().setMore(true).build();
+            }
+
+            @Override
+            public void close() {
+                held.remove(queryId);
+            }
+        };
     }
 
     private VirtualProcess gatewayWith(long queryId) {
@@ -76,6 +77,30 @@ class ForsakenQueriesTest {
 
         assertThat(held).containsExactly(2L);
         assertThat(startEndless(4).getMore()).isTrue();
+    }
+
+    @Test
+    void theLimitsOfCursorsAreLive() {
+        var _ = server.settings().alter(Map.of("tablet.max_cursors", "1", "tablet.cursor_idle_limit", "30s"));
+        var _ = gatewayWith(1);
+        assertThatThrownBy(() -> startEndless(2)).hasMessageContaining("too many open results");
+
+        world.runFor(Duration.ofSeconds(29));
+        assertThat(held).containsExactly(1L);
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(held).isEmpty();
+    }
+
+    @Test
+    void theLimitsOfQueriesAreLive() {
+        var _ = server.settings().alter(Map.of("tablet.max_queries", "1", "tablet.query_time_limit", "2s"));
+        CompletableFuture<PageSource<QuerySession>> admission = new CompletableFuture<>();
+        CompletableFuture<QueryPage> slow = host.start(1, 0, () -> admission);
+        assertThatThrownBy(() -> startEndless(2)).hasMessageContaining("too many open queries");
+
+        world.runFor(Duration.ofSeconds(3));
+        admission.complete(endless(1));
+        assertThatThrownBy(() -> world.await(slow)).hasMessageContaining("statement timeout");
     }
 
     @Test

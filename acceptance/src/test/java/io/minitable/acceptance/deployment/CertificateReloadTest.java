@@ -1,0 +1,131 @@
+package io.minitable.acceptance.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.minitable.acceptance.Program;
+import io.minitable.acceptance.SecureGateway;
+import io.minitable.acceptance.TestCluster;
+import io.minitable.client.ClientOptions;
+import io.minitable.client.MinitableClient;
+import io.minitable.rpc.net.Credentials;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CertificateReloadTest {
+    @TempDir
+    Path folder;
+
+    @AutoClose
+    private SecureGateway gateway;
+
+    private int users;
+
+    @Test
+    void everyPortTakesANewSetAndKeepsTheOldOneWhileTheFilesDoNotFit() throws Exception {
+        gateway = SecureGateway.start(folder, "sesame");
+        Path old = folder.resolve("old");
+        Path next = folder.resolve("next");
+        TestCluster.copyTree(gateway.certificates(), old);
+        Program.minitable(folder, "certs", "--dir=" + next).awaitExit(0);
+        await().atMost(TestCluster.PATIENCE)
+                .ignoreExceptions()
+                .until(() -> get(old, "/health").statusCode() == 200);
+
+        try (Connection open = connect(old)) {
+            install(next, "node.key");
+            awaitLog("Keeping the earlier certificates", "is not the key of node.crt");
+            awaitRefusals(old, 1);
+            assertServesHoldersOf(old);
+
+            install(old, "node.key");
+            awaitRefusals(old, 0);
+            Files.writeString(gateway.certificates().resolve("ca.crt"), "cut short");
+            awaitRefusals(old, 1);
+            assertServesHoldersOf(old);
+
+            // A pair that fits, under an authority that did not sign it.
+            install(next, "node.key", "node.crt");
+            install(old, "ca.crt");
+            awaitLog("PKIX");
+            assertServesHoldersOf(old);
+
+            install(next, "ca.crt");
+            awaitLog("use the new certificates");
+            awaitRefusals(next, 0);
+            assertServesHoldersOf(next);
+            assertThatThrownBy(() -> connect(old)).hasMessageContaining("SSL");
+            assertThat(TestCluster.query(open, "SELECT 1")).containsExactly(List.of("1"));
+        }
+    }
+
+    private void install(Path from, String... names) throws IOException {
+        for (String name : names) {
+            Files.copy(from.resolve(name), gateway.certificates().resolve(name), StandardCopyOption.REPLACE_EXISTING);
+        }
+    }
+
+    private void awaitLog(String... texts) {
+        await().atMost(TestCluster.PATIENCE)
+                .untilAsserted(() -> assertThat(gateway.node().output()).contains(texts));
+    }
+
+    private void awaitRefusals(Path trusted, int count) {
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> get(trusted, "/metrics").body().contains("\nminitable_certificate_refused " + count));
+    }
+
+    private void assertServesHoldersOf(Path certificates) throws Exception {
+        // The console checks a new user's password with a connection of its own to the gateway.
+        try (Connection admin = connect(certificates);
+                var statement = admin.createStatement()) {
+            users++;
+            statement.execute("CREATE USER user" + users + " PASSWORD 'sesame'");
+        }
+        assertThat(get(certificates, "/").statusCode()).isEqualTo(200);
+        ClientOptions options =
+                ClientOptions.DEFAULTS.withCertificates(certificates).withTimeout(TestCluster.PATIENCE);
+        try (MinitableClient client = MinitableClient.connect(List.of(gateway.controllerAddress()), options)) {
+            assertThatThrownBy(() -> client.table("none")).hasMessageContaining("does not exist");
+        }
+    }
+
+    private Connection connect(Path trusted) throws SQLException {
+        Properties properties = Credentials.jdbcProperties(Optional.of(new Credentials(trusted)));
+        properties.setProperty("user", "minitable");
+        properties.setProperty("password", "sesame");
+        return DriverManager.getConnection("jdbc:postgresql://" + gateway.sqlAddress() + "/minitable", properties);
+    }
+
+    private HttpResponse<String> get(Path trusted, String path) throws IOException, InterruptedException {
+        String login =
+                Base64.getEncoder().encodeToString(("user" + users + ":sesame").getBytes(StandardCharsets.UTF_8));
+        try (HttpClient browser = HttpClient.newBuilder()
+                .sslContext(new Credentials(trusted).forHttpsClient())
+                .build()) {
+            return browser.send(
+                    HttpRequest.newBuilder(URI.create("https://" + gateway.httpsAddress() + path))
+                            .header("Authorization", "Basic " + login)
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+        }
+    }
+}
