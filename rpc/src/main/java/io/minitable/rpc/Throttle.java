@@ -21,15 +21,15 @@ public final class Throttle {
     private long nextWaitId;
 
     public Throttle(Loop loop, long bytesPerSecond) {
-this.loop = loop;
-this.bytesPerSecond = bytesPerSecond;
-this.paidUntilNanos = loop.nanoTime();
-}
+        this.loop = loop;
+        this.bytesPerSecond = bytesPerSecond;
+        this.paidUntilNanos = loop.nanoTime();
+    }
 
-/** Follows the setting for as long as the node lives. */
-public Throttle(Environment environment, LiveSetting<Long> pace) {
-this(environment.loop(), 1);
-// It listens before it reads, so that no change falls between the two.
+    /** Follows the setting for as long as the node lives. */
+    public Throttle(Environment environment, LiveSetting<Long> pace) {
+        this(environment.loop(), 1);
+        // It listens before it reads, so that no change falls between the two.
         environment.settings().onChange(pace, newPace -> loop.execute(() -> changePace(newPace)));
         this.bytesPerSecond = environment.settings().get(pace);
     }
