@@ -126,6 +126,18 @@ class AutomaticRateTest {
     }
 
     @Test
+    void aJoinThatNamesThousandsOfKeysIsNotFollowedToItsEndForTheChoice() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE picks (id bigint PRIMARY KEY, place int)",
+                "INSERT INTO picks SELECT n, n FROM generate_series(1, 40000) n");
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            String join = "SELECT count(*) FROM numbers JOIN picks USING (id) WHERE place <= ";
+            assertThat(rateOf(analyst, join + 100)).isEqualTo("off");
+            assertThat(rateOf(analyst, join + 40_000)).isEqualTo("10%");
+        }
+    }
+
+    @Test
     void noReadOnAnyGatewayIsOlderThanAnEarlierOneOfTheSource() throws SQLException {
         try (Analyst one = new Analyst(cluster, 0, AUTO);
                 Analyst other = new Analyst(cluster, 1, AUTO)) {

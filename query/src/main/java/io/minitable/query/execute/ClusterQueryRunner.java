@@ -70,6 +70,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final Set<Surveyor.ValueRead> surveyed = Surveyor.newMemory();
     private final Map<Surveyor.ValueRead, LoneGroups> surveyedKeys = Surveyor.newKeyMemory();
     private final Cache<AutomaticRate.Key, RateChoice> choices = AutomaticRate.newChoices();
+    private final VainLookups vainLookups = new VainLookups();
     private final SampleChoice sampleChoice = new SampleChoice();
     private final ConstantFolder constants = new ConstantFolder();
     private final int twoRoundRows;
@@ -239,7 +240,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         @Override
         public boolean isNarrow() {
             List<Read> reads = new Steps(written, shapeOf(written), context.at(null), true)
-                    .prepare(false).within(cheapKeysOf(written, context)).plan(0L).reads().stream()
+                    .prepare(false).within(cheapKeysOf(written, vainLookups, context)).plan(0L).reads().stream()
                             .filter(read -> switch (read) {
                                 case Read.Rows rows ->
                                     sampledIds.contains(rows.table().id());
@@ -393,12 +394,12 @@ public final class ClusterQueryRunner implements QueryRunner {
     }
 
     /** The keys that an exact query would read, as far as that is known without scanning a table that has a sample. */
-    private Map<Relation.Scan, KeySelection> cheapKeysOf(BoundQuery bound, QueryContext context) {
+    private Map<Relation.Scan, KeySelection> cheapKeysOf(BoundQuery bound, @Nullable VainLookups vain, QueryContext context) {
         var sizes = new RangeSizes(watermarks, samples, context);
         return lookupsOf(bound)
                 .keys(
-                        (table, ranges) -> !Origins.hasSample(table, cluster.catalog())
-                                || !(ranges.contains(KeyRange.ALL) || sizes.surelyExceed(table, ranges, NARROW_ROWS)),
+                        new KeyLookups.Effort((table, ranges) -> !Origins.hasSample(table, cluster.catalog())
+                                || source.holdsAtMost(table, ranges, NARROW_ROWS, (_, _) -> sizes.surelyExceed(table, ranges, NARROW_ROWS), context.cancellation()), vain),
                         context.withoutSnapshot());
     }
 
@@ -535,7 +536,7 @@ public final class ClusterQueryRunner implements QueryRunner {
                     query,
                     List.of(),
                     List.of(),
-                    new JoinedPlan(query.within(cheapKeysOf(bound, context)).plan(0L)),
+                    new JoinedPlan(query.within(cheapKeysOf(bound, null, context)).plan(0L)),
                     cluster.catalog());
         }
         WatermarkReading reading = new WatermarkChoice(watermarks, rates, context).current();

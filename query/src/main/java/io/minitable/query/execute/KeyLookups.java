@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -96,7 +97,7 @@ final class KeyLookups {
                 && !wanted.lookups().isEmpty()
                 && tabletsOf(query.relation(), wanted, context) > MAX_TABLETS_PINNED_BLINDLY) {
             hasGuessed = true;
-            Map<Scan, KeySelection> read = narrow(wanted, (_, _) -> true, context);
+            Map<Scan, KeySelection> read = narrow(wanted, Effort.FULL, context);
             wanted.byScan().forEach(read::putIfAbsent);
             return source.pin(read, readAt, context.cancellation());
         }
@@ -105,22 +106,31 @@ final class KeyLookups {
 
     /** The keys that the query needs of the context's snapshot. A scan that is left out needs those of its own conditions. */
     Map<Scan, KeySelection> keys(QueryContext context) {
-        return keys((_, _) -> true, context);
+        return keys(Effort.FULL, context);
     }
 
-    /** The same, but no lookup reads keys that fail the test. */
-    Map<Scan, KeySelection> keys(BiPredicate<Table.Stored, List<KeyRange>> mayRead, QueryContext context) {
+    /**
+     * What lookups may cost.
+     *
+     * @param mayRead the test for the keys that they read
+     * @param vain if given, they only serve a choice that a panel waits for, and so get no more than the least budget
+     */
+    record Effort(BiPredicate<Table.Stored, List<KeyRange>> mayRead, @Nullable VainLookups vain) {
+        static final Effort FULL = new Effort((_, _) -> true, null);
+    }
+
+    Map<Scan, KeySelection> keys(Effort effort, QueryContext context) {
         if (!mayNarrow) {
             return Map.of();
         }
         var wanted = new WantedKeys(query);
-        var _ = narrow(wanted, mayRead, context);
+        var _ = narrow(wanted, effort, context);
         return wanted.byScan();
     }
 
     /** Returns the keys that the lookups themselves have read. */
     private Map<Scan, KeySelection> narrow(
-            WantedKeys wanted, BiPredicate<Table.Stored, List<KeyRange>> mayRead, QueryContext context) {
+            WantedKeys wanted, Effort effort, QueryContext context) {
         Map<Scan, KeySelection> read = new LinkedHashMap<>();
         Set<Lookup> givenUp = new HashSet<>();
         for (int run = 0; run < MAX_RUNS; run++) {
@@ -130,7 +140,7 @@ final class KeyLookups {
                                     <= tabletsOf(lookup.target(), wanted, context) + 1
                             && Trees.scans(lookup.query()).stream()
                                     .allMatch(scan -> !(scan.table() instanceof Table.Stored table)
-                                            || mayRead.test(
+                                            || effort.mayRead.test(
                                                     table, wanted.of(scan).ranges())))
                     .min(Comparator.<Lookup>comparingLong(
                                     lookup -> wholeTablesOf(lookup, wanted).count())
@@ -142,7 +152,7 @@ final class KeyLookups {
             List<Scan> suppliers = Trees.scans(next.query());
             suppliers.forEach(scan -> read.putIfAbsent(scan, wanted.of(scan)));
             givenUp.add(next);
-            askedBy(next, wanted, context).ifPresent(asked -> {
+            askedBy(next, effort, wanted, context).ifPresent(asked -> {
                 wanted.narrow(next, asked);
                 // Those that read the narrowed table are worth another try, but for the way back to tables that have
                 // proved small.
@@ -172,8 +182,14 @@ final class KeyLookups {
                 .orElse(0);
     }
 
-    private Optional<KeySelection> askedBy(Lookup lookup, WantedKeys wanted, QueryContext context) {
+    private Optional<KeySelection> askedBy(Lookup lookup, Effort effort, WantedKeys wanted, QueryContext context) {
         try {
+            if (effort.vain != null) {
+                return effort.vain.unlessVain(
+                        Objects.hash(lookup.query(), lookup.target(), Trees.scans(lookup.query()).stream().map(scan -> wanted.of(scan).ranges()).toList()),
+                        () -> askedBy(lookup, LEAST_BUDGET, wanted, context),
+                        context.cancellation());
+            }
             return askedBy(lookup, LEAST_BUDGET, wanted, context).or(() -> {
                 requireScannable(lookup.query(), wanted, context);
                 long tablets = source.tabletsFilledBy(

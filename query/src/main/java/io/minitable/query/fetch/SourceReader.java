@@ -226,19 +226,20 @@ public final class SourceReader {
         Keys keys = Keys.of(read).orElse(null);
         if (keys == null || (read instanceof Read.Rows whole && whole.isPoints())) {
             return keys == null || keys.ranges.size() <= maxRows;
-        } else if (keys.ranges.contains(KeyRange.ALL)
-                || keys.ranges.size() > maxRows / ROWS_FOR_A_SEEK
-                || isWide.test(keys.table, keys.ranges)) {
+        }
+        return holdsAtMost(keys.table, keys.ranges, maxRows, isWide, cancellation);
+    }
+
+    /** The same for any ranges of a table. */
+    public boolean holdsAtMost(Stored table, List<KeyRange> ranges, long maxRows, BiPredicate<Stored, List<KeyRange>> isWide, Cancellation cancellation) {
+        if (ranges.contains(KeyRange.ALL) || ranges.size() > maxRows / ROWS_FOR_A_SEEK || isWide.test(table, ranges)) {
             return false;
         }
         var listing = new Fragment(
                 List.of(), List.of(), List.of(Columns.COMMIT_TIMESTAMP), false, List.of(), List.of(), null);
         var probe = new Read.Partial(
                 "probe",
-                keys.table,
-                null,
-                keys.ranges,
-                listing,
+table, null, ranges, listing,
                 new Read.Enough(maxRows + 1, Read.Enough.Which.ANY),
                 null);
         try (var reading = new Reading(
