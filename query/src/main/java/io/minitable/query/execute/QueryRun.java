@@ -17,6 +17,7 @@ import io.minitable.query.fetch.TailFetcher;
 import io.minitable.rpc.Histogram;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Table;
+import io.minitable.sql.estimate.Unsettled;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -123,6 +124,8 @@ final class QueryRun implements AutoCloseable {
                 case Failed(MinitableException failure) -> {
                     if (failure.is(SqlState.QUERY_CANCELED) && samples != null) {
                         attempts().cancelled();
+                    } else if (failure instanceof Unsettled && samples != null) {
+                        attempts().refused();
                     }
                     context.cancellation().check();
                     if (older != null) {

@@ -43,6 +43,9 @@ final class SampleAttempts implements AutoCloseable {
     /** The second run must not wait for more than this part of that. On a gateway that is short of CPU, it would lengthen every queue. */
     private static final int WAITS_IN_A_GAIN = 10;
 
+    /** The rerun of a build of 10 s has all the changes of that time, and may be worth another. That ends once a run is not so many times quicker than the one before. */
+    private static final int SPEED_UP_OF_A_RERUN = 4;
+
     /** A queue stands once its first query has waited for this part of the staleness limit. */
     private static final int WAITS_IN_A_LIMIT = 4;
 
@@ -60,6 +63,7 @@ final class SampleAttempts implements AutoCloseable {
     private @Nullable MinitableException unanswered;
     private boolean hasJoinedBuild;
     private long firstWatermark = Long.MAX_VALUE;
+    private long earlierRunNanos = Long.MAX_VALUE;
     private final boolean hadSnapshot;
 
     /** These belong to the attempt that is under way. */
@@ -117,7 +121,7 @@ final class SampleAttempts implements AutoCloseable {
             purpose = Purpose.BUILD;
         }
         lane = chooseLane();
-        if (lane.isForBuilds() && !hasJoinedBuild) {
+        if (lane.isForBuilds() && !hasJoinedBuild && purpose != Purpose.REFRESH) {
             Optional<CompletableFuture<Boolean>> others = admission.builds().joinOrBegin(shape);
             isBuilder = others.isEmpty();
             if (others.isPresent()) {
@@ -148,7 +152,9 @@ final class SampleAttempts implements AutoCloseable {
 
     private Lane chooseLane() {
         Lane build = shape.buildLane();
-        if (purpose == Purpose.BUILD) {
+        if (purpose == Purpose.REFRESH) {
+            return rerunLane();
+        } else if (purpose == Purpose.BUILD) {
             boolean isLong = build == Lane.LONG_BUILD || build == Lane.HUGE_BUILD;
             return (shape.isKnown() && shape.repeatLane() == Lane.LIGHT && !isLong) ? Lane.REBUILD : build;
         } else if (shape.isKnown()) {
@@ -158,12 +164,22 @@ final class SampleAttempts implements AutoCloseable {
         return turnsIn(build).waiting() > 0 && shape.repeatLane() == Lane.LIGHT ? Lane.LOOK_UP : build;
     }
 
+    /** A dear one queues as a build, since it is asked for only where there is room. */
+    private Lane rerunLane() {
+        long nanos = shape.rerunNanos();
+        return Lane.of(nanos, Lane.of(nanos, false) != Lane.LIGHT);
+    }
+
     private Turns turnsIn(Lane chosen) {
         return admission.turnsOf(chosen, shape.isMostlyOnGateway(chosen));
     }
 
     private ShardWork.Terms terms() {
-        boolean mayBuild = lane != Lane.LIGHT && lane != Lane.LOOK_UP && purpose != Purpose.REFRESH;
+        if (purpose == Purpose.REFRESH) {
+            // All who waited for a build now take turns at its result. A rerun gains as long as it is quicker than the run before.
+            return new ShardWork.Terms(false, Duration.ZERO, Duration.ofNanos(earlierRunNanos));
+        }
+        boolean mayBuild = lane != Lane.LIGHT && lane != Lane.LOOK_UP;
         // A dear repeat cannot be refreshed afterwards, so it must not begin with most of the staleness limit gone.
         boolean isUrgent =
                 mayBuild && !lane.isForBuilds() && !context.settings().markStale();
@@ -203,19 +219,19 @@ final class SampleAttempts implements AutoCloseable {
         shape.finished(spent);
         close();
         admission.countAnswer();
-        long gainNanos = work.elapsedNanos() - shape.repeatNanos();
-        boolean isWorthIt = purpose != Purpose.REFRESH
+        long elapsedNanos = work.elapsedNanos();
+        long rerunNanos = shape.rerunNanos();
+        long gainNanos = elapsedNanos - rerunNanos;
+        boolean wasDearOnce = spent.hasBuilt() || spent.totalNanos() - rerunNanos >= Math.max(LEAST_GAIN_NANOS, rerunNanos);
+        boolean isWorthIt = elapsedNanos < earlierRunNanos / SPEED_UP_OF_A_RERUN
                 && choice.fixed().isEmpty()
                 && ownSnapshot().isEmpty()
                 && context.trace().equals(Trace.NONE)
                 && ageMillis >= OLD_MILLIS
-                && gainNanos >= Math.max(LEAST_GAIN_NANOS, shape.repeatNanos())
-                && turnsIn(shape.repeatLane())
-                                .backlogOf(context.requester().user())
-                                .age()
-                                .toNanos()
-                        < gainNanos / WAITS_IN_A_GAIN
-                && (spent.hasBuilt() || (shape.repeatLane() == Lane.LIGHT && admission.takeSecondRun()));
+                && gainNanos >= Math.max(LEAST_GAIN_NANOS, rerunNanos)
+                && turnsIn(rerunLane()).backlogOf(context.requester().user()).age().toNanos() < gainNanos / WAITS_IN_A_GAIN
+                && (wasDearOnce || (rerunLane() == Lane.LIGHT && admission.takeSecondRun()));
+        earlierRunNanos = elapsedNanos;
         purpose = Purpose.REFRESH;
         choice.renewPatience();
         return isWorthIt;
@@ -228,9 +244,16 @@ final class SampleAttempts implements AutoCloseable {
         if (work.terms().mayBuild()) {
             waited = waited.plusNanos(work.elapsedNanos());
             admission.requireWithinLimit(waited);
-            choice.renewPatience();
         } else {
             purpose = Purpose.BUILD;
+        }
+        choice.renewPatience();
+    }
+
+    /** Notes that the rows have shown the query to be biased. Its dashboard will ask again, so it needs a lane like any other. */
+    void refused() {
+        if (view != null) {
+            shape.finished(view.work().spent());
         }
     }
 
@@ -278,6 +301,9 @@ final class SampleAttempts implements AutoCloseable {
     /** Ends the attempt that is under way, if any. */
     @Override
     public void close() {
+        if (view != null && purpose == Purpose.REFRESH) {
+            shape.reran(view.work().spent().totalNanos());
+        }
         view = null;
         if (turn != null) {
             turn.close();

@@ -40,11 +40,13 @@ final class ShapeCosts {
             MeasuredCost build,
             MeasuredCost repeat,
             MeasuredCost own,
+            MeasuredCost rerun,
             AtomicReference<@Nullable Long> firstBuildSince) {}
 
     static final class Shape {
         private final Family family;
         private final MeasuredCost repeat = new MeasuredCost();
+        private final MeasuredCost rerun = new MeasuredCost();
         private final AtomicInteger unprovenRuns = new AtomicInteger(RUNS_TO_PROVE_A_COST);
 
         private Shape(Family family) {
@@ -59,6 +61,19 @@ final class ShapeCosts {
         /** What it should cost if the shards keep what they can of it. One that was never measured is hoped to be light. */
         long repeatNanos() {
             return repeat.nanos().orElseGet(() -> family.repeat.nanos().orElse(0));
+        }
+
+        /**
+         * What it should cost to run again at once, for a younger answer. The run before says nothing of that: a gateway may merge
+         * values for 8 s, and then their changes in 20 ms. So only such reruns are measures, and the first is hoped to be light.
+         */
+        long rerunNanos() {
+            return Math.min(repeatNanos(), rerun.nanos().orElseGet(() -> family.rerun.nanos().orElse(0)));
+        }
+
+        void reran(long nanos) {
+            rerun.add(nanos);
+            family.rerun.add(nanos);
         }
 
         /** Its first runs include the gateway's own build, and on a young JVM much else. Until those are past, a dear one queues as a build. */
@@ -127,7 +142,7 @@ final class ShapeCosts {
         }
         Family family = families.computeIfAbsent(
                 new Key(shape.family(), rate),
-                _ -> new Family(new MeasuredCost(), new MeasuredCost(), new MeasuredCost(), new AtomicReference<>()));
+                _ -> new Family(new MeasuredCost(), new MeasuredCost(), new MeasuredCost(), new MeasuredCost(), new AtomicReference<>()));
         return shapes.computeIfAbsent(key, _ -> new Shape(family));
     }
 }

@@ -292,7 +292,8 @@ public final class SampleFetcher {
         private void watchSilence() {
             Duration silence =
                     Collections.min(running.stream().map(RemoteQuery::silence).toList());
-            boolean isImpatient = System.nanoTime() - view.giveUpNanos() > 0;
+            // The time for which a live replica has worked on a long build is no wait for a server that is down.
+            boolean isImpatient = System.nanoTime() - view.giveUpNanos() > running.getFirst().heldFor().toNanos();
             // Asking a replica that is just as silent would only double what waits for an overloaded team.
             boolean hasOther = !untried.stream().allMatch(this::isGone);
             if (hasOther

@@ -70,6 +70,21 @@ class ShapeCostsTest {
     }
 
     @Test
+    void aRerunIsHopedToBeLightAfterALongMergeUntilOneHasBeenDear() {
+        var merge = new ShardWork.Spent(8_000_000_000L, 9_000_000_000L, 8_000_000_000L, true);
+        panel("en").finished(merge);
+        assertThat(panel("en").rerunNanos()).isZero();
+
+        panel("en").reran(merge.ownNanos());
+        panel("de").finished(merge);
+        assertThat(panel("de").rerunNanos()).isEqualTo(merge.ownNanos());
+
+        panel("fr").reran(1_000);
+        assertThat(panel("de").rerunNanos()).isEqualTo(1_000);
+        assertThat(panel("en").rerunNanos()).isEqualTo(merge.ownNanos());
+    }
+
+    @Test
     void oneRebuildIsForgivenAndTwoInARowAreNot() {
         ShapeCosts.Shape shape = panel("en");
         shape.finished(repeat(2));
