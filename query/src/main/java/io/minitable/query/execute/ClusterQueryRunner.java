@@ -6,7 +6,6 @@ import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.client.MinitableClient;
-import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
 import io.minitable.core.Settings;
@@ -394,12 +393,20 @@ public final class ClusterQueryRunner implements QueryRunner {
     }
 
     /** The keys that an exact query would read, as far as that is known without scanning a table that has a sample. */
-    private Map<Relation.Scan, KeySelection> cheapKeysOf(BoundQuery bound, @Nullable VainLookups vain, QueryContext context) {
+    private Map<Relation.Scan, KeySelection> cheapKeysOf(
+            BoundQuery bound, @Nullable VainLookups vain, QueryContext context) {
         var sizes = new RangeSizes(watermarks, samples, context);
         return lookupsOf(bound)
                 .keys(
-                        new KeyLookups.Effort((table, ranges) -> !Origins.hasSample(table, cluster.catalog())
-                                || source.holdsAtMost(table, ranges, NARROW_ROWS, (_, _) -> sizes.surelyExceed(table, ranges, NARROW_ROWS), context.cancellation()), vain),
+                        new KeyLookups.Effort(
+                                (table, ranges) -> !Origins.hasSample(table, cluster.catalog())
+                                        || source.holdsAtMost(
+                                                table,
+                                                ranges,
+                                                NARROW_ROWS,
+                                                (_, _) -> sizes.surelyExceed(table, ranges, NARROW_ROWS),
+                                                context.cancellation()),
+                                vain),
                         context.withoutSnapshot());
     }
 
@@ -536,7 +543,8 @@ public final class ClusterQueryRunner implements QueryRunner {
                     query,
                     List.of(),
                     List.of(),
-                    new JoinedPlan(query.within(cheapKeysOf(bound, null, context)).plan(0L)),
+                    new JoinedPlan(
+                            query.within(cheapKeysOf(bound, null, context)).plan(0L)),
                     cluster.catalog());
         }
         WatermarkReading reading = new WatermarkChoice(watermarks, rates, context).current();

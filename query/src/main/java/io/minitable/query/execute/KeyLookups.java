@@ -115,7 +115,9 @@ final class KeyLookups {
      * @param mayRead the test for the keys that they read
      * @param vain if given, they only serve a choice that a panel waits for, and so get no more than the least budget
      */
-    record Effort(BiPredicate<Table.Stored, List<KeyRange>> mayRead, @Nullable VainLookups vain) {
+    record Effort(
+            BiPredicate<Table.Stored, List<KeyRange>> mayRead,
+            @Nullable VainLookups vain) {
         static final Effort FULL = new Effort((_, _) -> true, null);
     }
 
@@ -129,8 +131,7 @@ final class KeyLookups {
     }
 
     /** Returns the keys that the lookups themselves have read. */
-    private Map<Scan, KeySelection> narrow(
-            WantedKeys wanted, Effort effort, QueryContext context) {
+    private Map<Scan, KeySelection> narrow(WantedKeys wanted, Effort effort, QueryContext context) {
         Map<Scan, KeySelection> read = new LinkedHashMap<>();
         Set<Lookup> givenUp = new HashSet<>();
         for (int run = 0; run < MAX_RUNS; run++) {
@@ -186,7 +187,12 @@ final class KeyLookups {
         try {
             if (effort.vain != null) {
                 return effort.vain.unlessVain(
-                        Objects.hash(lookup.query(), lookup.target(), Trees.scans(lookup.query()).stream().map(scan -> wanted.of(scan).ranges()).toList()),
+                        Objects.hash(
+                                lookup.query(),
+                                lookup.target(),
+                                Trees.scans(lookup.query()).stream()
+                                        .map(scan -> wanted.of(scan).ranges())
+                                        .toList()),
                         () -> askedBy(lookup, LEAST_BUDGET, wanted, context),
                         context.cancellation());
             }

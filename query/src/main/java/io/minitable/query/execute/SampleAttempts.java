@@ -176,7 +176,8 @@ final class SampleAttempts implements AutoCloseable {
 
     private ShardWork.Terms terms() {
         if (purpose == Purpose.REFRESH) {
-            // All who waited for a build now take turns at its result. A rerun gains as long as it is quicker than the run before.
+            // All who waited for a build now take turns at its result. A rerun gains as long as it is quicker than the
+            // run before.
             return new ShardWork.Terms(false, Duration.ZERO, Duration.ofNanos(earlierRunNanos));
         }
         boolean mayBuild = lane != Lane.LIGHT && lane != Lane.LOOK_UP;
@@ -222,14 +223,19 @@ final class SampleAttempts implements AutoCloseable {
         long elapsedNanos = work.elapsedNanos();
         long rerunNanos = shape.rerunNanos();
         long gainNanos = elapsedNanos - rerunNanos;
-        boolean wasDearOnce = spent.hasBuilt() || spent.totalNanos() - rerunNanos >= Math.max(LEAST_GAIN_NANOS, rerunNanos);
+        boolean wasDearOnce =
+                spent.hasBuilt() || spent.totalNanos() - rerunNanos >= Math.max(LEAST_GAIN_NANOS, rerunNanos);
         boolean isWorthIt = elapsedNanos < earlierRunNanos / SPEED_UP_OF_A_RERUN
                 && choice.fixed().isEmpty()
                 && ownSnapshot().isEmpty()
                 && context.trace().equals(Trace.NONE)
                 && ageMillis >= OLD_MILLIS
                 && gainNanos >= Math.max(LEAST_GAIN_NANOS, rerunNanos)
-                && turnsIn(rerunLane()).backlogOf(context.requester().user()).age().toNanos() < gainNanos / WAITS_IN_A_GAIN
+                && turnsIn(rerunLane())
+                                .backlogOf(context.requester().user())
+                                .age()
+                                .toNanos()
+                        < gainNanos / WAITS_IN_A_GAIN
                 && (wasDearOnce || (rerunLane() == Lane.LIGHT && admission.takeSecondRun()));
         earlierRunNanos = elapsedNanos;
         purpose = Purpose.REFRESH;

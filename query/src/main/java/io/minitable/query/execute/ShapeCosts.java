@@ -68,7 +68,9 @@ final class ShapeCosts {
          * values for 8 s, and then their changes in 20 ms. So only such reruns are measures, and the first is hoped to be light.
          */
         long rerunNanos() {
-            return Math.min(repeatNanos(), rerun.nanos().orElseGet(() -> family.rerun.nanos().orElse(0)));
+            return Math.min(
+                    repeatNanos(),
+                    rerun.nanos().orElseGet(() -> family.rerun.nanos().orElse(0)));
         }
 
         void reran(long nanos) {
@@ -142,7 +144,12 @@ final class ShapeCosts {
         }
         Family family = families.computeIfAbsent(
                 new Key(shape.family(), rate),
-                _ -> new Family(new MeasuredCost(), new MeasuredCost(), new MeasuredCost(), new MeasuredCost(), new AtomicReference<>()));
+                _ -> new Family(
+                        new MeasuredCost(),
+                        new MeasuredCost(),
+                        new MeasuredCost(),
+                        new MeasuredCost(),
+                        new AtomicReference<>()));
         return shapes.computeIfAbsent(key, _ -> new Shape(family));
     }
 }

@@ -42,7 +42,9 @@ record ClusterShards(SampleFetcher fetcher, SampleView view, Cancellation cancel
         while (!Uninterruptibles.tryLockUninterruptibly(lock, CHECK_INTERVAL)) {
             cancellation.check();
             view.requireWanted();
-            if (!view.work().terms().mayBuild() && !view.work().isWithinGrace() && view.work().elapsedNanos() > LONGEST_REFRESH.toNanos()) {
+            if (!view.work().terms().mayBuild()
+                    && !view.work().isWithinGrace()
+                    && view.work().elapsedNanos() > LONGEST_REFRESH.toNanos()) {
                 throw QueryMethods.DECLINED.error("another query is building the same groups");
             }
         }

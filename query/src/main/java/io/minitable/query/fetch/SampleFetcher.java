@@ -293,7 +293,8 @@ public final class SampleFetcher {
             Duration silence =
                     Collections.min(running.stream().map(RemoteQuery::silence).toList());
             // The time for which a live replica has worked on a long build is no wait for a server that is down.
-            boolean isImpatient = System.nanoTime() - view.giveUpNanos() > running.getFirst().heldFor().toNanos();
+            boolean isImpatient = System.nanoTime() - view.giveUpNanos()
+                    > running.getFirst().heldFor().toNanos();
             // Asking a replica that is just as silent would only double what waits for an overloaded team.
             boolean hasOther = !untried.stream().allMatch(this::isGone);
             if (hasOther

@@ -231,17 +231,19 @@ public final class SourceReader {
     }
 
     /** The same for any ranges of a table. */
-    public boolean holdsAtMost(Stored table, List<KeyRange> ranges, long maxRows, BiPredicate<Stored, List<KeyRange>> isWide, Cancellation cancellation) {
+    public boolean holdsAtMost(
+            Stored table,
+            List<KeyRange> ranges,
+            long maxRows,
+            BiPredicate<Stored, List<KeyRange>> isWide,
+            Cancellation cancellation) {
         if (ranges.contains(KeyRange.ALL) || ranges.size() > maxRows / ROWS_FOR_A_SEEK || isWide.test(table, ranges)) {
             return false;
         }
         var listing = new Fragment(
                 List.of(), List.of(), List.of(Columns.COMMIT_TIMESTAMP), false, List.of(), List.of(), null);
         var probe = new Read.Partial(
-                "probe",
-table, null, ranges, listing,
-                new Read.Enough(maxRows + 1, Read.Enough.Which.ANY),
-                null);
+                "probe", table, null, ranges, listing, new Read.Enough(maxRows + 1, Read.Enough.Which.ANY), null);
         try (var reading = new Reading(
                         List.of(probe), new Options(OptionalLong.empty(), null, false, Trace.NONE), cancellation);
                 Feed feed = reading.fetch(probe)) {

@@ -68,7 +68,9 @@ public final class Oracle implements Judge {
 
     /** Takes the present rows that meet the condition: the source's, or else a sample's. */
     public void copy(String table, @Nullable Rate sample, String condition, Connection source) throws SQLException {
-        Sql.execute(source, "SET minitable.allow_large_scans = on; SET statement_timeout = 0");
+        Sql.execute(
+                source,
+                "SET minitable.allow_large_scans = on; SET minitable.max_staleness = '1h'; SET statement_timeout = 0");
         CopyOut present = source.unwrap(PGConnection.class)
                 .getCopyAPI()
                 .copyOut("COPY (SELECT *, _commit_ts, NULL::bigint FROM %s %s WHERE %s) TO STDOUT (FORMAT csv)"
