@@ -108,6 +108,19 @@ groups:
         annotations:
           summary: One answer in a hundred is more than 2.5 s old.
           description: minitable.slow_statements shows slow panels, and the console what holds a watermark back.
+      - alert: MinitableBackupFailed
+        expr: sum(minitable_control_backups_failed) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A backup has failed, is damaged, or could not be expired.
+          description: minitable.backup_history has the error.
+      - alert: MinitableBackupMissing
+        expr: sum(minitable_control_backups_missing) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The tables have no recent backup.
+          description: Look in minitable.backup_schedules, backup_jobs and backup_history, or call minitable.schedule_backup.
       - alert: MinitableNodeDown
         expr: up{job="minitable"} == 0
         for: 2m

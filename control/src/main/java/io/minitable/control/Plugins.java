@@ -1,5 +1,6 @@
 package io.minitable.control;
 
+import io.minitable.control.backup.BackupKeeper;
 import io.minitable.control.keeper.HistoryKeeper;
 import io.minitable.control.keeper.WatermarkKeeper;
 import io.minitable.control.plugin.ControlContext;
@@ -13,6 +14,7 @@ final class Plugins {
 
     static List<ControlPlugin> create(ControlContext context) {
         WatermarkKeeper keeper = new WatermarkKeeper(context);
-        return List.of(keeper, new ShardManager(context, keeper), new HistoryKeeper(context));
+        return List.of(
+                keeper, new ShardManager(context, keeper), new HistoryKeeper(context), new BackupKeeper(context));
     }
 }

@@ -11,6 +11,7 @@ import io.minitable.core.Settings;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlSnapshot;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.PluginBytes;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import java.io.IOException;
@@ -36,7 +37,10 @@ class ReleasedLogsTest {
             try (InputStream file = new GZIPInputStream(Log.class.getResourceAsStream("/logs/" + name + ".gz"))) {
                 Log log = new Log(
                         ControlSnapshot.parseDelimitedFrom(file),
-                        ControlSnapshot.parseDelimitedFrom(file),
+                        // No release had backup jobs.
+                        ControlSnapshot.parseDelimitedFrom(file).toBuilder()
+                                .addPlugins(PluginBytes.newBuilder().setPlugin("backups"))
+                                .build(),
                         new ArrayList<>());
                 for (ControlCommand next; (next = ControlCommand.parseDelimitedFrom(file)) != null; ) {
                     log.commands.add(next);

@@ -37,6 +37,7 @@ public record SqlState(String code) {
     public static final SqlState OUT_OF_MEMORY = new SqlState("53200");
     public static final SqlState LIMIT_EXCEEDED = new SqlState("54000");
     public static final SqlState NOT_IN_PREREQUISITE_STATE = new SqlState("55000");
+    public static final SqlState OBJECT_IN_USE = new SqlState("55006");
     public static final SqlState QUERY_CANCELED = new SqlState("57014");
     public static final SqlState UNAVAILABLE = new SqlState("57P03");
     public static final SqlState IO_ERROR = new SqlState("58030");

@@ -61,7 +61,7 @@ public final class GatewayRole implements Role {
                 client,
                 queries,
                 queries.maxRowBytes(),
-                new Backups(environment, cluster, controllers.commands(), client, gateways),
+                new Backups(environment, cluster, controllers.commands(), client),
                 new SpoolSpace(
                         dataDir.resolve("spool"),
                         () -> settings.get(LiveSettings.WRITE_SPOOL_DISK),

@@ -119,6 +119,7 @@ public final class TabletRole implements Role {
                 DefaultEngine.in(workers, environment),
                 Filters.in(workers));
         BackupService.start(environment, cluster, role.tablets());
+        cluster.holdDrainWhile(role.replicas.pins()::holdsDrain);
         role.serveTails();
         TabletQueryService.start(environment, role.tablets(), workers, role.keeper::readsHang);
         return role;

@@ -196,6 +196,45 @@ class BackupUnderLoadTest {
     }
 
     @Test
+    void aDrainWaitsForTheBackupThatItsServerHasPinsFor() throws Exception {
+        Future<String> backup = startSlowBackup("drained");
+        LocalNode leaving = source.node(
+                source.value("SELECT leader FROM minitable.tablets WHERE table_name = 'docs' AND state <> 'sealing'"));
+        try {
+            source.execute("CALL minitable.drain_node('" + leaving.name() + "')");
+            assertThat(TestCluster.metric(leaving, "minitable_tablet_pins")).isZero();
+        } finally {
+            source.execute("CALL minitable.undrain_node('" + leaving.name() + "')");
+            backup.get();
+        }
+    }
+
+    @Test
+    void aBackupThatLosesAllItsPinsStartsOverAndLeavesOneFolder() throws Exception {
+        Future<String> backup = startSlowBackup("restarted");
+        source.nodes(RoleName.TABLET).forEach(source::kill);
+        source.restart();
+        backup.get();
+
+        Path location = folder.resolve("backups/restarted");
+        target.execute("CALL minitable.restore('" + location + "')");
+        assertThat(target.value("SELECT count(*) FROM docs")).isEqualTo("200");
+        try (Stream<Path> files = Files.list(location)) {
+            assertThat(files).hasSize(2);
+        }
+    }
+
+    private static Future<String> startSlowBackup(String name) throws SQLException {
+        source.execute(
+                "CREATE TABLE docs (id int PRIMARY KEY, body text)",
+                "INSERT INTO docs SELECT n, repeat('x', 1000) FROM generate_series(1, 200) n");
+        Future<String> backup =
+                inBackground(() -> source.value("CALL minitable.backup('" + folder.resolve("backups/" + name) + "')"));
+        awaitRowsWritten();
+        return backup;
+    }
+
+    @Test
     void ofTwoBackupsToOnePrefixAtOnceOnlyTheFirstToFinishIsKept() throws Exception {
         assumeTrue(Minio.isInstalled(), "run .ci/install-minio");
         source.execute(

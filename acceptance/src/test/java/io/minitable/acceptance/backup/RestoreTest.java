@@ -155,6 +155,7 @@ class RestoreTest {
             for (byte[] content : List.of(changed, Arrays.copyOf(whole, whole.length - 1), new byte[0])) {
                 Files.write(file, content);
                 refuses("XX001", restore());
+                refuses("XX001", "CALL minitable.verify_backup('" + backup + "')");
                 assertThat(tables()).isEmpty();
             }
             Files.delete(file);
@@ -192,27 +193,136 @@ class RestoreTest {
     }
 
     @Test
-    void aRestoreWhoseGatewayDiesLeavesNoTableUnderItsNameAndCanBeRepeated() throws Exception {
+    void aRestoreWhoseGatewayDiesIsFinishedByAnotherAndHasNoTableUnderItsNameUntilThen() throws Exception {
         try (Connection connection = cluster.connect(1, "minitable");
                 OutputStream _ = stallRestore(connection.createStatement())) {
+            assertThat(tables()).hasSize(2).allMatch(name -> name.startsWith("unfinished_restore_"));
+            assertThat(cluster.query("CALL minitable.backup('" + backup + "-again')")
+                            .getFirst()
+                            .get(1))
+                    .as("tables in a backup")
+                    .isEqualTo("0");
+            refuses("55006", "CALL minitable.drop_backup('" + backup + "')");
             cluster.kill(cluster.node("gateway-2"));
             assertThrows(ExecutionException.class, running::get);
         }
-        assertThat(tables()).hasSize(2).allMatch(name -> name.startsWith("unfinished_restore_"));
-        // A rename needs every gateway.
         cluster.restart();
-        cluster.execute("ALTER TABLE " + tables().getFirst() + " RENAME TO other");
-        cluster.kill(cluster.node("gateway-2"));
+
+        awaitValue("done", "SELECT max(state) FROM minitable.backup_history WHERE location = '" + backup + "'");
+        assertThat(tables()).containsExactlyInAnyOrder("docs", "No Rows");
+        assertThat(cluster.query(ROWS)).isEqualTo(rows);
+    }
+
+    private static void awaitValue(String expected, String query) {
+        await().atMost(TestCluster.PATIENCE)
+                .untilAsserted(() -> assertThat(cluster.value(query)).isEqualTo(expected));
+    }
+
+    @Test
+    void anUnfinishedTableThatAnAdminRenamesIsKeptAndBackedUpAndItsRestoreFails() throws Exception {
+        try (Connection connection = cluster.connect();
+                OutputStream _ = stallRestore(connection.createStatement())) {
+            cluster.execute(
+                    "ALTER TABLE " + tables().getFirst() + " RENAME TO other",
+                    "CALL minitable.cancel_backup('" + backup + "')");
+            assertThat(assertThrows(ExecutionException.class, running::get)).hasMessageContaining("cancelled");
+        }
+
+        assertThat(tables()).containsExactly("other");
         assertThat(cluster.query("CALL minitable.backup('" + backup + "-again')")
                         .getFirst()
                         .get(1))
-                .as("tables in a backup")
                 .isEqualTo("1");
         refuses("55000", restore());
-        cluster.execute("DROP TABLE other", restore());
-        assertThat(tables()).containsExactlyInAnyOrder("docs", "No Rows");
-        assertThat(cluster.query(ROWS)).isEqualTo(rows);
-        cluster.restart();
+        refuses("42704", "CALL minitable.cancel_backup('" + backup + "')");
+    }
+
+    @Test
+    void aTableIsRestoredUnderAnotherNameBesideItself() throws Exception {
+        String asOther = "CALL minitable.restore('" + backup + "', table_name => 'docs', new_name => 'Other')";
+        cluster.execute(restore(), "DELETE FROM docs WHERE id > 1", asOther);
+
+        assertThat(cluster.query(ROWS.replace("docs", "other"))).isEqualTo(rows);
+        assertThat(cluster.query(ROWS)).containsExactly(rows.getFirst());
+        refuses("42P07", asOther);
+        refuses("22023", asOther.replace("table_name => 'docs',", ""));
+    }
+
+    @Test
+    void afterOnePercentOfScatteredChangesAnIncrementStoresUnderFivePercent() throws Exception {
+        Path full = backup.resolveSibling("full");
+        Path next = backup.resolveSibling("next");
+        cluster.execute(
+                "CREATE TABLE docs (id int PRIMARY KEY, body text) WITH (tablet_splits = '{20000,40000}')",
+                "INSERT INTO docs SELECT n, md5(n::text) || md5((-n)::text) FROM generate_series(2, 60000, 2) n",
+                "CALL minitable.backup('" + full + "')",
+                "UPDATE docs SET body = md5(body) || md5(id::text) WHERE id % 600 = 0",
+                "DELETE FROM docs WHERE id % 600 = 200",
+                "INSERT INTO docs SELECT id + 1, body FROM docs WHERE id % 600 = 400",
+                "CALL minitable.split_tablet('docs', '10000')",
+                "CALL minitable.merge_tablet('docs', '40000')",
+                "ALTER TABLE docs ADD COLUMN status int DEFAULT 200",
+                "ALTER TABLE docs RENAME TO other",
+                "CALL minitable.backup('%s', incremental_from => '%s/')".formatted(next, full),
+                "CALL minitable.restore('" + next + "', 'other', 'docs')");
+
+        assertThat(bytesIn(next)).isLessThan(bytesIn(full) / 20);
+        assertThat(cluster.query(ROWS)).isEqualTo(cluster.query(ROWS.replace("docs", "other")));
+        assertThat(cluster.query("CALL minitable.verify_backup('" + next + "')")
+                        .getFirst()
+                        .get(2))
+                .isEqualTo("30000");
+        refuses("2BP01", "CALL minitable.drop_backup('" + full + "')");
+        cluster.execute("CALL minitable.drop_backup('" + next + "')", "CALL minitable.drop_backup('" + full + "')");
+        assertThat(List.of(full, next)).noneMatch(Files::exists);
+        refuses("58P01", "CALL minitable.backup('%s', incremental_from => '%s')".formatted(next, full));
+    }
+
+    private static long bytesIn(Path location) throws IOException {
+        try (Stream<Path> files = Files.walk(location)) {
+            return files.filter(Files::isRegularFile)
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+        }
+    }
+
+    @Test
+    void aScheduleRaisesAlertsWhileItFailsAndThenTakesChainsAndExpiresOnlyItsOwn() throws Exception {
+        Path shelf = Files.writeString(backup.resolveSibling("shelf"), "a file in the place of the folder");
+        String history = " FROM minitable.backup_history WHERE kind = 'backup' AND schedule = '" + shelf + "'";
+        refuses("22023", "CALL minitable.schedule_backup('" + shelf + "', '1 day', full_every => '1 hour')");
+        cluster.execute(
+                restore(),
+                "CALL minitable.schedule_backup('" + shelf + "', every => '1 s', keep => '1 s', full_every => '3 s')");
+        try {
+            assertThat(cluster.query("SELECT every, keep, full_every FROM minitable.backup_schedules"))
+                    .containsExactly(List.of("00:00:01", "00:00:01", "00:00:03"));
+            awaitValue("t", "SELECT bool_or(detail LIKE '58030%')" + history);
+            for (String gauge : List.of("failed", "missing")) {
+                await().atMost(TestCluster.PATIENCE)
+                        .until(() -> cluster.nodes(RoleName.CONTROLLER).stream()
+                                .anyMatch(node -> TestCluster.metric(node, "minitable_control_backups_" + gauge) > 0));
+            }
+            Files.delete(shelf);
+            cluster.execute("CALL minitable.backup('" + shelf.resolve("by-hand") + "')");
+            awaitValue("t", "SELECT bool_or(state = 'dropped' AND incremental_from IS NULL)" + history);
+        } finally {
+            cluster.execute("CALL minitable.unschedule_backup('" + shelf + "')");
+            awaitValue("0", "SELECT count(*) FROM minitable.backup_jobs");
+        }
+
+        List<String> kept =
+                cluster.query("SELECT location" + history + " AND state = 'done' ORDER BY started_at").stream()
+                        .map(List::getFirst)
+                        .toList();
+        try (Stream<Path> found = Files.list(shelf)) {
+            assertThat(found.map(Path::toString))
+                    .containsAll(kept)
+                    .hasSize(kept.size() + 1)
+                    .allSatisfy(location -> cluster.execute("CALL minitable.verify_backup('" + location + "')"));
+        }
+        cluster.execute("CALL minitable.restore('" + kept.getLast() + "', 'docs', 'other')");
+        assertThat(cluster.query(ROWS.replace("docs", "other"))).isEqualTo(rows);
     }
 
     @Test
@@ -245,7 +355,8 @@ class RestoreTest {
     @Test
     void timeDoesNotGoBackAfterABackupFromAClockThatWasAhead() throws Exception {
         Path file = backup.resolve("manifest");
-        BackupManifest manifest = ManifestFormat.decode(ByteString.copyFrom(Files.readAllBytes(file)));
+        BackupManifest manifest = ManifestFormat.decode(
+                ByteString.copyFrom(Files.readAllBytes(file)), BackupManifest.parser(), "manifest");
         long ahead = manifest.getTimestamp() + Duration.ofHours(3).toNanos() / 1000;
         Files.write(
                 file,
@@ -266,6 +377,11 @@ class RestoreTest {
                 assertThat((Throwable) assertThrows(SQLException.class, () -> TestCluster.query(writer, call)))
                         .hasMessageContaining("permission denied");
             }
+            assertThat(
+                            TestCluster.query(
+                                    writer,
+                                    "SELECT DISTINCT coalesce(location, incremental_from, schedule, detail, 'hidden') FROM minitable.backup_history"))
+                    .containsExactly(List.of("hidden"));
         }
         refuses("42501", "CALL minitable.backup('" + folder + "-beside')");
         refuses("42501", "CALL minitable.restore('" + folder + "-beside')");

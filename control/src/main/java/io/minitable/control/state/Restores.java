@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.FinishRestore;
@@ -42,6 +43,11 @@ public final class Restores {
                     "a whole backup is restored only into a cluster with no tables",
                     "Pass table_name to restore one table.");
         }
+    }
+
+    public static MinitableException disturbed(String table) {
+        return SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                "table \"" + table + "\" was dropped or changed while it was being restored");
     }
 
     public static List<String> relationNames(CatalogState definitions) {
@@ -93,8 +99,7 @@ public final class Restores {
                 .filter(Restores::isUnfinished)
                 .map(Catalog.Table::descriptor)
                 .filter(table -> table.getSchema().equals(saved.getSchema()))
-                .orElseThrow(() -> SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                        "table \"" + saved.getName() + "\" was dropped or changed while it was being restored"));
+                .orElseThrow(() -> disturbed(saved.getName()));
         return saved.toBuilder()
                 .setId(staged.getId())
                 .setOrdinal(staged.getOrdinal())

@@ -26,6 +26,7 @@ import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,11 +59,56 @@ public final class Procedures {
 
     private static final Argument ACCEPT_EMPTY = new Argument("accept_empty", PgType.BOOL);
     private static final Argument LOCATION = new Argument("location", PgType.TEXT);
+    private static final Argument INCREMENTAL_FROM = new Argument("incremental_from", PgType.TEXT);
+    private static final Argument NEW_NAME = new Argument("new_name", PgType.TEXT);
+    private static final Argument EVERY = new Argument("every", PgType.INTERVAL);
+    private static final Argument KEEP = new Argument("keep", PgType.INTERVAL);
+    private static final Argument FULL_EVERY = new Argument("full_every", PgType.INTERVAL);
+    private static final Argument STARTING = new Argument("starting", PgType.TIMESTAMPTZ);
     private static final Argument TABLE_ID = new Argument("table_id", PgType.INT8);
 
     private static final Map<String, Procedure> PROCEDURES = new TreeMap<>(Map.ofEntries(
-            entry("backup", new Procedure(List.of(LOCATION), 1, BackupCalls.COLUMNS, Procedures::backUp)),
-            entry("restore", new Procedure(List.of(LOCATION, TABLE), 1, BackupCalls.COLUMNS, Procedures::restore)),
+            entry(
+                    "backup",
+                    new Procedure(
+                            List.of(LOCATION, INCREMENTAL_FROM, WAIT),
+                            1,
+                            BackupCalls.COLUMNS,
+                            call -> call.backups().backUp(call.optional(1, String.class), call.waits(2)))),
+            entry(
+                    "restore",
+                    new Procedure(
+                            List.of(LOCATION, TABLE, NEW_NAME, WAIT),
+                            1,
+                            BackupCalls.COLUMNS,
+                            call -> call.backups()
+                                    .restore(
+                                            call.optional(1, String.class),
+                                            call.optional(2, String.class),
+                                            call.waits(3)))),
+            entry(
+                    "verify_backup",
+                    new Procedure(
+                            List.of(LOCATION, WAIT),
+                            1,
+                            BackupCalls.COLUMNS,
+                            call -> call.backups().verify(call.waits(1)))),
+            entry(
+                    "drop_backup",
+                    new Procedure(
+                            List.of(LOCATION), 1, null, call -> call.backups().drop())),
+            entry(
+                    "cancel_backup",
+                    new Procedure(
+                            List.of(LOCATION), 1, null, call -> call.backups().cancel())),
+            entry(
+                    "schedule_backup",
+                    new Procedure(
+                            List.of(LOCATION, EVERY, KEEP, FULL_EVERY, STARTING), 2, null, Procedures::scheduleBackup)),
+            entry(
+                    "unschedule_backup",
+                    new Procedure(
+                            List.of(LOCATION), 1, null, call -> call.backups().unschedule())),
             entry("create_sample", change(List.of(TABLE, RATE, WAIT, BY), Procedures::createSample)),
             entry("drop_sample", change(List.of(TABLE, RATE, BY), Procedures::dropSample)),
             entry(
@@ -193,12 +239,12 @@ public final class Procedures {
         return byPosition;
     }
 
-    private Result backUp() {
-        return BackupCalls.backUp(context, text(0));
+    private BackupCalls backups() {
+        return new BackupCalls(context, text(0));
     }
 
-    private Result restore() {
-        return BackupCalls.restore(context, text(0), values.size() > 1 ? Optional.of(text(1)) : Optional.empty());
+    private Result scheduleBackup() {
+        return backups().schedule(duration(1).orElseThrow(), duration(2), duration(3), optional(4, Instant.class));
     }
 
     private CompletableFuture<String> createSample() {
@@ -218,14 +264,7 @@ public final class Procedures {
     }
 
     private CompletableFuture<String> beginMaintenance() {
-        Interval interval = (Interval) requireNonNull(values.get(1));
-        Duration length =
-                Duration.ofDays(30L * interval.months() + interval.days()).plus(interval.micros(), ChronoUnit.MICROS);
-        if (!length.isPositive()) {
-            throw SqlState.INVALID_PARAMETER_VALUE.error(
-                    "the duration must be above zero", "Pass one such as '2 hours'.");
-        }
-        return controllers.setMaintenance(text(0), length);
+        return controllers.setMaintenance(text(0), duration(1).orElseThrow());
     }
 
     private CompletableFuture<String> splitShard() {
@@ -256,6 +295,25 @@ public final class Procedures {
 
     private String text(int index) {
         return (String) requireNonNull(values.get(index));
+    }
+
+    private <T> Optional<T> optional(int index, Class<T> type) {
+        return Optional.ofNullable(values.get(index)).map(type::cast);
+    }
+
+    private boolean waits(int index) {
+        return optional(index, Boolean.class).orElse(true);
+    }
+
+    private Optional<Duration> duration(int index) {
+        Optional<Duration> length = optional(index, Interval.class)
+                .map(interval -> Duration.ofDays(30L * interval.months() + interval.days())
+                        .plus(interval.micros(), ChronoUnit.MICROS));
+        if (length.isPresent() && !length.get().isPositive()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(
+                    "the duration must be above zero", "Pass one such as '2 hours'.");
+        }
+        return length;
     }
 
     private boolean flag(int index) {

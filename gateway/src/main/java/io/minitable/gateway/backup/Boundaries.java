@@ -1,7 +1,6 @@
 package io.minitable.gateway.backup;
 
 import com.google.protobuf.ByteString;
-import io.minitable.protocol.BackupPart;
 import io.minitable.protocol.BackupTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,35 +21,22 @@ final class Boundaries {
 
     /** Where they met before. A table of few tablets is also cut between parts, so that all the servers can load it. */
     static List<ByteString> ofTablets(BackupTable table, int servers) {
-        List<ByteString> keys = new ArrayList<>(table.getTabletStartKeysList());
+        List<ByteString> keys = new ArrayList<>(table.getRangesList().stream()
+                .map(range -> range.getKeys().getStart())
+                .toList());
         int wanted = TABLETS_A_SERVER * servers;
         if (keys.size() < wanted) {
-            keys.addAll(evenly(startsWithinTablets(table), wanted - keys.size()));
+            keys.addAll(evenly(
+                    table.getRangesList().stream()
+                            .flatMap(range -> range.getCutsList().stream())
+                            .toList(),
+                    wanted - keys.size()));
         }
         return bounded(evenly(keys, MOST_TABLETS_A_SERVER * servers));
     }
 
     static List<ByteString> ofShards(BackupTable table) {
         return bounded(table.getShardStartKeysList());
-    }
-
-    /** The first keys of the parts that are not the first of their tablets. */
-    private static List<ByteString> startsWithinTablets(BackupTable table) {
-        List<ByteString> starts = new ArrayList<>();
-        int tabletsBegun = 0;
-        for (BackupPart part : table.getPartsList()) {
-            int before = tabletsBegun;
-            while (tabletsBegun < table.getTabletStartKeysCount()
-                    && ByteString.unsignedLexicographicalComparator()
-                                    .compare(table.getTabletStartKeys(tabletsBegun), part.getFirstKey())
-                            <= 0) {
-                tabletsBegun++;
-            }
-            if (tabletsBegun == before) {
-                starts.add(part.getFirstKey());
-            }
-        }
-        return starts;
     }
 
     private static List<ByteString> bounded(List<ByteString> keys) {

@@ -1,21 +1,24 @@
 package io.minitable.gateway.backup;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.minitable.control.ControlClient;
 import io.minitable.control.state.Restores;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.login.Users;
+import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupManifest;
+import io.minitable.protocol.BackupRange;
 import io.minitable.protocol.BackupTable;
 import io.minitable.protocol.BackupTask;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.CreateTable;
-import io.minitable.protocol.Empty;
 import io.minitable.protocol.FinishRestore;
+import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
-import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
@@ -23,78 +26,119 @@ import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Name;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** One restore. Any tablet server may load any part, and loading one twice does no harm. */
-final class Restore {
-    private static final int PARTS_A_SERVER = 4;
+/** A restore. Its record has the ids of the tables that it fills, so the next run goes on with those, or finds them in service. */
+final class Restore implements Work {
     private static final int TABLES_AT_ONCE = 16;
 
     /** Long enough for every node to hear that the clock has leapt. */
     private static final Duration CLOCK_PAUSE = Duration.ofSeconds(2);
 
-    private final Job job;
+    private final Run run;
+    private final TabletServers servers;
+    private final StoredBackup backup;
     private final Cluster cluster;
     private final ControlClient controllers;
-    private final String namePrefix = Restores.STAGING_PREFIX + "%08x_".formatted((int) TabletServers.randomId());
+    private final String namePrefix;
 
     /** A table in the backup, and the name that it has here until it is whole. */
-    private record Source(TableDescriptor saved, BackupTable data, String stagingName) {}
-
-    Restore(Job job, Cluster cluster, ControlClient controllers) {
-        this.job = job;
-        this.cluster = cluster;
-        this.controllers = controllers;
+    private record Source(TableDescriptor saved, BackupTable data, String stagingName) {
+        Source renamed(String name) {
+            return new Source(saved.toBuilder().setName(name).build(), data, stagingName);
+        }
     }
 
-    Backups.Summary run(Optional<String> table, Set<String> keptRoles) {
-        BackupManifest manifest = job.servers()
-                .runOnAny(BackupTask.newBuilder().setReadManifest(Empty.getDefaultInstance()), job.cancellation())
-                .getManifest();
+    Restore(Run run, TabletServers servers, Cluster cluster, ControlClient controllers) {
+        this.run = run;
+        this.servers = servers;
+        this.backup = new StoredBackup(run, servers);
+        this.cluster = cluster;
+        this.controllers = controllers;
+        this.namePrefix =
+                Restores.STAGING_PREFIX + "%08x_".formatted((int) run.job().getId());
+    }
+
+    @Override
+    public void carryOut() {
+        try {
+            restore(backup.identify());
+        } catch (MinitableException failure) {
+            // The last step may have been made without an answer, or by an earlier run.
+            if (!isInService()) {
+                throw failure;
+            }
+        }
+    }
+
+    private boolean isInService() {
+        if (!run.job().getCommitting()) {
+            return false;
+        }
+        Catalog catalog = run.tenure().await(cluster.refreshCatalog().exceptionally(unreachable -> {
+            throw SqlState.OUTCOME_UNKNOWN.error(
+                    "the restore may or may not have been finished", "Look for its tables.");
+        }));
+        List<Long> ids = run.job().getStagedTableIdsList();
+        return ids.stream()
+                .flatMap(id -> catalog.table(id).stream())
+                .anyMatch(table -> table.descriptor().getRestoringAs().isEmpty());
+    }
+
+    private void restore(BackupManifest manifest) {
+        BackupJob job = run.job();
+        List<Source> sources = sourcesIn(manifest);
+        Catalog catalog = run.cancellation().await(cluster.refreshCatalog());
+        CatalogState definitions = job.hasTable()
+                ? CatalogState.newBuilder()
+                        .addTables(sources.getFirst().saved())
+                        .build()
+                : withoutRolesOf(catalog, job.getKeptRolesList(), manifest.getCatalog());
+        FinishRestore.Builder finish =
+                FinishRestore.newBuilder().setDefinitions(definitions).setWhole(!job.hasTable());
+        Restores.requireRoom(catalog, finish);
+        if (job.getRuns() == 1) {
+            dropLeftovers(catalog, finish.getWhole(), sources);
+        }
+        if (job.getStagedTableIdsCount() == 0) {
+            List<Long> ids = create(sources, manifest.getTimestamp());
+            run.save(next -> next.addAllStagedTableIds(ids));
+        }
+        if (!job.getCommitting()) {
+            backup.read(manifest, sharesOf(sources));
+            backup.sumUp(sources.stream().map(Source::data).toList());
+            run.cancellation().check();
+            run.save(next -> next.setCommitting(true));
+        }
+        var _ = run.tenure()
+                .await(controllers.finishRestore(
+                        finish.addAllTableIds(run.job().getStagedTableIdsList()).build()));
+    }
+
+    private List<Source> sourcesIn(BackupManifest manifest) {
+        BackupJob job = run.job();
         List<Source> all = IntStream.range(0, manifest.getTablesCount())
                 .mapToObj(i -> new Source(manifest.getCatalog().getTables(i), manifest.getTables(i), namePrefix + i))
                 .toList();
-        List<Source> sources = table.map(name -> List.of(named(all, name))).orElse(all);
-        Catalog catalog = job.cancellation().await(cluster.refreshCatalog());
-        CatalogState definitions = table.isEmpty()
-                ? withoutRolesOf(catalog, keptRoles, manifest.getCatalog())
-                : CatalogState.newBuilder()
-                        .addTables(sources.getFirst().saved())
-                        .build();
-        FinishRestore.Builder finish =
-                FinishRestore.newBuilder().setDefinitions(definitions).setWhole(table.isEmpty());
-        Restores.requireRoom(catalog, finish);
-        dropLeftovers(catalog, finish.getWhole(), sources);
-        job.start(
-                manifest.getTimestamp(),
-                sources.stream().mapToLong(each -> each.data().getPartsCount()).sum());
-        try {
-            List<TableDescriptor> staged = create(sources, manifest.getTimestamp());
-            load(manifest.getId(), sources, staged);
-            staged.forEach(each -> finish.addTableIds(each.getId()));
-            change(Stream.of(finish.build()).map(controllers::finishRestore));
-        } catch (MinitableException failure) {
-            job.tidy("tables named " + namePrefix + "* may be left", this::dropOwnTables);
-            throw failure;
+        if (!job.hasTable()) {
+            return all;
         }
-        return job.summary(sources.size());
+        Source only = named(all, job.getTable());
+        return List.of(job.hasNewName() ? only.renamed(job.getNewName()) : only);
     }
 
-    private void dropOwnTables(Cancellation cancellation) {
-        var _ = cancellation.await(Futures.all(cancellation.await(cluster.refreshCatalog()).tables().stream()
-                .filter(table -> table.name().startsWith(namePrefix))
-                .map(this::dropIfExists)
-                .toList()));
+    @Override
+    public void cleanUp() {
+        var _ = run.tenure()
+                .await(Futures.all(run.tenure().await(cluster.refreshCatalog()).tables().stream()
+                        .filter(table -> table.name().startsWith(namePrefix))
+                        .map(this::dropIfExists)
+                        .toList()));
     }
 
     /** Another restore may have dropped it first. */
@@ -122,13 +166,13 @@ final class Restore {
     }
 
     /** To replace a role could lock out the operator who is restoring. */
-    private CatalogState withoutRolesOf(Catalog catalog, Set<String> keptRoles, CatalogState saved) {
+    private CatalogState withoutRolesOf(Catalog catalog, List<String> keptRoles, CatalogState saved) {
         Set<String> present = new HashSet<>(keptRoles);
         catalog.state().getRolesList().forEach(role -> present.add(role.getName()));
         CatalogState.Builder rest = saved.toBuilder().clearRoles();
         for (SqlRole role : saved.getRolesList()) {
             if (present.contains(role.getName())) {
-                job.notice("role \"" + role.getName() + "\" already exists, and stays as it is");
+                run.notice("role \"" + role.getName() + "\" already exists, and stays as it is");
             } else {
                 rest.addRoles(Users.withNewId(role));
             }
@@ -136,73 +180,70 @@ final class Restore {
         return rest.build();
     }
 
-    /** Those of a restore whose gateway died. If that restore is still running, it fails. */
+    /** Those of a restore that could not clean up. One that is still running gives way to this one, and fails. */
     private void dropLeftovers(Catalog catalog, boolean whole, List<Source> sources) {
         for (Catalog.Table table : catalog.tables()) {
             String target = table.descriptor().getRestoringAs();
             if (Restores.isUnfinished(table) && (whole || find(sources, target).isPresent())) {
-                job.notice("dropping " + table.name() + ", an unfinished restore of \"" + target + "\"");
-                var _ = job.cancellation().await(dropIfExists(table));
+                run.notice("dropping " + table.name() + ", an unfinished restore of \"" + target + "\"");
+                var _ = run.cancellation().await(dropIfExists(table));
             }
         }
     }
 
-    private List<TableDescriptor> create(List<Source> sources, long timestamp) {
+    /** Gives the ids of the tables to fill, of which an earlier run may have made some. */
+    private List<Long> create(List<Source> sources, long timestamp) {
         boolean isClockBehind = cluster.clock().lowerBoundMicros() <= timestamp;
+        int serverCount = servers.count(run.cancellation());
         for (List<Source> some : Lists.partition(sources, TABLES_AT_ONCE)) {
-            change(some.stream()
+            run.cancellation().check();
+            // Once begun, the changes are not cancelled: they could outlast the cleaning up.
+            var _ = Futures.await(Futures.all(some.stream()
+                    .filter(source ->
+                            cluster.catalog().table(source.stagingName()).isEmpty())
                     .map(source -> controllers.beginRestore(
                             CreateTable.newBuilder()
                                     .setName(source.stagingName())
                                     .setRestoringAs(source.saved().getName())
                                     .setSchema(source.saved().getSchema())
-                                    .addAllTabletSplitKeys(Boundaries.ofTablets(
-                                            source.data(), job.servers().count()))
+                                    .addAllTabletSplitKeys(Boundaries.ofTablets(source.data(), serverCount))
                                     .addAllShardSplitKeys(Boundaries.ofShards(source.data()))
                                     .build(),
-                            timestamp)));
+                            timestamp))
+                    .toList()));
         }
         while (isClockBehind && !sources.isEmpty()) {
             isClockBehind = cluster.clock().lowerBoundMicros() <= timestamp;
-            job.cancellation().pause(CLOCK_PAUSE);
+            run.cancellation().pause(CLOCK_PAUSE);
         }
         return sources.stream()
                 .map(source ->
-                        cluster.catalog().requireTable(source.stagingName()).descriptor())
+                        cluster.catalog().requireTable(source.stagingName()).id())
                 .toList();
     }
 
-    /** Once begun, the changes are not cancelled: they could outlast the cleaning up. */
-    private void change(Stream<CompletableFuture<String>> changes) {
-        job.cancellation().check();
-        var _ = Futures.await(Futures.all(changes.toList()));
-    }
-
-    private void load(long backupId, List<Source> sources, List<TableDescriptor> staged) {
-        List<BackupTask.LoadPart> parts = new ArrayList<>();
+    private List<BackupTask.ReadRange> sharesOf(List<Source> sources) {
+        List<Long> stagedIds = run.job().getStagedTableIdsList();
+        List<BackupTask.ReadRange> shares = new ArrayList<>();
         for (int i = 0; i < sources.size(); i++) {
-            BackupTask.LoadPart.Builder load = BackupTask.LoadPart.newBuilder().setTable(staged.get(i));
-            sources.get(i)
-                    .data()
-                    .getPartsList()
-                    .forEach(part -> parts.add(load.setPart(part).build()));
+            Source source = sources.get(i);
+            TableDescriptor staged = cluster.catalog()
+                    .table(stagedIds.get(i))
+                    .orElseThrow(() -> Restores.disturbed(source.saved().getName()))
+                    .descriptor();
+            for (BackupRange range : source.data().getRangesList()) {
+                BackupTask.ReadRange.Builder share =
+                        BackupTask.ReadRange.newBuilder().setRange(range).setTable(staged);
+                ByteString start = range.getKeys().getStart();
+                for (ByteString end : Iterables.concat(
+                        range.getCutsList(), List.of(range.getKeys().getEnd()))) {
+                    shares.add(
+                            share.setKeys(KeySpan.newBuilder().setStart(start).setEnd(end))
+                                    .build());
+                    start = end;
+                }
+            }
         }
-        // Neighbours share a tablet, and would queue for it.
-        Collections.shuffle(parts);
-        Queue<BackupTask.LoadPart> waiting = new ConcurrentLinkedQueue<>(parts);
-        job.runAll(
-                IntStream.range(0, PARTS_A_SERVER * job.servers().count())
-                        .<Consumer<Cancellation>>mapToObj(lane -> cancellation -> {
-                            for (BackupTask.LoadPart part = waiting.poll(); part != null; part = waiting.poll()) {
-                                BackupTask.Builder task = BackupTask.newBuilder()
-                                        .setBackupId(backupId)
-                                        .setLoadPart(part);
-                                var _ = job.servers().runFrom(lane, task, cancellation);
-                                job.count(part.getPart());
-                                job.countStep();
-                            }
-                        })
-                        .toList(),
-                "parts");
+        return shares;
     }
 }

@@ -1,18 +1,26 @@
 package io.minitable.gateway.backup;
 
+import com.google.common.base.Suppliers;
+import io.minitable.control.ControlClient;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupTask;
 import io.minitable.protocol.BackupTaskResult;
+import io.minitable.protocol.NodeListing;
+import io.minitable.protocol.NodeRole;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.methods.BackupMethods;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -21,46 +29,79 @@ final class TabletServers {
     private static final RandomGenerator RANDOM = new SecureRandom();
     private static final Duration RETRY_LIMIT = Duration.ofMinutes(2);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final Duration LISTED_FOR = Duration.ofSeconds(20);
 
     /** Otherwise each of the tasks that queue for a silent server would wait for it in turn. */
     private static final Duration SHUNNED_FOR = Duration.ofSeconds(2);
 
     private final Rpc rpc;
-    private final List<String> addresses;
+    private final ControlClient controllers;
     private final String location;
     private final Map<String, Silence> silences = new ConcurrentHashMap<>();
 
+    /** A job may outlast every server that it began with. */
+    private final Supplier<CompletableFuture<List<String>>> listing =
+            Suppliers.memoizeWithExpiration(this::list, LISTED_FOR);
+
+    private volatile List<String> addresses = List.of();
+    private volatile String lastToAnswer = "";
+
     private record Silence(MinitableException failure, long noticedNanos) {}
 
-    TabletServers(Rpc rpc, List<String> addresses, String location) {
-        if (addresses.isEmpty()) {
-            throw SqlState.UNAVAILABLE.error("no tablet server is up");
-        }
+    TabletServers(Rpc rpc, ControlClient controllers, String location) {
         this.rpc = rpc;
-        this.addresses = addresses;
+        this.controllers = controllers;
         this.location = location;
     }
 
+    /** Never 0. */
     static long randomId() {
-        return RANDOM.nextLong();
+        return RANDOM.nextLong(1, Long.MAX_VALUE);
     }
 
-    int count() {
-        return addresses.size();
+    int count(Cancellation cancellation) {
+        return addresses(cancellation).size();
     }
 
-    BackupTaskResult runOn(String address, BackupTask.Builder task, Cancellation cancellation) {
+    /** Only the first listing is waited for, so a job goes on while the controllers are down. */
+    private List<String> addresses(Cancellation cancellation) {
+        CompletableFuture<List<String>> latest = listing.get();
+        return addresses.isEmpty() ? cancellation.await(latest) : addresses;
+    }
+
+    private CompletableFuture<List<String>> list() {
+        return controllers.listNodes().thenApply(nodes -> {
+            List<String> listed = nodes.stream()
+                    .filter(node -> !node.getState().equals("gone"))
+                    .sorted(Comparator.comparing(node -> node.getState().equals("down")))
+                    .map(NodeListing::getNode)
+                    .filter(node -> node.getRolesList().contains(NodeRole.TABLET))
+                    .map(node -> node.getNode().getAddress())
+                    .toList();
+            if (listed.isEmpty()) {
+                throw SqlState.UNAVAILABLE.error("no tablet server is up");
+            }
+            addresses = listed;
+            return listed;
+        });
+    }
+
+    /** The task has its id. Each answer, the last included, is shown to {@code progress}. */
+    BackupTaskResult runOn(
+            String address, BackupTask.Builder task, Cancellation cancellation, Consumer<BackupTaskResult> progress) {
         cancellation.check();
         Silence silence = silences.get(address);
         if (silence != null && System.nanoTime() - silence.noticedNanos() < SHUNNED_FOR.toNanos()) {
             throw silence.failure();
         }
-        BackupTask request = task.setTaskId(randomId()).setLocation(location).build();
+        BackupTask request = task.setLocation(location).build();
         try {
             while (true) {
                 BackupTaskResult result = cancellation.await(
                         rpc.call(address, BackupMethods.RUN_TASK, request, BackupMethods.TASK_PATIENCE));
+                progress.accept(result);
                 if (result.getDone()) {
+                    lastToAnswer = address;
                     return result;
                 }
             }
@@ -71,15 +112,21 @@ final class TabletServers {
     }
 
     BackupTaskResult runOnAny(BackupTask.Builder task, Cancellation cancellation) {
-        return runFrom(0, task, cancellation);
+        return runFrom(Math.max(0, addresses.indexOf(lastToAnswer)), task, cancellation, _ -> {});
     }
 
     /** Tries one server after another, from the one with this number, for as long as the failures may pass. */
-    BackupTaskResult runFrom(int first, BackupTask.Builder task, Cancellation cancellation) {
+    BackupTaskResult runFrom(
+            int first, BackupTask.Builder task, Cancellation cancellation, Consumer<BackupTaskResult> progress) {
         long firstFailureNanos = 0;
         for (int attempt = 0; ; attempt++) {
             try {
-                return runOn(addresses.get((first + attempt) % addresses.size()), task, cancellation);
+                List<String> known = addresses(cancellation);
+                return runOn(
+                        known.get((first + attempt) % known.size()),
+                        task.setTaskId(randomId()),
+                        cancellation,
+                        progress);
             } catch (MinitableException failure) {
                 firstFailureNanos = attempt == 0 ? System.nanoTime() : firstFailureNanos;
                 if (!mayPass(failure) || System.nanoTime() - firstFailureNanos > RETRY_LIMIT.toNanos()) {
@@ -90,7 +137,7 @@ final class TabletServers {
         }
     }
 
-    private static boolean mayPass(MinitableException failure) {
+    static boolean mayPass(MinitableException failure) {
         return Stream.of(SqlState.UNAVAILABLE, SqlState.OVERLOADED, SqlState.OUTCOME_UNKNOWN)
                 .anyMatch(failure::is);
     }

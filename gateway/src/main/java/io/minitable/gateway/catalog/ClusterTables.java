@@ -75,10 +75,9 @@ final class ClusterTables {
                                     kept.getTableId() == 0 ? null : kept.getTableId(),
                                     kept.getNodesList(),
                                     kept.getDetail()))),
-            table(
-                    "backup_jobs",
-                    "kind text, location text, gateway text, timestamp int8, rows int8, bytes int8, progress float8",
-                    ClusterTables::backupJobs),
+            BackupTables.JOBS,
+            BackupTables.HISTORY,
+            BackupTables.SCHEDULES,
             table(
                     "users",
                     "name text, kind text, has_password bool",
@@ -173,20 +172,6 @@ final class ClusterTables {
                 tablet.getWritesPerSecond(),
                 tablet.getState(),
                 tablet.getDetail());
-    }
-
-    private static List<@Nullable Object[]> backupJobs(SessionView view) {
-        boolean isAdmin = view.session().privilege() == Privilege.ADMIN;
-        return Rows.map(
-                view.await(view.services().backups().listJobs()),
-                job -> row(
-                        job.getKind(),
-                        isAdmin ? job.getLocation() : null,
-                        job.getGateway(),
-                        job.getTimestamp(),
-                        job.getRows(),
-                        job.getFileBytes(),
-                        job.getProgress()));
     }
 
     private static List<@Nullable Object[]> shards(SessionView view) {

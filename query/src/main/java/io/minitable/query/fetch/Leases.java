@@ -2,6 +2,7 @@ package io.minitable.query.fetch;
 
 import io.minitable.core.SqlState;
 import io.minitable.protocol.PinLease;
+import io.minitable.protocol.PinnedTablets;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Rpc;
@@ -25,22 +26,32 @@ final class Leases {
     }
 
     Lease open(Duration lifetime) {
-        Lease lease = new Lease(lifetime);
+        // A gateway that was restored with its memory repeats its random numbers, but not at the same nanosecond.
+        Lease lease = new Lease(ThreadLocalRandom.current().nextLong() ^ System.nanoTime(), lifetime, false);
         live.add(lease);
+        return lease;
+    }
+
+    Lease takeOver(PinnedTablets pins, Duration lifetime) {
+        Lease lease = new Lease(pins.getPinId(), lifetime, true);
+        pins.getTabletsList().forEach(lease::add);
+        live.add(lease);
+        lease.renew();
         return lease;
     }
 
     /** One pin's id, and the servers that may hold some of it. */
     final class Lease {
         private final long startNanos = System.nanoTime();
-        /** A gateway that was restored with its memory repeats its random numbers, but not at the same nanosecond. */
-        private final long id = ThreadLocalRandom.current().nextLong() ^ startNanos;
-
+        private final long id;
         private final Duration lifetime;
+        private final boolean holdsDrains;
         private final Set<String> servers = ConcurrentHashMap.newKeySet();
 
-        private Lease(Duration lifetime) {
+        private Lease(long id, Duration lifetime, boolean holdsDrains) {
+            this.id = id;
             this.lifetime = lifetime;
+            this.holdsDrains = holdsDrains;
         }
 
         long id() {
@@ -68,8 +79,12 @@ final class Leases {
             if (isExpired()) {
                 release();
             } else {
-                tell(PinLease.newBuilder());
+                tell(PinLease.newBuilder().setHoldsDrains(holdsDrains));
             }
+        }
+
+        void stopRenewing() {
+            live.remove(this);
         }
 
         void release() {

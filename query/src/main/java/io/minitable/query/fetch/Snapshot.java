@@ -6,6 +6,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.PinRef;
 import io.minitable.protocol.PinResponse;
+import io.minitable.protocol.PinnedTablets;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Messages;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Snapshot implements AutoCloseable {
     private final Leases.Lease lease;
     private final long timestamp;
+    private final List<PinResponse> pins;
     private final Map<Long, KeyRangeMap<PinnedTablet>> byTable = new HashMap<>();
     private final Map<Long, KeyRangeMap<Long>> changesByTable = new HashMap<>();
     private final AtomicInteger users = new AtomicInteger(1);
@@ -29,6 +31,7 @@ public final class Snapshot implements AutoCloseable {
     Snapshot(Leases.Lease lease, long timestamp, List<PinResponse> pins) {
         this.lease = lease;
         this.timestamp = timestamp;
+        this.pins = pins;
         for (PinResponse answer : pins) {
             TabletRoute tablet = answer.getTablet();
             changesByTable
@@ -78,6 +81,16 @@ public final class Snapshot implements AutoCloseable {
                 .flatMap(range -> tablets.within(range).stream())
                 .map(part -> new Piece(part.range(), part.value()))
                 .toList();
+    }
+
+    /** Ends this gateway's care of the pins, in the place of {@link #close}. They last a lease longer, for {@link Snapshots#takeOver}. */
+    public PinnedTablets handOver() {
+        lease.stopRenewing();
+        return PinnedTablets.newBuilder()
+                .setPinId(lease.id())
+                .setTimestamp(timestamp)
+                .addAllTablets(pins.stream().map(PinResponse::getTablet).toList())
+                .build();
     }
 
     /** Makes it last until one more {@link #close}. */

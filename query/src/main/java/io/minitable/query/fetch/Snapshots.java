@@ -5,6 +5,8 @@ import io.minitable.client.Table;
 import io.minitable.core.KeyRange;
 import io.minitable.core.LiveSettings;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.PinResponse;
+import io.minitable.protocol.PinnedTablets;
 import io.minitable.rpc.Environment;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +49,19 @@ public final class Snapshots {
     /** A snapshot with every write that was acknowledged before the call. The caller closes it. */
     public Snapshot take(List<Wanted> wanted, Cancellation cancellation) {
         return take(wanted, OptionalLong.empty(), cancellation);
+    }
+
+    /** The snapshot that this gateway or another has handed over. Drains of its servers wait until the caller closes it. */
+    public Snapshot takeOver(PinnedTablets pins) {
+        return new Snapshot(
+                leases.takeOver(pins, lifetime.get()),
+                pins.getTimestamp(),
+                pins.getTabletsList().stream()
+                        .map(tablet -> PinResponse.newBuilder()
+                                .setTablet(tablet)
+                                .setUnchangedSince(pins.getTimestamp())
+                                .build())
+                        .toList());
     }
 
     /** A snapshot at an earlier timestamp. Fails with 55000 if one of the tablets has been written to since. */

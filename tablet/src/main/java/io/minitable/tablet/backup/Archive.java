@@ -3,6 +3,7 @@ package io.minitable.tablet.backup;
 import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import java.util.List;
 import java.util.Optional;
 
 /** The files at one location. A name is relative to it, with at most one folder. Every method blocks. */
@@ -14,6 +15,15 @@ interface Archive {
 
     /** Makes the file durably, whole or not at all, and verifies what was stored. Returns false, and changes nothing, if the name is taken. */
     boolean create(String name, ByteString content);
+
+    /** Deletes the file, if it exists, durably. */
+    void delete(String name);
+
+    /** The names of the files in a small folder, without the folder's. None if it does not exist. */
+    List<String> list(String folder);
+
+    /** Removes the location itself, if that is a folder with nothing in it. */
+    default void removeIfEmpty() {}
 
     /** Has to come before the folder's first file. */
     void createFolder(String name);

@@ -1,13 +1,19 @@
 package io.minitable.tablet.backup;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupManifest;
 import io.minitable.protocol.BackupPart;
+import io.minitable.protocol.BackupPlan;
+import io.minitable.protocol.BackupRange;
 import io.minitable.rpc.Rpc;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * The files of one backup. Its parts have a folder to themselves, so backups to one location can clash only over the
@@ -15,6 +21,8 @@ import java.util.HexFormat;
  */
 record BackupFiles(Archive archive, String location, long id) {
     private static final String MANIFEST = "manifest";
+    private static final String FIRST_PLAN = "/pinned";
+    private static final String COMPLETE_PLAN = "/written";
 
     void begin() {
         if (archive.exists(MANIFEST)) {
@@ -25,51 +33,140 @@ record BackupFiles(Archive archive, String location, long id) {
     }
 
     void write(BackupPart part, ByteString file) {
-        requireBegun();
-        if (!archive.create(nameOf(part), file)) {
+        if (!create(nameOf(part), file)) {
             // Only an earlier try of the same request can have taken a random name, and nobody saw how that ended.
             var _ = read(part);
         }
+    }
+
+    /** Gives the index that counts, which is that of the first server to have finished the range. */
+    BackupRange writeIndex(BackupRange range) throws IOException {
+        return create(indexName(range), ManifestFormat.encode(range))
+                ? range
+                : findIndex(range).orElseThrow(this::notBegun);
+    }
+
+    /** One gateway makes the plan with the pins. Any that makes the complete one makes the same. */
+    void writePlan(BackupPlan plan) {
+        boolean _ = create(folder() + (plan.hasPins() ? FIRST_PLAN : COMPLETE_PLAN), ManifestFormat.encode(plan));
+    }
+
+    private boolean create(String name, ByteString content) {
+        requireBegun();
+        boolean isNew = archive.create(name, content);
         // A bucket has no folders, so an upload can end after the backup was discarded.
-        if (!archive.exists(marker())) {
+        if (!isBegun()) {
             discard();
             throw notBegun();
         }
+        return isNew;
     }
 
     /** Fails with 58P02 if another backup has finished here first. */
     void finish(BackupManifest manifest) throws IOException {
         requireBegun();
-        if (!archive.create(MANIFEST, ManifestFormat.encode(manifest))
+        BackupManifest stored = withBases(manifest, base -> RelativeLocation.of(base, location));
+        if (!archive.create(MANIFEST, ManifestFormat.encode(stored))
                 && readManifest().getId() != id) {
             throw taken();
         }
     }
 
+    /** Spares a finished backup: controllers that went back in time may believe that its job is still running. */
     void discard() {
-        archive.deleteFolder(folder());
+        if (!isFinished()) {
+            archive.deleteFolder(folder());
+        }
     }
 
+    /** From now on the backup cannot be restored, or be the base of a new increment. Another backup's manifest stays. */
+    void deleteManifest() {
+        if (isFinished()) {
+            archive.delete(MANIFEST);
+        }
+    }
+
+    /** A manifest that is too damaged to name its backup is taken for that of the parts beside it. */
+    private boolean isFinished() {
+        try {
+            return findManifest().filter(manifest -> manifest.getId() == id).isPresent();
+        } catch (IOException failure) {
+            throw MinitableException.ofDisk("could not read a manifest", failure);
+        } catch (MinitableException failure) {
+            if (!failure.is(SqlState.DATA_CORRUPTED)) {
+                throw failure;
+            }
+            return archive.exists(folder() + COMPLETE_PLAN);
+        }
+    }
+
+    /** With absolute locations, and with ranges whatever its format. */
     BackupManifest readManifest() throws IOException {
-        return ManifestFormat.decode(archive.read(MANIFEST, Rpc.MAX_MESSAGE_BYTES)
+        BackupManifest stored = findManifest()
                 .orElseThrow(() -> SqlState.UNDEFINED_FILE.error(
                         "there is no finished backup at \"" + location + "\"",
-                        "A backup that failed, or is still running, has no manifest and cannot be restored.")));
+                        "A backup that failed, or is still running, has no manifest and cannot be restored."));
+        return withBases(FirstFormat.withRanges(stored), base -> RelativeLocation.resolve(base, location));
+    }
+
+    private Optional<BackupManifest> findManifest() throws IOException {
+        return find(MANIFEST, BackupManifest.parser());
+    }
+
+    private static BackupManifest withBases(BackupManifest manifest, UnaryOperator<String> respell) {
+        BackupManifest.Builder changed = manifest.toBuilder();
+        changed.getBasesBuilderList().forEach(base -> base.setLocation(respell.apply(base.getLocation())));
+        return changed.build();
+    }
+
+    Optional<BackupPlan> findPlan() throws IOException {
+        Optional<BackupPlan> complete = find(folder() + COMPLETE_PLAN, BackupPlan.parser());
+        return complete.isPresent() ? complete : find(folder() + FIRST_PLAN, BackupPlan.parser());
+    }
+
+    Optional<BackupRange> findIndex(BackupRange range) throws IOException {
+        return find(indexName(range), BackupRange.parser());
+    }
+
+    /** The parts of one of the manifest's ranges. Fails with XX001 unless its index is the one that the manifest sums up. */
+    List<BackupPart> partsOf(BackupRange range) throws IOException {
+        if (range.getNumber() == 0) {
+            return range.getPartsList();
+        }
+        BackupRange index = findIndex(range).orElseThrow(() -> missing(indexName(range)));
+        if (!index.toBuilder().clearParts().build().equals(range)) {
+            throw ManifestFormat.damaged(path(indexName(range)) + " does not belong to the manifest");
+        }
+        return index.getPartsList();
+    }
+
+    private <M> Optional<M> find(String name, Parser<M> parser) throws IOException {
+        Optional<ByteString> file = archive.read(name, Rpc.MAX_MESSAGE_BYTES);
+        return file.isEmpty() ? Optional.empty() : Optional.of(ManifestFormat.decode(file.get(), parser, path(name)));
     }
 
     /** Fails with XX001 unless the file is just as it was written. */
     ByteString read(BackupPart part) {
         ByteString file = archive.read(nameOf(part), Math.toIntExact(part.getFileBytes() + 1))
-                .orElseThrow(() -> ManifestFormat.damaged(nameOf(part) + " is missing"));
+                .orElseThrow(() -> missing(nameOf(part)));
         if (!PartFormat.sha256(file).equals(part.getSha256())) {
-            throw ManifestFormat.damaged(nameOf(part) + " fails its checksum");
+            throw ManifestFormat.damaged(path(nameOf(part)) + " fails its checksum");
         }
         return file;
     }
 
+    private MinitableException missing(String name) {
+        return ManifestFormat.damaged(path(name) + " is missing");
+    }
+
+    /** Whether the backup is running or finished. A marker that cannot be read is an error, and not a no. */
+    boolean isBegun() {
+        return archive.read(marker(), 1).isPresent();
+    }
+
     /** If each server had a folder of its own under one name, the backup would be scattered over them. */
     private void requireBegun() {
-        if (!archive.exists(marker())) {
+        if (!isBegun()) {
             throw notBegun();
         }
     }
@@ -87,6 +184,14 @@ record BackupFiles(Archive archive, String location, long id) {
 
     private String folder() {
         return "parts-" + HexFormat.of().toHexDigits(id);
+    }
+
+    private String path(String name) {
+        return location + "/" + name;
+    }
+
+    private String indexName(BackupRange range) {
+        return folder() + "/" + range.getNumber() + ".index";
     }
 
     private String marker() {

@@ -1,10 +1,13 @@
 package io.minitable.tablet.backup;
 
+import io.minitable.core.HashBand;
+import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupTask;
 import io.minitable.protocol.BackupTaskResult;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.BackupMethods;
@@ -25,37 +28,86 @@ public final class BackupService {
     private final Environment environment;
     private final LocalTablets tablets;
     private final Locations locations;
-    private final PartWriter writer;
+    private final Pace pace;
     private final PartLoader loader;
-    private final Worker partWorker;
+    private final Worker pacedWorker;
 
-    /** The short tasks do not wait behind parts, which go at a pace. */
+    /** Neither restores nor the short tasks wait behind those that go at a pace. */
+    private final Worker restoreWorker;
+
     private final Worker manifestWorker;
-
     private final Map<Long, Running> tasks = new HashMap<>();
 
     private final class Running {
         private final Cancellation cancellation = new Cancellation();
+        private final BackupTask task;
+        private final Tally tally;
         private final CompletableFuture<BackupTaskResult.Builder> result;
         private long askedNanos;
 
         Running(BackupTask task) {
-            result = begin(task, cancellation);
+            this.task = task;
+            boolean restores = task.getReadRange().hasTable();
+            tally = new Tally(restores ? _ -> {} : pace::await, cancellation);
+            if (task.hasWriteRange()) {
+                result = writeRange(task.getWriteRange());
+            } else if (task.hasReadRange()) {
+                result = run(restores ? restoreWorker : pacedWorker, this::readRange);
+            } else {
+                result = run(manifestWorker, chain -> runShort(task, chain));
+            }
+        }
+
+        /** A range that is written already, as for a gateway that has died since, needs no pin. */
+        private CompletableFuture<BackupTaskResult.Builder> writeRange(BackupTask.WriteRange request) {
+            return run(manifestWorker, chain -> chain.own().findIndex(request.getRange()))
+                    .thenCompose(index -> {
+                        if (index.isPresent()) {
+                            return CompletableFuture.completedFuture(RangeWriter.resultOf(index.get()));
+                        }
+                        KeyRange keys = Messages.range(request.getRange().getKeys());
+                        TabletView view = tablets.pinnedView(request.getPin());
+                        return run(
+                                        pacedWorker,
+                                        chain -> new RangeWriter(
+                                                        chain, request, () -> view.rows(keys, HashBand.ALL), tally)
+                                                .write())
+                                .whenComplete((_, _) -> view.close());
+                    });
+        }
+
+        private BackupTaskResult.Builder readRange(Chain chain) throws IOException {
+            try (var rows = new CheckedRows(chain, task.getReadRange(), tally)) {
+                if (task.getReadRange().hasTable()) {
+                    loader.load(rows, task.getReadRange().getTable(), cancellation);
+                } else {
+                    rows.skipAll();
+                }
+            }
+            return tally.soFar();
+        }
+
+        private <T> CompletableFuture<T> run(Worker worker, Work<T> work) {
+            return worker.call(() -> {
+                cancellation.check();
+                return work.on(new Chain(locations::open, task.getLocation(), task.getBackupId(), task.getBasesList()));
+            });
         }
     }
 
-    private interface Work {
-        BackupTaskResult.Builder on(BackupFiles files) throws IOException;
+    private interface Work<T> {
+        T on(Chain chain) throws IOException;
     }
 
     private BackupService(Environment environment, Cluster cluster, LocalTablets tablets) {
         this.environment = environment;
         this.tablets = tablets;
         this.locations = new Locations(environment.settings());
-        this.writer = new PartWriter(environment);
+        this.pace = new Pace(environment);
         this.loader = new PartLoader(environment, cluster);
-        this.partWorker = environment.newBackgroundWorker("backup-parts", THREADS);
-        this.manifestWorker = environment.newWorker("backup-manifests", 2);
+        this.pacedWorker = environment.newBackgroundWorker("backup-parts", THREADS);
+        this.restoreWorker = environment.newBackgroundWorker("restore-parts", THREADS);
+        this.manifestWorker = environment.newWorker("backup-manifests", THREADS);
     }
 
     public static void start(Environment environment, Cluster cluster, LocalTablets tablets) {
@@ -74,7 +126,7 @@ public final class BackupService {
         return CompletableFuture.anyOf(task.result, environment.loop().after(HOLD))
                 .handle((_, _) -> {
                     if (!task.result.isDone()) {
-                        return BackupTaskResult.getDefaultInstance();
+                        return task.tally.soFar().build();
                     }
                     tasks.remove(request.getTaskId(), task);
                     return task.result.join().setDone(true).build();
@@ -90,39 +142,22 @@ public final class BackupService {
         tasks.values().removeIf(task -> task.askedNanos - cutoffNanos < 0 && task.result.isDone());
     }
 
-    private CompletableFuture<BackupTaskResult.Builder> begin(BackupTask task, Cancellation cancellation) {
-        if (task.hasWritePart()) {
-            TabletView view = tablets.pinnedView(task.getWritePart().getPin());
-            long partId = environment.random().nextLong();
-            return run(
-                            task,
-                            cancellation,
-                            files -> writer.write(files, partId, task.getWritePart(), view, cancellation))
-                    .whenComplete((_, _) -> view.close());
+    private BackupTaskResult.Builder runShort(BackupTask task, Chain chain) throws IOException {
+        BackupTaskResult.Builder result = BackupTaskResult.newBuilder();
+        BackupFiles files = chain.own();
+        switch (task.getTaskCase()) {
+            case LOCATE -> result.setLocation(locations.canonical(task.getLocation()));
+            case BEGIN -> files.begin();
+            case CLAIM_BASE -> result.setManifest(chain.claimBase(task.getClaimBase()));
+            case WRITE_PLAN -> files.writePlan(task.getWritePlan());
+            case READ_PLAN -> files.findPlan().ifPresent(result::setPlan);
+            case FINISH -> files.finish(task.getFinish());
+            case DISCARD -> files.discard();
+            case DELETE -> chain.delete();
+            case READ_MANIFEST -> result.setManifest(files.readManifest());
+            case WRITE_RANGE, READ_RANGE, TASK_NOT_SET ->
+                throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown task of a backup");
         }
-        return run(task, cancellation, files -> {
-            BackupTaskResult.Builder result = BackupTaskResult.newBuilder();
-            switch (task.getTaskCase()) {
-                case BEGIN -> files.begin();
-                case FINISH -> files.finish(task.getFinish());
-                case DISCARD -> files.discard();
-                case READ_MANIFEST -> result.setManifest(files.readManifest());
-                case LOAD_PART ->
-                    loader.load(
-                            files.read(task.getLoadPart().getPart()),
-                            task.getLoadPart().getTable(),
-                            cancellation);
-                case WRITE_PART, TASK_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown task of a backup");
-            }
-            return result;
-        });
-    }
-
-    private CompletableFuture<BackupTaskResult.Builder> run(BackupTask task, Cancellation cancellation, Work work) {
-        Worker worker = task.hasWritePart() || task.hasLoadPart() ? partWorker : manifestWorker;
-        return worker.call(() -> {
-            cancellation.check();
-            return work.on(new BackupFiles(locations.open(task.getLocation()), task.getLocation(), task.getBackupId()));
-        });
+        return result;
     }
 }

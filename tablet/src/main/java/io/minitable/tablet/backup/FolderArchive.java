@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -41,6 +42,19 @@ final class FolderArchive implements Archive {
                         .flatMap(root -> withoutLinks(root).stream())
                         .anyMatch(real::startsWith))
                 .orElseThrow(() -> Locations.notAllowed(path.toString()));
+    }
+
+    /** The folder with no link below its allowed root. The root stays as it is set, since each server may mount it elsewhere. */
+    Path canonical() {
+        Path real = confined(folder);
+        return allowed.stream()
+                .flatMap(root ->
+                        withoutLinks(root)
+                                .filter(real::startsWith)
+                                .map(top -> root.resolve(top.relativize(real)))
+                                .stream())
+                .findFirst()
+                .orElseThrow(() -> Locations.notAllowed(folder.toString()));
     }
 
     /** The end of the path need not exist. Empty if a link in it leads nowhere. */
@@ -109,6 +123,39 @@ final class FolderArchive implements Archive {
     }
 
     @Override
+    public void delete(String name) {
+        var _ = use("delete", name, _ -> {
+            // If it is a link, its target is not this location's to delete.
+            if (Files.deleteIfExists(folder.resolve(name))) {
+                DurableFiles.sync(Objects.requireNonNull(folder.resolve(name).getParent()));
+            }
+            return true;
+        });
+    }
+
+    @Override
+    public List<String> list(String name) {
+        return use("list", name, listed -> {
+            try (Stream<Path> files = Files.list(listed)) {
+                return files.map(file -> listed.relativize(file).toString()).toList();
+            } catch (NoSuchFileException missing) {
+                return List.of();
+            }
+        });
+    }
+
+    @Override
+    public void removeIfEmpty() {
+        var _ = use("delete", "", whole -> {
+            try {
+                return !allowed.contains(canonical()) && Files.isDirectory(whole) && Files.deleteIfExists(whole);
+            } catch (DirectoryNotEmptyException others) {
+                return false;
+            }
+        });
+    }
+
+    @Override
     public void createFolder(String name) {
         var _ = use("make", name, DurableFiles::createFolders);
     }
@@ -117,13 +164,13 @@ final class FolderArchive implements Archive {
     public void deleteFolder(String name) {
         var _ = use("delete", name, parts -> {
             while (Files.exists(parts)) {
-                try (Stream<Path> files = Files.list(parts)) {
-                    for (Path file : files.toList()) {
+                try (DirectoryStream<Path> files = Files.newDirectoryStream(parts)) {
+                    for (Path file : files) {
                         Files.deleteIfExists(file);
                     }
                     Files.deleteIfExists(parts);
-                } catch (DirectoryNotEmptyException late) {
-                    // A server was still writing its last part.
+                } catch (DirectoryNotEmptyException | NoSuchFileException raced) {
+                    // A server was still writing its last part, or has cleaned up after it.
                 }
             }
             return true;

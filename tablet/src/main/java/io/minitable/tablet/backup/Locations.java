@@ -1,5 +1,6 @@
 package io.minitable.tablet.backup;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import io.minitable.core.MinitableException;
@@ -37,18 +38,33 @@ final class Locations {
 
     /** Fails with 42501 unless the location is allowed. One that is malformed is not quoted, as it may hold a password. */
     Archive open(String location) {
+        return prefix(location)
+                .<Archive>map(prefix -> new S3Archive(s3.get(), prefix, S3Archive.TIME_A_MEGABYTE))
+                .orElseGet(() -> openFolder(location));
+    }
+
+    /** The one spelling of an allowed location: {@code /mnt/backups/monday} for {@code /mnt//backups/link-to-monday/}. */
+    String canonical(String location) {
+        return prefix(location)
+                .map(prefix -> CharMatcher.is('/').trimTrailingFrom(prefix.url("")))
+                .orElseGet(() -> openFolder(location).canonical().toString());
+    }
+
+    /** Empty unless the location has the form of one. */
+    private Optional<S3Path> prefix(String location) {
         Optional<S3Path> prefix = S3Path.parse(location);
-        if (prefix.isEmpty()) {
-            return new FolderArchive(
-                    folder(location)
-                            .orElseThrow(() ->
-                                    SqlState.INVALID_PARAMETER_VALUE.error("a backup's location must be " + FORMS)),
-                    folders);
-        }
-        if (prefixes.stream().noneMatch(prefix.get()::isUnder)) {
+        if (prefix.isPresent() && prefixes.stream().noneMatch(prefix.get()::isUnder)) {
             throw notAllowed(location);
         }
-        return new S3Archive(s3.get(), prefix.get(), S3Archive.TIME_A_MEGABYTE);
+        return prefix;
+    }
+
+    private FolderArchive openFolder(String location) {
+        return new FolderArchive(
+                folder(location)
+                        .orElseThrow(
+                                () -> SqlState.INVALID_PARAMETER_VALUE.error("a backup's location must be " + FORMS)),
+                folders);
     }
 
     private static Optional<Path> folder(String text) {

@@ -20,7 +20,21 @@ final class PartFormat {
     private static final int COMPRESSION_LEVEL = 1;
     private static final int BUFFER_BYTES = 128 << 10;
 
+    /** The commit timestamp of a tombstone, which hides the rows of its key in lower layers. */
+    private static final long DELETED = -1;
+
     private PartFormat() {}
+
+    static StoredRow tombstoneOf(StoredRow row) {
+        return StoredRow.newBuilder()
+                .setKey(row.getKey())
+                .setCommitTimestamp(DELETED)
+                .build();
+    }
+
+    static boolean isTombstone(StoredRow row) {
+        return row.getCommitTimestamp() == DELETED;
+    }
 
     static ByteString sha256(ByteString file) {
         Hasher hasher = Hashing.sha256().newHasher();

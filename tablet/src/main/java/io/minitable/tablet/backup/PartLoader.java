@@ -1,6 +1,5 @@
 package io.minitable.tablet.backup;
 
-import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
@@ -42,21 +41,19 @@ final class PartLoader {
                 .register(environment.meters());
     }
 
-    void load(ByteString file, TableDescriptor target, Cancellation cancellation) throws IOException {
+    void load(CheckedRows rows, TableDescriptor target, Cancellation cancellation) throws IOException {
         Table table = client.table(Catalog.Table.of(target));
         Deque<CompletableFuture<List<WriteResult>>> inFlight = new ArrayDeque<>();
-        try (var rows = new PartFormat.Reader(file)) {
-            for (List<Write> batch = nextBatch(rows); !batch.isEmpty(); batch = nextBatch(rows)) {
-                if (inFlight.size() == BATCHES_IN_FLIGHT) {
-                    requireApplied(cancellation.await(inFlight.remove()), table);
-                }
-                inFlight.add(Futures.all(table.writeAll(batch)));
+        for (List<Write> batch = nextBatch(rows); !batch.isEmpty(); batch = nextBatch(rows)) {
+            if (inFlight.size() == BATCHES_IN_FLIGHT) {
+                requireApplied(cancellation.await(inFlight.remove()), table);
             }
+            inFlight.add(Futures.all(table.writeAll(batch)));
         }
         inFlight.forEach(batch -> requireApplied(cancellation.await(batch), table));
     }
 
-    private static List<Write> nextBatch(PartFormat.Reader rows) throws IOException {
+    private static List<Write> nextBatch(CheckedRows rows) throws IOException {
         List<Write> batch = new ArrayList<>();
         for (long bytes = 0; batch.size() < BATCH_ROWS && bytes < BATCH_BYTES; ) {
             StoredRow row = rows.next();

@@ -9,8 +9,11 @@ import io.minitable.core.SqlState;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -29,6 +32,7 @@ record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implement
     private static final int SPARE_MEGABYTES = 4;
 
     private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final int DELETES_AT_ONCE = 16;
 
     private <T> T use(String verb, String name, Supplier<T> request) {
         try {
@@ -83,7 +87,7 @@ record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implement
         if (stored.isPresent()
                 && !("\"" + md5 + "\"").equals(stored.get().eTag())
                 && !read(name, content.size() + 1).equals(Optional.of(content))) {
-            var _ = use("delete", name, () -> delete(path.key(name)));
+            delete(name);
             throw Archive.altered(path.url(name));
         }
         return stored.isPresent();
@@ -107,7 +111,12 @@ record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implement
         }
     }
 
-    private DeleteObjectResponse delete(String key) {
+    @Override
+    public void delete(String name) {
+        var _ = use("delete", name, () -> deleteKey(path.key(name)));
+    }
+
+    private DeleteObjectResponse deleteKey(String key) {
         return client.deleteObject(
                 delete -> delete.bucket(path.bucket()).key(key).overrideConfiguration(timeFor(0)));
     }
@@ -131,14 +140,29 @@ record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implement
     }
 
     private boolean deleteListed(String folder) {
-        boolean found = false;
-        for (S3Object object : client.listObjectsV2Paginator(list -> list.bucket(path.bucket())
+        return keysIn(folder)
+                        .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, this::deleteKey))
+                        .count()
+                > 0;
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        int prefixLength = path.key(folder).length() + 1;
+        return use(
+                "list",
+                folder,
+                () -> keysIn(folder).map(key -> key.substring(prefixLength)).toList());
+    }
+
+    /** It fetches a page at a time. */
+    private Stream<String> keysIn(String folder) {
+        return client
+                .listObjectsV2Paginator(list -> list.bucket(path.bucket())
                         .prefix(path.key(folder) + "/")
                         .overrideConfiguration(timeFor(0)))
-                .contents()) {
-            var _ = delete(object.key());
-            found = true;
-        }
-        return found;
+                .contents()
+                .stream()
+                .map(S3Object::key);
     }
 }

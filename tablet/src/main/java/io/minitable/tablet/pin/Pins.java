@@ -39,10 +39,12 @@ public final class Pins {
 
     private int count;
     private long bytes;
+    private volatile boolean holdsDrain;
 
     private static final class Lease {
         private final Map<Long, Pin> byTablet = new LinkedHashMap<>();
         private long renewedNanos;
+        private boolean holdsDrains;
     }
 
     public Pins(Environment environment) {
@@ -145,7 +147,16 @@ public final class Pins {
             release(news.getPinId());
         } else if (lease != null) {
             lease.renewedNanos = loop.nanoTime();
+            lease.holdsDrains |= news.getHoldsDrains();
+            if (lease.holdsDrains) {
+                holdsDrain = true;
+            }
         }
+    }
+
+    /** Whether a backup still needs a pin here, which does not move with its replica. Any thread may ask. */
+    public boolean holdsDrain() {
+        return holdsDrain;
     }
 
     private void expire() {
@@ -154,6 +165,7 @@ public final class Pins {
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::release);
+        holdsDrain = leases.values().stream().anyMatch(lease -> lease.holdsDrains);
     }
 
     private void release(long pinId) {

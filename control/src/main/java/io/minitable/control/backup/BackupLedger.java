@@ -1,0 +1,97 @@
+package io.minitable.control.backup;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.minitable.control.plugin.CatalogEditor;
+import io.minitable.control.plugin.PluginState;
+import io.minitable.protocol.BackupJob;
+import io.minitable.protocol.BackupRecords;
+import io.minitable.protocol.BackupSchedule;
+import io.minitable.rpc.KnownFields;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** The replicated records. It stores what it is given, and decides nothing. */
+final class BackupLedger implements PluginState {
+    private final Map<Long, BackupJob> jobs = new LinkedHashMap<>();
+    private final Map<Long, BackupJob> running = new LinkedHashMap<>();
+    private final Map<String, BackupSchedule> schedules = new TreeMap<>();
+    private ByteString untaken = ByteString.EMPTY;
+
+    @Override
+    public ByteString apply(ByteString command, CatalogEditor catalog) throws InvalidProtocolBufferException {
+        store(command);
+        untaken = command;
+        return ByteString.EMPTY;
+    }
+
+    /** It is called after each command. */
+    @Override
+    public ByteString takeChanges() {
+        ByteString taken = untaken;
+        untaken = ByteString.EMPTY;
+        return taken;
+    }
+
+    @Override
+    public void store(ByteString changes) throws InvalidProtocolBufferException {
+        apply(KnownFields.parse(BackupRecords.parser(), changes));
+    }
+
+    @Override
+    public Supplier<ByteString> snapshot() {
+        return BackupRecords.newBuilder()
+                .addAllJobs(jobs.values())
+                .addAllSchedules(schedules.values())
+                .build()::toByteString;
+    }
+
+    @Override
+    public void restore(ByteString snapshot) throws InvalidProtocolBufferException {
+        jobs.clear();
+        running.clear();
+        schedules.clear();
+        store(snapshot);
+    }
+
+    void apply(BackupRecords change) {
+        for (BackupJob job : change.getJobsList()) {
+            jobs.put(job.getId(), job);
+            running.compute(job.getId(), (_, _) -> job.getEnded() ? null : job);
+        }
+        change.getRemovedJobIdsList().forEach(jobs::remove);
+        change.getSchedulesList().forEach(schedule -> schedules.put(schedule.getLocation(), schedule));
+        change.getRemovedSchedulesList().forEach(schedules::remove);
+    }
+
+    /** In the order in which they began. */
+    List<BackupJob> jobs() {
+        return List.copyOf(jobs.values());
+    }
+
+    List<BackupJob> running() {
+        return List.copyOf(running.values());
+    }
+
+    Optional<BackupJob> job(long id) {
+        return Optional.ofNullable(jobs.get(id));
+    }
+
+    /** The last to begin of those that match. */
+    Optional<BackupJob> latest(Predicate<BackupJob> which) {
+        return jobs.values().stream().filter(which).reduce((_, later) -> later);
+    }
+
+    List<BackupSchedule> schedules() {
+        return List.copyOf(schedules.values());
+    }
+
+    Optional<BackupSchedule> schedule(String location) {
+        return Optional.ofNullable(schedules.get(location));
+    }
+}

@@ -1,0 +1,114 @@
+package io.minitable.control.backup;
+
+import io.minitable.core.SqlState;
+import io.minitable.protocol.BackupJob;
+import io.minitable.protocol.BackupJobMarks;
+import io.minitable.protocol.BackupRecords;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Decides what a gateway's request about a job changes in the ledger. */
+final class JobRules {
+    private static final int MAX_RUNNING = 32;
+
+    /** Of the jobs that have ended, beside the backups that schedules keep. */
+    static final int MAX_HISTORY = 200;
+
+    private JobRules() {}
+
+    /** Changes nothing unless the job is the next revision of one that is running, or the first of a new one. */
+    static BackupRecords save(BackupLedger ledger, BackupJob asked, long now) {
+        Optional<BackupJob> stored = ledger.job(asked.getId());
+        if (asked.getRevision() != stored.map(BackupJob::getRevision).orElse(0L) + 1
+                || stored.filter(BackupJob::getEnded).isPresent()) {
+            return BackupRecords.getDefaultInstance();
+        }
+        BackupJob.Builder job = stored.map(before -> asked.toBuilder().setMarks(before.getMarks()))
+                .orElseGet(() -> admit(ledger, asked, now));
+        BackupRecords.Builder change = BackupRecords.newBuilder();
+        if (asked.getEnded()) {
+            job.clearStagedTableIds().getMarksBuilder().setEndedAt(now);
+            ledger.latest(backup -> Jobs.hasFiles(backup)
+                            && backup.getBackupId() == asked.getBackupId()
+                            && backup.getLocation().equals(asked.getLocation()))
+                    .ifPresent(backup -> change.addJobs(withFindings(backup, asked, now)));
+            change.addAllRemovedJobIds(surplus(ledger));
+        }
+        return change.addJobs(job).build();
+    }
+
+    private static BackupJob.Builder admit(BackupLedger ledger, BackupJob asked, long now) {
+        if (ledger.running().size() >= MAX_RUNNING) {
+            throw SqlState.OVERLOADED.error(
+                    MAX_RUNNING + " backup jobs are running already",
+                    "Wait for one in minitable.backup_jobs, or cancel it.");
+        }
+        for (BackupJob other : ledger.running()) {
+            if (dropsFrom(asked, other) || dropsFrom(other, asked)) {
+                throw SqlState.OBJECT_IN_USE.error(
+                        "the job \"%s %s\" is in the way".formatted(Jobs.kindOf(other), other.getLocation()),
+                        "Wait until it has left minitable.backup_jobs.");
+            }
+        }
+        BackupJob.Builder job =
+                asked.toBuilder().setMarks(BackupJobMarks.newBuilder().setStartedAt(now));
+        if (asked.getKind() != BackupJob.Kind.BACKUP) {
+            ledger.latest(known ->
+                            known.getBackupId() != 0 && known.getLocation().equals(asked.getLocation()))
+                    .ifPresent(known -> job.setBackupId(known.getBackupId()));
+        }
+        return job;
+    }
+
+    private static boolean dropsFrom(BackupJob job, BackupJob user) {
+        return job.getKind() == BackupJob.Kind.DROP && Jobs.uses(user, job.getLocation());
+    }
+
+    /** The backup's record, with what a later job has found out about it or done to it. */
+    private static BackupJob withFindings(BackupJob backup, BackupJob later, long now) {
+        BackupJobMarks.Builder marks = backup.getMarks().toBuilder();
+        if (later.getKind() == BackupJob.Kind.DROP) {
+            marks.setDropped(!later.hasFailure()).setSparedAt(later.hasFailure() ? now : 0);
+        } else if (Jobs.hasFailedWith(later, SqlState.DATA_CORRUPTED)
+                || Jobs.hasFailedWith(later, SqlState.UNDEFINED_FILE)) {
+            marks.setDamaged(true);
+        } else if (later.getKind() == BackupJob.Kind.VERIFY && !later.hasFailure()) {
+            marks.setDamaged(false).setVerifiedAt(now);
+        }
+        return backup.toBuilder().setMarks(marks).build();
+    }
+
+    /** The records to forget. Their files, if they have any, stay. */
+    private static List<Long> surplus(BackupLedger ledger) {
+        long lastGoodId =
+                ledger.latest(Jobs::isGoodBackup).map(BackupJob::getId).orElse(0L);
+        Map<String, Integer> countsBySchedule = new HashMap<>();
+        List<Long> surplus = new ArrayList<>();
+        int others = 0;
+        for (BackupJob job : ledger.jobs().reversed()) {
+            if (job.getEnded() && job.getId() != lastGoodId) {
+                boolean isKept =
+                        Jobs.hasFiles(job) && ledger.schedule(job.getSchedule()).isPresent();
+                if (isKept
+                        ? countsBySchedule.merge(job.getSchedule(), 1, Integer::sum) > Schedules.MAX_REMEMBERED
+                        : ++others >= MAX_HISTORY) {
+                    surplus.add(job.getId());
+                }
+            }
+        }
+        return surplus;
+    }
+
+    static BackupRecords cancel(BackupLedger ledger, Predicate<BackupJob> which) {
+        BackupRecords.Builder change = BackupRecords.newBuilder();
+        ledger.running().stream()
+                .filter(which)
+                .forEach(job -> change.addJobs(
+                        job.toBuilder().setMarks(job.getMarks().toBuilder().setCancelled(true))));
+        return change.build();
+    }
+}

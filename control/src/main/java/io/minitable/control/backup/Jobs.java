@@ -1,0 +1,63 @@
+package io.minitable.control.backup;
+
+import io.minitable.core.SqlState;
+import io.minitable.protocol.BackupJob;
+import io.minitable.protocol.BackupSchedule;
+import java.util.Locale;
+
+/** What the records of jobs and schedules mean. */
+public final class Jobs {
+    private Jobs() {}
+
+    static boolean hasSucceeded(BackupJob job) {
+        return job.getEnded() && !job.hasFailure();
+    }
+
+    static boolean hasFailedWith(BackupJob job, SqlState state) {
+        return job.getFailure().getSqlState().equals(state.code());
+    }
+
+    /** A job that somebody cancelled is no cause for a retry or an alert. */
+    static boolean hasFailed(BackupJob job) {
+        return job.getEnded() && job.hasFailure() && !hasFailedWith(job, SqlState.QUERY_CANCELED);
+    }
+
+    /** Whether it is a backup that has ended and left files: a finished one, or a failed one that could not clean up. */
+    static boolean hasFiles(BackupJob job) {
+        return job.getKind() == BackupJob.Kind.BACKUP
+                && job.getEnded()
+                && job.getBackupId() != 0
+                && !job.getMarks().getDropped();
+    }
+
+    /** Whether it is a backup that can be restored, for all that is known. */
+    static boolean isGoodBackup(BackupJob job) {
+        return hasFiles(job) && hasSucceeded(job) && !job.getMarks().getDamaged();
+    }
+
+    /** Whether the job reads or writes the backup at the location. */
+    static boolean uses(BackupJob job, String location) {
+        return job.getLocation().equals(location) || job.getBase().equals(location);
+    }
+
+    /** The first of the schedule's times that it has yet to begin a backup for. Of those that it has missed, one is made up for. */
+    public static long nextBackupAt(BackupSchedule schedule) {
+        long periods =
+                Math.floorDiv(schedule.getLastStartedAt() - schedule.getStartingAt(), schedule.getEveryMicros()) + 1;
+        return schedule.getStartingAt() + Math.max(0, periods) * schedule.getEveryMicros();
+    }
+
+    public static String kindOf(BackupJob job) {
+        return job.getKind().name().toLowerCase(Locale.ROOT);
+    }
+
+    /** For a job that has ended. */
+    public static String stateOf(BackupJob job) {
+        if (job.hasFailure()) {
+            return hasFailed(job) ? "failed" : "cancelled";
+        } else if (job.getMarks().getDropped()) {
+            return "dropped";
+        }
+        return job.getMarks().getDamaged() ? "damaged" : "done";
+    }
+}

@@ -1,0 +1,60 @@
+package io.minitable.control.backup;
+
+import io.minitable.core.Micros;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.BackupRecords;
+import io.minitable.protocol.BackupSchedule;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Decides what an operator's change to the schedules changes in the ledger. */
+final class Schedules {
+    private static final int MAX_SCHEDULES = 8;
+    private static final int MAX_KEPT = 2_500;
+
+    /** Of one schedule's backups. It leaves room for a time in which none can be dropped. */
+    static final int MAX_REMEMBERED = 2 * MAX_KEPT;
+
+    /** Sums of times and periods must not overflow. */
+    private static final long MAX_PERIOD_MICROS = TimeUnit.DAYS.toMicros(36_500);
+
+    private Schedules() {}
+
+    /** Adds the schedule, or replaces the one at its location, whose backups it takes over. */
+    static BackupRecords set(BackupLedger ledger, BackupSchedule asked, long now) {
+        requireSensible(asked);
+        Optional<BackupSchedule> before = ledger.schedule(asked.getLocation());
+        if (before.isEmpty() && ledger.schedules().size() >= MAX_SCHEDULES) {
+            throw SqlState.LIMIT_EXCEEDED.error(
+                    "a cluster can have " + MAX_SCHEDULES + " schedules of backups",
+                    "End one with minitable.unschedule_backup.");
+        }
+        BackupSchedule.Builder schedule = asked.toBuilder()
+                .setCreatedAt(before.map(BackupSchedule::getCreatedAt).orElse(now))
+                .setLastStartedAt(before.map(BackupSchedule::getLastStartedAt).orElse(0L));
+        if (asked.getStartingAt() == 0) {
+            schedule.setStartingAt(before.map(BackupSchedule::getStartingAt).orElse(now));
+        }
+        return BackupRecords.newBuilder().addSchedules(schedule).build();
+    }
+
+    private static void requireSensible(BackupSchedule schedule) {
+        if (schedule.getEveryMicros() < Micros.PER_SECOND) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error("every must be a second or more");
+        } else if (schedule.getFullEveryMicros() < schedule.getEveryMicros()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(
+                    "full_every is shorter than every", "Make them equal if each backup is to be a full one.");
+        } else if (Math.max(schedule.getFullEveryMicros(), schedule.getKeepMicros()) > MAX_PERIOD_MICROS
+                || schedule.getStartingAt() < 0
+                || schedule.getStartingAt() > 10 * MAX_PERIOD_MICROS) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(
+                    "a schedule's periods must be under 100 years, and its start between 1970 and 2969");
+        }
+        long kept = (schedule.getKeepMicros() + schedule.getFullEveryMicros()) / schedule.getEveryMicros();
+        if (kept > MAX_KEPT) {
+            throw SqlState.LIMIT_EXCEEDED.error(
+                    "the schedule would keep %d backups, and the limit is %d".formatted(kept, MAX_KEPT),
+                    "Keep frequent backups briefly, and add a rarer schedule for the long term.");
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.minitable.tablet.backup;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A store in memory. Like S3 it has no folders, so an upload can end after its folder was deleted. */
+final class Bucket {
+    final NavigableMap<String, ByteString> objects = new TreeMap<>();
+    Runnable duringUpload = () -> {};
+    Runnable duringDelete = () -> {};
+
+    SortedMap<String, ByteString> under(String folder) {
+        return objects.subMap(folder + "/", folder + "0");
+    }
+
+    Archive at(String location) {
+        return new Archive() {
+            @Override
+            public boolean exists(String name) {
+                return objects.containsKey(location + "/" + name);
+            }
+
+            @Override
+            public Optional<ByteString> read(String name, int maxBytes) {
+                return Optional.ofNullable(objects.get(location + "/" + name));
+            }
+
+            @Override
+            public boolean create(String name, ByteString content) {
+                duringUpload.run();
+                return objects.putIfAbsent(location + "/" + name, content) == null;
+            }
+
+            @Override
+            public void delete(String name) {
+                duringDelete.run();
+                objects.remove(location + "/" + name);
+            }
+
+            @Override
+            public List<String> list(String folder) {
+                return under(location + "/" + folder).keySet().stream()
+                        .map(key -> key.substring(key.lastIndexOf('/') + 1))
+                        .toList();
+            }
+
+            @Override
+            public void createFolder(String name) {}
+
+            @Override
+            public void deleteFolder(String name) {
+                under(location + "/" + name).clear();
+            }
+        };
+    }
+}
