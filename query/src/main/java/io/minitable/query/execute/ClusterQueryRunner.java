@@ -434,9 +434,9 @@ public final class ClusterQueryRunner implements QueryRunner {
 
     private QueryRun.Answered ofSamples(
             PreparedQuery query, SampleView view, long allowanceMillis, Execution execution, QueryContext context) {
-        Relation finalQuery = Sides.feedEither(
+        Relation finalQuery = Sides.feedFirstFit(
                         execution,
-                        query.joinedPlan(view.watermark()),
+                        query.joinedPlans(view.watermark()),
                         () -> query.plan(view.watermark()),
                         chosen -> feed(execution, chosen, query, view, context))
                 .finalQuery();

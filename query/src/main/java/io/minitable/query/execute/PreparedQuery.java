@@ -18,6 +18,7 @@ import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Origin;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
+import io.minitable.sql.plan.Side;
 import io.minitable.sql.rewrite.CheckFloatSums;
 import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.KeySelection;
@@ -41,6 +42,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -162,7 +164,18 @@ record PreparedQuery(
         if (reused != null && reused.hasPlan()) {
             return reused.kept().isJoined() ? Optional.of(reused.plan()) : Optional.empty();
         }
-        return BroadcastJoins.plan(at(watermark), forPlans.copy(), this::originOf, origins.dimensions());
+        return BroadcastJoins.plan(at(watermark), forPlans.copy(), this::originOf, origins.dimensions(), true);
+    }
+
+    /** The plans with sides that are worth a try, best first. The second joins the groups of samples at the gateway. */
+    List<Supplier<Optional<JoinedPlan>>> joinedPlans(long watermark) {
+        Optional<JoinedPlan> best = joinedPlan(watermark);
+        return List.of(
+                () -> best,
+                () -> best.filter(plan -> !plan.allSides().stream().allMatch(Side::isOfDimensions))
+                        .flatMap(_ -> BroadcastJoins.plan(
+                                at(watermark), forPlans.copy(), this::originOf, origins.dimensions(), false))
+                        .filter(plan -> !best.equals(Optional.of(plan))));
     }
 
     /** The reads of either plan. */

@@ -30,7 +30,7 @@ record SideRows(Side side, SideRoom room) {
     /** What the heap takes for a row while variants are compared, as a multiple of {@link Rows#bytesOf}. */
     private static final int COMPARING_OVERHEAD = 4;
 
-    private record Occurrence(ByteString row, int number) {}
+    private record Occurrence(List<@Nullable Object> row, int number) {}
 
     private static final class Merged {
         private final @Nullable Object[] row;
@@ -58,11 +58,11 @@ record SideRows(Side side, SideRoom room) {
         Map<Occurrence, Merged> merged = new LinkedHashMap<>();
         long bytes = 0;
         for (Variant variant : side.variants()) {
-            Multiset<ByteString> seen = HashMultiset.create();
+            Multiset<List<@Nullable Object>> seen = HashMultiset.create();
             Rows rows = variants.apply(variant);
             for (var next = rows.next(); next != null; next = rows.next()) {
                 var row = next;
-                ByteString cells = cells(types, row);
+                List<@Nullable Object> cells = GroupKeys.of(row, types.size());
                 merged.computeIfAbsent(new Occurrence(cells, seen.add(cells, 1)), _ -> new Merged(row, all)).excluded &=
                         ~variant.bit();
                 bytes += COMPARING_OVERHEAD * Rows.bytesOf(row);

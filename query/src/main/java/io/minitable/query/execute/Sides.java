@@ -38,20 +38,26 @@ record Sides(
         Function<Read, Feed> fetcher,
         Consumer<Read> announcer,
         Function<Function<Execution, Broadcast>, Broadcast> executions) {
-    /** The query must be planned without sides. */
+    /** The query must be planned with fewer sides. */
     static final class Unfit extends MinitableException {
         Unfit(String reason) {
             super(SqlState.LIMIT_EXCEEDED, reason, null);
         }
     }
 
-    /** Feeds the execution by the plan with sides, or by the plain one if that is unfit. Returns the one that was used. */
-    static Plan feedEither(
-            Execution execution, Optional<JoinedPlan> joined, Supplier<Plan> plain, Consumer<JoinedPlan> feeder) {
-        if (joined.isPresent()) {
+    /** Feeds the execution by the first plan with sides that is fit, or else by the plain one. Returns the one that was used. */
+    static Plan feedFirstFit(
+            Execution execution,
+            List<Supplier<Optional<JoinedPlan>>> candidates,
+            Supplier<Plan> plain,
+            Consumer<JoinedPlan> feeder) {
+        for (Supplier<Optional<JoinedPlan>> candidate : candidates) {
+            Optional<JoinedPlan> joined = candidate.get();
             try {
-                feeder.accept(joined.get());
-                return joined.get().plan();
+                if (joined.isPresent()) {
+                    feeder.accept(joined.get());
+                    return joined.get().plan();
+                }
             } catch (Unfit _) {
                 execution.closeFeeds();
             }

@@ -179,6 +179,36 @@ class BroadcastJoinsTest extends OnCrawlTables {
     }
 
     @Test
+    void aSubquerySharesARiskierReadThatIsMadeAnyway() {
+        String sql = "SELECT sum(bytes * 2), (SELECT max(fetched) FROM docs) FROM docs";
+
+        assertThat(tables.prepare(sql, "100%").plan(1L).reads()).hasSize(1);
+        assertThat(tables.run(sql, "100%", 3)).isEqualTo(tables.unsplit(sql));
+    }
+
+    @Test
+    void aSampleThatIsJoinedToItsOwnGroupsSendsNoSide() {
+        String sql =
+                "SELECT n / 50, sum(bytes) FROM docs JOIN (SELECT host, count(*) n FROM docs GROUP BY 1) t USING (host) GROUP BY 1 ORDER BY 1";
+
+        assertThat(tables.prepare(sql, "50%").joinedPlan(1).orElseThrow().sides())
+                .isEmpty();
+        assertThat(tables.run(sql, "100%", 3)).isEqualTo(tables.unsplit(sql));
+    }
+
+    @Test
+    void groupsThatAreTooManyForASideAreJoinedToGroupsAndNotToRows() {
+        String sql =
+                "SELECT ok, n > 500, count(*) FROM docs JOIN (SELECT lang, count(*) n FROM docs WHERE bytes > 9 GROUP BY 1) t USING (lang) GROUP BY 1, 2 ORDER BY 1, 2";
+        tables.limitSides(0);
+
+        var rows = tables.run(sql, "100%", 1);
+
+        assertThat(tables.rowsShipped()).isLessThan(FEW_ROWS);
+        assertThat(rows).isEqualTo(tables.unsplit(sql));
+    }
+
+    @Test
     void aLookUpThatFindsTwoRowsIsAnError() {
         assertThatThrownBy(() -> tables.run(
                         "SELECT count((SELECT code FROM langs WHERE (family = 'other') = ok)) FROM docs", "10%", 2))

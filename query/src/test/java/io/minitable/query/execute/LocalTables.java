@@ -381,7 +381,7 @@ final class LocalTables implements AutoCloseable {
     }
 
     List<List<@Nullable Object>> run(PreparedQuery query, int parts) {
-        return run(query, query.joinedPlan(1), () -> query.plan(1L), parts);
+        return run(query, query.joinedPlans(1), () -> query.plan(1L), parts);
     }
 
     /** As a gateway answers once the states of counted values have proved too large. */
@@ -391,11 +391,11 @@ final class LocalTables implements AutoCloseable {
     }
 
     List<List<@Nullable Object>> run(PreparedQuery query, Plan plan, int parts) {
-        return run(query, Optional.empty(), () -> plan, parts);
+        return run(query, List.of(), () -> plan, parts);
     }
 
     private List<List<@Nullable Object>> run(
-            PreparedQuery query, Optional<JoinedPlan> joined, Supplier<Plan> plain, int parts) {
+            PreparedQuery query, List<Supplier<Optional<JoinedPlan>>> joined, Supplier<Plan> plain, int parts) {
         rowsShipped = 0;
         var sides = new Sides(
                 query,
@@ -406,7 +406,7 @@ final class LocalTables implements AutoCloseable {
                 work -> work.apply(execution()));
         return execute(
                 query,
-                execution -> Sides.feedEither(execution, joined, plain, plan -> {
+                execution -> Sides.feedFirstFit(execution, joined, plain, plan -> {
                             plan.stages().forEach(PlanChecker::check);
                             sides.feed(execution, plan);
                         })
@@ -533,7 +533,7 @@ final class LocalTables implements AutoCloseable {
         return Feed.of(answers(read, parts));
     }
 
-    private List<Feed> answers(Read.Partial read, int parts) {
+    List<Feed> answers(Read.Partial read, int parts) {
         List<@Nullable Object[]> rows = entries(read.table(), read.ranges(), read.rate())
                 .<@Nullable Object[]>map(row -> Trees.append(
                                 row.getValue(),

@@ -54,8 +54,10 @@ final class AggregateBeforeJoin {
         this.rowCount = partials.add(Aggregates.countRows(null));
     }
 
-    static Optional<Relation> apply(
-            Aggregation whole, Predicate<Scan> isSampled, TimeGrids grids, Variables variables) {
+    /** The rewritten aggregation, and within it the early groups of the sample. */
+    record Grouped(Relation relation, Aggregation early) {}
+
+    static Optional<Grouped> apply(Aggregation whole, Predicate<Scan> isSampled, TimeGrids grids, Variables variables) {
         Aggregation groups = withoutProjections(whole);
         return sampleIn(groups.input(), isSampled)
                 .filter(rows -> !rows.equals(groups.input())
@@ -111,7 +113,7 @@ final class AggregateBeforeJoin {
     }
 
     /** Distinct counts and percentiles of one value are first made into a count for each value. */
-    private Optional<Relation> rewrite(Aggregation groups) {
+    private Optional<Grouped> rewrite(Aggregation groups) {
         List<Optional<Scalar>> counted = groups.aggregates().stream()
                 .map(each -> (Aggregate) each.value())
                 .filter(aggregate -> !SplitAggregates.isPlain(aggregate))
@@ -131,10 +133,12 @@ final class AggregateBeforeJoin {
                 .findFirst()
                 .orElseThrow();
         return rewritePlain((Aggregation) counts)
-                .map(early -> Trees.rewrite(byValue, operator -> operator.equals(counts) ? early : operator));
+                .map(inner -> new Grouped(
+                        Trees.rewrite(byValue, operator -> operator.equals(counts) ? inner.relation : operator),
+                        inner.early));
     }
 
-    private Optional<Relation> rewritePlain(Aggregation groups) {
+    private Optional<Grouped> rewritePlain(Aggregation groups) {
         var split = new SplitAggregates(variables, groups.keys());
         List<Binding> results = Binding.mapAll(groups.aggregates(), aggregate -> split.merged((Aggregate) aggregate));
         List<Binding> parts = new ArrayList<>(Binding.mapAll(groups.keys(), this::overGroups));
@@ -157,7 +161,7 @@ final class AggregateBeforeJoin {
             return Optional.empty();
         }
         Relation joined = Trees.rewrite(joins, operator -> operator.equals(rows) ? early : operator);
-        return Optional.of(split.over(new Project(joined, parts), groups.groupingSets(), results));
+        return Optional.of(new Grouped(split.over(new Project(joined, parts), groups.groupingSets(), results), early));
     }
 
     private Relation withConditionsOverGroups(Relation relation) {

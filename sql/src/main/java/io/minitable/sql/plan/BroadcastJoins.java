@@ -1,10 +1,12 @@
 package io.minitable.sql.plan;
 
+import com.google.common.base.Suppliers;
 import io.minitable.sql.estimate.Probe;
 import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.plan.AggregateBeforeJoin.Grouped;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
@@ -53,22 +55,36 @@ public final class BroadcastJoins {
     private final KeepDimensions keeper;
     private final TimeGrids grids;
 
-    private BroadcastJoins(Relation query, Variables variables, Function<Scan, Origin> origins, Set<Scan> dimensions) {
+    private BroadcastJoins(
+            Relation query,
+            Variables variables,
+            Function<Scan, Origin> origins,
+            Set<Scan> dimensions,
+            boolean sendsGroups) {
         this.grids = new TimeGrids(query);
         this.dimensions = dimensions;
         this.variables = variables;
         this.origins = origins;
-        this.drafts = new SideDrafts(variables, this::isSampled);
+        this.drafts = new SideDrafts(variables, this::isSampled, sendsGroups);
         this.keeper = new KeepDimensions(
                 variables, dimensions.stream().map(Scan::table).collect(Collectors.toSet()));
     }
 
-    /** A plan with the same answer as that of {@link Plan#of}, if the query has a join or a subquery. */
+    /**
+     * A plan with the same answer as that of {@link Plan#of}, if the query has a join or a subquery.
+     *
+     * @param sendsGroups false once the groups of a sample have proved too many for a side
+     */
     public static Optional<JoinedPlan> plan(
-            Relation query, Variables variables, Function<Scan, Origin> origins, Set<Scan> dimensions) {
+            Relation query,
+            Variables variables,
+            Function<Scan, Origin> origins,
+            Set<Scan> dimensions,
+            boolean sendsGroups) {
         return Trees.contains(query, Join.class::isInstance)
                         || Trees.containsScalar(query, Scalar.Subquery.class::isInstance)
-                ? Optional.of(new BroadcastJoins(query, variables, origins, dimensions).joined(query, List.of()))
+                ? Optional.of(
+                        new BroadcastJoins(query, variables, origins, dimensions, sendsGroups).joined(query, List.of()))
                 : Optional.empty();
     }
 
@@ -101,22 +117,36 @@ public final class BroadcastJoins {
         return pushed.orElseGet(() -> Trees.mapChildren(relation, child -> rewrite(child, variants)));
     }
 
-    /** A shard would compare each row with every time of a series, so such a join is better made after the rows are grouped. Under a distinct count, though, that would leave a group for each value. */
+    /** Either the shards join each row and then group it, or they group the rows and the gateway joins the groups. */
     private Optional<Relation> aggregated(Aggregation groups, List<Variant> variants) {
-        Supplier<Optional<Relation>> joinFirst = () -> overPipeline(groups, variants);
-        Supplier<Optional<Relation>> groupFirst =
-                () -> AggregateBeforeJoin.apply(groups, this::isSampled, grids, variables)
-                        .or(() -> withSitesGrouped(groups));
+        Supplier<Optional<Grouped>> groupFirst =
+                Suppliers.memoize(() -> AggregateBeforeJoin.apply(groups, this::isSampled, grids, variables)
+                        .or(() -> withSitesGrouped(groups)));
+        Optional<EarlyGroups> early =
+                Trees.scans(groups).stream().filter(this::isSampled).count() < 2
+                        ? Optional.empty()
+                        : groupFirst.get().map(grouped -> new EarlyGroups(grouped.early()));
+        boolean groupsFirst = (joinsSeries(groups) && groupFirst.get().isPresent())
+                || early.filter(own -> own.areFetchedAnywayBy(groups.input())).isPresent();
+        Optional<Relation> joinFirst = groupsFirst ? Optional.empty() : overPipeline(groups, variants);
+        if (early.filter(EarlyGroups::areCoarse).isPresent()) {
+            joinFirst.ifPresent(drafts::keepSmall);
+        }
+        return joinFirst.or(() -> groupFirst
+                .get()
+                .map(grouped -> Trees.mapChildren(grouped.relation(), child -> rewrite(child, variants))));
+    }
+
+    /** A shard would compare each row with every time of a series, so such a join is better made after the rows are grouped. Under a distinct count, though, that would leave a group for each value. */
+    private boolean joinsSeries(Aggregation groups) {
         return Trees.containsScalar(groups, scalar -> !grids.coarsened(scalar).equals(scalar))
-                        && Trees.scans(groups).size() == 1
-                        && groups.aggregates().stream()
-                                .noneMatch(each -> Summaries.isDistinctCount((Scalar.Aggregate) each.value()))
-                ? groupFirst.get().or(joinFirst)
-                : joinFirst.get().or(groupFirst);
+                && Trees.scans(groups).size() == 1
+                && groups.aggregates().stream()
+                        .noneMatch(each -> Summaries.isDistinctCount((Scalar.Aggregate) each.value()));
     }
 
     /** Of two samples that are joined, one by site is grouped first. A join of hosts' pages to each other would otherwise make every pair. */
-    private Optional<Relation> withSitesGrouped(Aggregation groups) {
+    private Optional<Grouped> withSitesGrouped(Aggregation groups) {
         return Trees.scans(groups.input()).reversed().stream()
                 .filter(scan -> scan.isBySite() && isSampled(scan))
                 .flatMap(scan -> AggregateBeforeJoin.apply(groups, scan::equals, grids, variables).stream())

@@ -39,10 +39,28 @@ final class ShareReads {
 
     private record Use(Read.Partial original, String server) {}
 
-    private ShareReads() {}
+    /** The names of the reads that the query makes whatever its rows are, since they stand outside every subquery. */
+    private final Set<String> certain = new HashSet<>();
+
+    private ShareReads(Relation query) {
+        noteCertainReads(query);
+    }
+
+    private void noteCertainReads(Relation operator) {
+        switch (operator) {
+            case Relation.Raw leaf -> certain.add(leaf.sql());
+            case Relation.With table -> {
+                noteCertainReads(table.body());
+                if (certain.contains(table.name())) {
+                    noteCertainReads(table.definition());
+                }
+            }
+            default -> operator.inputs().forEach(this::noteCertainReads);
+        }
+    }
 
     static Plan apply(List<Read> reads, Relation query, Variables variables) {
-        var sharing = new ShareReads();
+        var sharing = new ShareReads(query);
         reads.forEach(sharing::add);
         return sharing.shared.size() == reads.size()
                 ? new Plan(reads, query)
@@ -67,7 +85,7 @@ final class ShareReads {
     }
 
     /** One that needs only its leading groups can do with all of them, if the other fetches those anyway. */
-    private static Optional<Read.Partial> both(Read.Partial first, Read.Partial second) {
+    private Optional<Read.Partial> both(Read.Partial first, Read.Partial second) {
         if (!groupsOf(first).equals(groupsOf(second))) {
             return Optional.empty();
         } else if (first.fragment().equals(second.fragment())
@@ -77,7 +95,8 @@ final class ShareReads {
                 || Stream.of(first, second)
                         .allMatch(read ->
                                 read.gathering() != null || read.fragment().top() != null)
-                || !risksOf(first).equals(risksOf(second))) {
+                || endangers(first, second)
+                || endangers(second, first)) {
             return Optional.empty();
         }
         List<PartialAggregate> aggregates = Stream.of(first, second)
@@ -105,7 +124,12 @@ final class ShareReads {
                 null);
     }
 
-    /** The calls that may fail. A subquery that no row reaches must not fail another, so only reads with the same risks are joined. */
+    /** A subquery that no row reaches must not fail another read. One that is certain to be made would fail the query anyway. */
+    private boolean endangers(Read.Partial read, Read.Partial other) {
+        return !certain.contains(read.name()) && !risksOf(other).containsAll(risksOf(read));
+    }
+
+    /** The calls that may fail. */
     private static Set<Scalar> risksOf(Read.Partial read) {
         Set<Scalar> risks = new HashSet<>();
         for (PartialAggregate aggregate : read.fragment().aggregates()) {

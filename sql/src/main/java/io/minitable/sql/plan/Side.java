@@ -21,7 +21,11 @@ public record Side(String name, JoinedPlan plan, @Nullable OnShards onShards, bo
      * @param isPadded whether the join keeps rows that have no match
      * @param maxRows with more, a plan without sides is better
      */
-    public record OnShards(int keyCount, List<Variant> variants, boolean isPadded, long maxRows) {}
+    public record OnShards(int keyCount, List<Variant> variants, boolean isPadded, long maxRows) {
+        OnShards withMaxRows(long rows) {
+            return new OnShards(keyCount, variants, isPadded, rows);
+        }
+    }
 
     public List<Variant> variants() {
         return onShards == null ? List.of() : onShards.variants;

@@ -39,23 +39,39 @@ final class SideDrafts {
     /** A side that is computed from a sample is new with each watermark, and so is sent with each query. */
     private static final long MAX_SAMPLED_ROWS = 200_000;
 
+    /** Beyond this, it is cheaper to keep the groups of both inputs at the gateway, if that is possible. */
+    private static final long FEW_SAMPLED_ROWS = 10_000;
     /** These are known only once all the reads are done. */
     private static final Set<String> LATE_FUNCTIONS = Set.of("minitable_age_ms", "minitable_stale");
 
     private final Variables variables;
     private final Predicate<Scan> isSampled;
+    private final boolean sendsGroups;
     private final Map<String, Draft> drafts = new HashMap<>();
 
     /** A side whose unused columns have not been dropped. */
     record Draft(Relation rows, Side.OnShards use) {}
 
-    SideDrafts(Variables variables, Predicate<Scan> isSampled) {
+    SideDrafts(Variables variables, Predicate<Scan> isSampled, boolean sendsGroups) {
+        this.sendsGroups = sendsGroups;
         this.variables = variables;
         this.isSampled = isSampled;
     }
 
     Draft named(String name) {
         return requireNonNull(drafts.get(name));
+    }
+
+    /** Has the sides of sampled groups in this relation given up early, since the query has another good plan. */
+    void keepSmall(Relation joined) {
+        for (Relation operator : Trees.operators(joined)) {
+            if (operator instanceof Relation.Raw leaf
+                    && isLeaf(leaf)
+                    && named(leaf.sql()).use.maxRows() == MAX_SAMPLED_ROWS) {
+                Draft draft = named(leaf.sql());
+                drafts.put(leaf.sql(), new Draft(draft.rows, draft.use.withMaxRows(FEW_SAMPLED_ROWS)));
+            }
+        }
     }
 
     static boolean isLeaf(Relation relation) {
@@ -80,7 +96,10 @@ final class SideDrafts {
      * @param variants those that probes above the join compare
      */
     Optional<Relation> join(Relation rows, JoinKind kind, Relation side, JoinKeys on, List<Variant> variants) {
-        if (!canComeFirst(side) || Trees.contains(side, Relation.Raw.class::isInstance)) {
+        boolean readsSample = Trees.scans(side).stream().anyMatch(isSampled);
+        if (!canComeFirst(side)
+                || Trees.contains(side, Relation.Raw.class::isInstance)
+                || (readsSample && !sendsGroups && !on.keys().isEmpty())) {
             return Optional.empty();
         }
         List<Binding> columns = new ArrayList<>();
@@ -94,7 +113,6 @@ final class SideDrafts {
             columns.add(key);
         }
         columns.addAll(Binding.passThrough(others));
-        boolean readsSample = Trees.scans(side).stream().anyMatch(isSampled);
         long maxRows = on.keys().isEmpty() ? MAX_CROSSED_ROWS : readsSample ? MAX_SAMPLED_ROWS : Integer.MAX_VALUE;
         var draft = new Draft(
                 new Project(side, columns),
