@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ public final class DistinctCounts {
     private final int partBits;
     /** For each subset, a bit for each part that it has. */
     private final int[] subsets;
+
+    private final int[][] subsetsWithPart;
     /** The figures of one scope and subset: the values seen 0 times, once and so on, and last those seen more often than is asked. */
     private final int figureCount;
 
@@ -63,6 +66,11 @@ public final class DistinctCounts {
         this.isWide = isWide;
         this.partBits = partBits;
         this.subsets = subsets;
+        this.subsetsWithPart = IntStream.range(0, 1 << partBits)
+                .mapToObj(part -> IntStream.range(0, subsets.length)
+                        .filter(subset -> (subsets[subset] >> part & 1) == 1)
+                        .toArray())
+                .toArray(int[][]::new);
         this.figureCount = mostTimes + 2;
         this.seeds = seeds;
     }
@@ -84,8 +92,7 @@ public final class DistinctCounts {
         if (cells.isEmpty()) {
             cells = Span.covering(pile.pairCount()).stream().map(Cell::new).toList();
         }
-        // Each thread needs figures of its own, which must cost less than it saves.
-        if (pile.pairCount() > 4L * Math.max(figures.length, PairPage.CACHED_PAIRS)) {
+        if (isWorthThreads(pile)) {
             for (Updater updater : workers.run(cells, () -> new Updater(pile, new int[figures.length], checkpoint))) {
                 Arrays.setAll(figures, i -> figures[i] + updater.ownFigures[i]);
             }
@@ -93,6 +100,17 @@ public final class DistinctCounts {
             cells.forEach(new Updater(pile, figures, checkpoint));
         }
         cellBytes = cells.stream().mapToLong(Cell::sizeBytes).sum();
+    }
+
+    /** Each thread needs figures of its own. They must be fewer than the moves that the threads share. */
+    private boolean isWorthThreads(PairPile pile) {
+        return pile.pairCount() > 4L * PairPage.CACHED_PAIRS
+                && pile.pairCount() * subsetsWithPart[0].length > figures.length;
+    }
+
+    /** The most that so many threads take for their own figures while they apply some changes. */
+    public long bytesOfThreads(PairPile pile, int threads) {
+        return isWorthThreads(pile) ? (long) threads * Integer.BYTES * figures.length : 0;
     }
 
     private final class Updater implements Consumer<Cell> {
@@ -145,30 +163,32 @@ public final class DistinctCounts {
                 frozen.lookUp(batch, before);
             }
             table.add(batch, before);
-            for (int subset = 0; subset < subsets.length; subset++) {
-                move(batch, subset);
+            for (int i = 0; i < batch.size; i++) {
+                int part = batch.owners[i] & ((1 << partBits) - 1);
+                Preconditions.checkState(
+                        before[(i << partBits) + part] + batch.counts[i] >= 0,
+                        "a shard has removed a value that it did not have");
+                for (int subset : subsetsWithPart[part]) {
+                    move(batch, i, subset);
+                }
             }
         }
 
-        private void move(PairList batch, int subset) {
-            int parts = subsets[subset];
-            for (int i = 0; i < batch.size; i++) {
-                int owner = batch.owners[i];
-                long from = before[i << partBits] * (parts & 1);
-                for (int part = 1; part < 1 << partBits; part++) {
-                    from += before[(i << partBits) + part] * ((parts >> part) & 1);
-                }
-                long to = from + batch.counts[i] * ((parts >> (owner & ((1 << partBits) - 1))) & 1);
-                Preconditions.checkState(to >= 0, "a shard has removed a value that it did not have");
-                int at = placeOf(owner >> partBits, subset);
-                ownFigures[at + capped(from)]--;
-                ownFigures[at + capped(to)]++;
+        private void move(PairList batch, int pair, int subset) {
+            long from = 0;
+            for (int parts = subsets[subset]; parts != 0; parts &= parts - 1) {
+                from += before[(pair << partBits) + Integer.numberOfTrailingZeros(parts)];
             }
+            int at = placeOf(batch.owners[pair] >> partBits, subset);
+            ownFigures[at + capped(from)]--;
+            ownFigures[at + capped(from + batch.counts[pair])]++;
         }
     }
 
+    /** It has no branch, which small counts would make unpredictable. */
     private int capped(long times) {
-        return Math.min(Ints.saturatedCast(times), figureCount - 1);
+        long beyond = times - (figureCount - 1);
+        return (int) (beyond & beyond >> 63) + figureCount - 1;
     }
 
     private int placeOf(int scope, int subset) {

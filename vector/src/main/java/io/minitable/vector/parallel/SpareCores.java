@@ -16,7 +16,8 @@ public final class SpareCores implements Workers {
     /** Fewer are done in about the time that helpers take to start. */
     private static final int MIN_ROWS = 1 << 15;
 
-    private static final int MAX_HELPERS = 7;
+    /** Of one job, with the caller's. */
+    public static final int MAX_THREADS = 8;
 
     private final Semaphore free = new Semaphore(Runtime.getRuntime().availableProcessors() - 2);
 
@@ -31,7 +32,7 @@ public final class SpareCores implements Workers {
     public <U, W extends Consumer<U>> List<W> run(List<U> units, Supplier<W> maker) {
         var job = new Job<>(new ConcurrentLinkedQueue<>(units), maker);
         List<Thread> helpers = new ArrayList<>();
-        while (helpers.size() < Math.min(MAX_HELPERS, units.size() - 1) && free.tryAcquire()) {
+        while (helpers.size() < Math.min(MAX_THREADS, units.size()) - 1 && free.tryAcquire()) {
             helpers.add(Thread.startVirtualThread(() -> {
                 job.work();
                 free.release();

@@ -1,5 +1,7 @@
 package io.minitable.vector.relational;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.page.Column;
@@ -37,6 +39,11 @@ final class GroupNumbers extends Node {
 
     private final RowMap nextOfRow = new RowMap();
     private BitSet linked = new BitSet();
+    /** The aggregates of one relation ask for the same members, one after another. */
+    private @Nullable Asked lastAsked;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Asked(int[] groups, BitSet mask, Members members) {}
 
     /**
      * The rows of some groups.
@@ -82,6 +89,7 @@ final class GroupNumbers extends Node {
     @Override
     Changes update() {
         Changes changes = changesOf(keys);
+        lastAsked = null;
         if (changes.isNone()) {
             return changes;
         } else if (changes.isAll() || table.size() > 2L * groupOfRow.size() + FEW_GROUPS) {
@@ -134,12 +142,15 @@ final class GroupNumbers extends Node {
         return groupOfRow.get(rows);
     }
 
-    /** The groups that a reader last saw some rows in, given how this node has changed since. Not all its rows have. */
+    /** The groups that a reader last saw some rising rows in, given how this node has changed since. Not all its rows have. */
     int[] groupsBefore(int[] rows, Changes since) {
         int[] groups = groupsAt(rows);
-        for (int i = 0; i < rows.length; i++) {
+        for (int i = 0, moved = 0; i < rows.length; i++) {
             if (since.rows().get(rows[i])) {
-                groups[i] = movedFrom[Arrays.binarySearch(movedRows, rows[i])];
+                while (movedRows[moved] < rows[i]) {
+                    moved++;
+                }
+                groups[i] = movedFrom[moved];
             }
         }
         return groups;
@@ -155,8 +166,16 @@ final class GroupNumbers extends Node {
                 RowSets.either(vacated, RowSets.of(groupOfRow.get(RowSets.list(RowSets.both(rows, numbered))))));
     }
 
-    /** Those of a mask's rows that are in some groups, which rise. */
+    /** Those of a mask's rows that are in some groups, which rise. Nobody changes the groups, the mask or the result. */
     Members members(int[] groups, BitSet mask) {
+        if (lastAsked == null || !lastAsked.mask.equals(mask) || !Arrays.equals(lastAsked.groups, groups)) {
+            lastAsked = new Asked(groups, mask, findMembers(groups, mask));
+            account();
+        }
+        return requireNonNull(lastAsked).members;
+    }
+
+    private Members findMembers(int[] groups, BitSet mask) {
         if ((long) DENSITY * groups.length < groupLimit()) {
             return chained(groups, mask);
         }
@@ -218,8 +237,14 @@ final class GroupNumbers extends Node {
     }
 
     @Override
+    void trim() {
+        lastAsked = null;
+    }
+
+    @Override
     long sizeBytes() {
         return table.sizeBytes()
+                + (lastAsked == null ? 0 : 2L * Integer.BYTES * lastAsked.members.rows.length)
                 + groupOfRow.sizeBytes()
                 + firstOfGroup.sizeBytes()
                 + nextOfRow.sizeBytes()

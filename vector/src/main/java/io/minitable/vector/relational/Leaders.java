@@ -51,8 +51,10 @@ final class Leaders extends Mask {
         BitSet leaders = changes.isAll() ? new BitSet() : stillLeading(changes, unknown, 2 * runnersUp);
         if (!unknown.isEmpty()) {
             boolean isOneList = unknown.cardinality() == 1 && rank == Rank.ROW_NUMBER;
-            Partitions.Layout layout = partitions.sorted(
-                    numbers.members(RowSets.list(unknown), all), isOneList ? last + runnersUp : Long.MAX_VALUE);
+            GroupNumbers.Members members = numbers.members(RowSets.list(unknown), all);
+            Partitions.Layout layout = isOneList
+                    ? partitions.sorted(members, last + runnersUp)
+                    : partitions.sorted(partitions.contenders(members, rank, last + runnersUp), Long.MAX_VALUE);
             addFirst(layout, _ -> true, runnersUp, leaders);
         }
         return leaders;

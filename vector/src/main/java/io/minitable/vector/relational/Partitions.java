@@ -77,8 +77,33 @@ final class Partitions extends Node {
         return requireNonNull(last);
     }
 
+    /**
+     * Of some whole partitions, the rows that the first key alone does not put beyond a rank. Later keys, mostly names that break ties,
+     * then need not be read for the long tail.
+     */
+    GroupNumbers.Members contenders(GroupNumbers.Members members, Rank rank, long lastRank) {
+        if (order.isEmpty() || order.size() + tieBreaks.size() == 1) {
+            return members;
+        }
+        Layout rough = sorted(members, Long.MAX_VALUE, order.subList(0, 1), List.of());
+        Rank least = rank == Rank.ROW_NUMBER ? Rank.RANK : rank;
+        var kept = new BitSet();
+        for (var at = new WindowCursor(rough); at.advance(); ) {
+            if (least.at(at) <= lastRank) {
+                kept.set(rough.rows[at.place]);
+            }
+        }
+        int[] listed = RowSets.list(kept);
+        return new GroupNumbers.Members(listed, numbers.groupsAt(listed), numbers.groupLimit());
+    }
+
     /** The first so many of some rows. */
     Layout sorted(GroupNumbers.Members members, long needed) {
+        return sorted(members, needed, order, tieBreaks);
+    }
+
+    private static Layout sorted(
+            GroupNumbers.Members members, long needed, List<OrderKey> order, List<OrderKey> tieBreaks) {
         Sorter sorter = members.sorter(needed);
         BitSet partitionStarts = sorter.runStarts();
         OrderKey.refine(sorter, members.rows(), order);

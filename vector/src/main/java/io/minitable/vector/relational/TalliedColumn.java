@@ -126,9 +126,14 @@ final class TalliedColumn extends AggregateColumn {
             return results(running.tally, groups);
         }
         GroupNumbers.Members members = members(groups);
+        Column values = operands.argument().at(members.rows());
+        Optional<Column> quick = isAverage ? Optional.empty() : NarrowTotals.of(kind, members, values, type);
+        if (quick.isPresent()) {
+            return quick.get();
+        }
         Tally tally = newTally();
         tally.grow(groups.length);
-        tally.add(members.places(), operands.argument().at(members.rows()));
+        tally.add(members.places(), values);
         return results(tally, IntStream.range(0, groups.length).toArray());
     }
 

@@ -10,6 +10,11 @@ import java.util.List;
  * hash table, so only the first row of a combination computes and hashes its keys. It grows as the numbers spread.
  */
 final class GroupIndex {
+    /** So many cells outgrow the processor's cache. */
+    private static final int MANY_CELLS = 1 << 19;
+    /** A large index pays only if it knows the groups of all but one row in so many. */
+    private static final int ROWS_FOR_A_MISS = 3;
+
     private final long maxCells;
     private final List<Expression> numbers;
     private final Vector[] vectors;
@@ -26,6 +31,8 @@ final class GroupIndex {
 
     /** A group plus one, or 0. */
     private int[] cells = {};
+    /** Of the present cells: their look-ups, less {@link #ROWS_FOR_A_MISS} for each that found an empty one. */
+    private long credit;
 
     /** Writes the group of each row of a batch, which no cell knows yet. */
     interface Finder {
@@ -59,6 +66,7 @@ final class GroupIndex {
         int count = alike ? 1 : batch.count();
         int[] groups = out.several(count);
         long[] located = locate(count);
+        credit += batch.count();
         if (!lookUp(located, count, groups)) {
             fill(located, batch, count, groups);
         }
@@ -95,6 +103,7 @@ final class GroupIndex {
                 groups[i] = cells[place];
             }
         }
+        credit -= (long) ROWS_FOR_A_MISS * misses;
         missed.copy(batch);
         missed.keep(mask);
         finder.find(missed, found);
@@ -124,11 +133,14 @@ final class GroupIndex {
             }
             cellCount = LongMath.saturatedMultiply(cellCount, extents[i]);
         }
-        if (cellCount > maxCells) {
+        // Growing forgets the cells of several numbers, which nearly unique keys would have it do again and again.
+        boolean isInVain = grown && vectors.length > 1 && cells.length > MANY_CELLS && credit < 0;
+        if (cellCount > maxCells || isInVain) {
             return false;
         }
         if (grown) {
             int[] old = cells;
+            credit = 0;
             cells = new int[(int) cellCount];
             // With one number the cells only move. A large dictionary grows block after block.
             if (vectors.length == 1 && old.length > 0) {

@@ -29,7 +29,7 @@ sealed interface CountedValues permits CountedValues.Distinct, RankedValues {
 
         @Override
         public long bytesToApply(PairPile changes) {
-            return 2 * changes.sizeBytes();
+            return 2 * changes.sizeBytes() + counts.bytesOfThreads(changes, SpareCores.MAX_THREADS);
         }
 
         @Override
