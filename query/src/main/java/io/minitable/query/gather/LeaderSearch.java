@@ -32,9 +32,14 @@ record LeaderSearch(int fewRows, Function<Fragment, Feed> ask) {
                 LeadingGroups.MAX_LEADERS);
     }
 
+    /** Half as many for each of several partitions, since a doubt about one of them costs less. */
+    private int candidatesFor(Gathering.Leaders leaders) {
+        return candidatesFor(leaders.count()) / (leaders.partition().isEmpty() ? 1 : 2);
+    }
+
     /** What {@link #choose} asks first. */
     Fragment opening(Fragment fragment, Gathering.Leaders leaders) {
-        int named = candidatesFor(leaders.count());
+        int named = candidatesFor(leaders);
         return leaders.rank() instanceof Rank.Ratio ratio
                 ? new LeadingRatios(fragment, ratio, leaders, ask).opening(named)
                 : new LeadingGroups(fragment, leaders, ask).opening(named);
@@ -42,7 +47,7 @@ record LeaderSearch(int fewRows, Function<Fragment, Feed> ask) {
 
     /** The groups that may be used, or nothing if all have to be fetched. */
     Optional<Chosen> choose(Fragment fragment, Gathering.Leaders leaders) {
-        int named = candidatesFor(leaders.count());
+        int named = candidatesFor(leaders);
         Optional<Chosen> byRank = switch (leaders.rank()) {
             case Rank.Total _ -> new LeadingGroups(fragment, leaders, ask).find(named);
             case Rank.Ratio ratio -> unlessOverflow(() -> new LeadingRatios(fragment, ratio, leaders, ask).find(named));

@@ -1,5 +1,6 @@
 package io.minitable.query.gather;
 
+import com.google.common.collect.Maps;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.gather.Round.Group;
 import io.minitable.sql.fragment.Fragment;
@@ -19,14 +20,17 @@ import java.math.RoundingMode;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * algorithm does. Each shard names its own leaders, and so bounds what it has of every other group. The groups that may
  * reach the bar are then completed. If the bounds are too loose, shards send all that has a share of the bar, and failing
  * that, everything.
+ *
+ * <p>Within partitions, each has its own bar. Only those whose bounds are too loose send everything, and they are mostly the small ones.
  */
 final class LeadingGroups {
     static final int MAX_LEADERS = 50_000;
@@ -86,6 +92,25 @@ final class LeadingGroups {
         double bar() {
             return lowered(reached, 1) - rank.slack();
         }
+
+        /** Whether a group that no shard has sent is sure to stay below the bar. */
+        boolean rulesOutOthers() {
+            return ceilings.isEmpty()
+                    || atMost(rank.merge() == Merge.SUM ? 0 : Double.NEGATIVE_INFINITY, new BitSet()) < bar();
+        }
+
+        /** The groups that may reach the bar. */
+        List<Group> contenders() {
+            double bar = bar();
+            return round.groups().stream()
+                    .filter(group -> !(atMost(scoreOf(group), group.senders()) < bar))
+                    .toList();
+        }
+
+        /** Whether enough of the completed contenders do reach it. Parts may be negative, so a group can end below what was known of it. */
+        boolean holdFor(List<Group> completed) {
+            return wanted.rank() == null || ceilings.isEmpty() || reachedAmong(completed) >= lowered(reached, 0.5);
+        }
     }
 
     /** Without a rank of its own, the first floor is the bar. */
@@ -101,7 +126,10 @@ final class LeadingGroups {
 
     /** The groups that may be used, or nothing if all the groups have to be fetched. Each shard first names so many. */
     Optional<Chosen> find(int leaderCount) {
-        var leaders = new Bounds(new Round(opening(leaderCount), shards), Double.NaN);
+        if (!wanted.partition().isEmpty()) {
+            return Round.askForAtMost(MAX_LEADERS, opening(leaderCount), shards).flatMap(this::ofEachPartition);
+        }
+        var leaders = new Bounds(Round.ask(opening(leaderCount), shards), Double.NaN);
         return completed(leaders).or(() -> aboveShare(leaders).flatMap(this::completed));
     }
 
@@ -110,7 +138,10 @@ final class LeadingGroups {
     }
 
     private Top top(int count) {
-        return new Top(List.of(), List.of(new SortKey(total, rank.merge() != Merge.MIN, rank.nullsMayLead())), count);
+        return new Top(
+                wanted.partition().stream().map(fragment.results()::get).toList(),
+                List.of(new SortKey(total, rank.merge() != Merge.MIN, rank.nullsMayLead())),
+                count);
     }
 
     /** The groups that have at least half an even share of the bar on some shard. */
@@ -135,25 +166,65 @@ final class LeadingGroups {
         Scalar reaches = Scalars.call(">=", total, new Constant(least, total.type()));
         Scalar condition = rank.nullsMayLead() ? Scalars.call("or", reaches, Scalars.call("is null", total)) : reaches;
         return Optional.of(new Bounds(
-                new Round(fragment.withHaving(List.of(condition)).withTop(top(MAX_LEADERS)), shards), share));
+                Round.ask(fragment.withHaving(List.of(condition)).withTop(top(MAX_LEADERS)), shards), share));
     }
 
     /** The groups that may reach the bar, if the round proves that no other group matters. */
     private Optional<Chosen> completed(Bounds bounds) {
-        double bar = bounds.bar();
-        double unseen = bounds.atMost(rank.merge() == Merge.SUM ? 0 : Double.NEGATIVE_INFINITY, new BitSet());
-        if (!bounds.ceilings.isEmpty() && !(unseen < bar)) {
-            return Optional.empty();
-        }
-        return bounds.round
-                .completed(bounds.round.groups().stream()
-                        .filter(group -> !(bounds.atMost(scoreOf(group), group.senders()) < bar))
-                        .toList())
-                // Parts may be negative, so a group can end below what was known of it.
-                .filter(groups -> wanted.rank() == null
-                        || bounds.ceilings.isEmpty()
-                        || reachedAmong(groups) >= lowered(bounds.reached, 0.5))
+        return Optional.of(bounds)
+                .filter(Bounds::rulesOutOthers)
+                .flatMap(_ -> bounds.round.completed(bounds.contenders()))
+                .filter(bounds::holdFor)
                 .map(groups -> new Chosen(groups, bounds.round));
+    }
+
+    /** One round completes the contenders of all the partitions, and another fetches the partitions that are left in doubt. */
+    private Optional<Chosen> ofEachPartition(Round first) {
+        Map<List<@Nullable Object>, Round> doubtful = first.partitionedBy(wanted.partition());
+        Map<List<@Nullable Object>, Bounds> bounded =
+                new LinkedHashMap<>(Maps.transformValues(doubtful, round -> new Bounds(round, Double.NaN)));
+        bounded.values().removeIf(bounds -> !bounds.rulesOutOthers());
+        List<Group> incomplete = bounded.values().stream()
+                .flatMap(bounds -> bounds.round.incompleteAmong(bounds.contenders()).stream())
+                .toList();
+        return first.completion(incomplete).flatMap(whole -> {
+            List<Group> chosen = new ArrayList<>();
+            bounded.forEach((partition, bounds) -> {
+                List<Group> groups = bounds.contenders().stream().map(whole).toList();
+                if (bounds.holdFor(groups)) {
+                    chosen.addAll(groups);
+                    doubtful.remove(partition);
+                }
+            });
+            return allGroupsOf(doubtful)
+                    .map(rest -> new Chosen(
+                            Stream.concat(chosen.stream(), rest.stream()).toList(), first));
+        });
+    }
+
+    /** Empty if they are too many. */
+    private Optional<List<Group>> allGroupsOf(Map<List<@Nullable Object>, Round> partitions) {
+        if (partitions.isEmpty()) {
+            return Optional.of(List.of());
+        }
+        List<Scalar> byKey = Round.naming(
+                fragment,
+                Round.partsOf(partitions.values().stream()
+                        .map(round -> round.groups().iterator().next())
+                        .toList()));
+        Round all = Round.ask(
+                fragment.withHaving(wanted.partition().stream().map(byKey::get).toList())
+                        .withTop(new Top(List.of(), List.of(), MAX_LEADERS)),
+                shards);
+        // Each key is named by itself, so other combinations of their values come too.
+        return Optional.of(all)
+                .filter(round -> !round.isCut())
+                .map(round ->
+                        Maps.filterKeys(round.partitionedBy(wanted.partition()), partitions::containsKey)
+                                .values()
+                                .stream()
+                                .flatMap(partition -> partition.groups().stream())
+                                .toList());
     }
 
     private double reachedAmong(Collection<Group> groups) {

@@ -34,12 +34,12 @@ record LeadingRatios(Fragment fragment, Rank.Ratio rank, Gathering.Leaders wante
     /** The groups that may be used, or nothing if all the groups have to be fetched. Each shard first names so many. */
     Optional<Chosen> find(int leaderCount) {
         Fragment opening = opening(leaderCount);
-        Round first = new Round(opening, shards);
+        Round first = Round.ask(opening, shards);
         int shardCount = first.rowsByShard().size();
         if (!first.isCut() && !wanted.floors().isEmpty()) {
             // Few groups reach the floors on one shard alone. Those that reach them at all have a share of the first on
             // some.
-            first = new Round(opening.withHaving(floors(shardCount).subList(0, 1)), shards);
+            first = Round.ask(opening.withHaving(floors(shardCount).subList(0, 1)), shards);
             if (!first.isCut() && isCount(wanted.floors().getFirst())) {
                 Round all = first;
                 return all.completed(all.groups()).map(groups -> new Chosen(groups, all));
@@ -99,7 +99,7 @@ record LeadingRatios(Fragment fragment, Rank.Ratio rank, Gathering.Leaders wante
         if (rank.nullsMayLead()) {
             reasons.add(Scalars.and(noQuotient));
         }
-        var round = new Round(
+        Round round = Round.ask(
                 fragment.withHaving(List.of(Scalars.call("or", reasons.toArray(Scalar[]::new))))
                         .withTop(new Top(List.of(), List.of(), LeadingGroups.MAX_LEADERS)),
                 shards);

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,22 +65,50 @@ final class Round {
         }
     }
 
-    Round(Fragment request, Function<Fragment, Feed> shards) {
+    private Round(Fragment request, Function<Fragment, Feed> shards) {
         this.request = request;
         this.shards = shards;
+    }
+
+    static Round ask(Fragment request, Function<Fragment, Feed> shards) {
+        return askForAtMost(Integer.MAX_VALUE, request, shards).orElseThrow();
+    }
+
+    /** Empty if the shards send more groups than that. */
+    static Optional<Round> askForAtMost(int groupCount, Fragment request, Function<Fragment, Feed> shards) {
+        var round = new Round(request, shards);
         try (Feed feed = shards.apply(request)) {
             for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {
-                List<@Nullable Object[]> rows = chunk.rows();
-                rowsByShard.computeIfAbsent(feed.part(), _ -> new ArrayList<>()).addAll(rows);
-                for (var row : rows) {
-                    List<@Nullable Object> key =
-                            GroupKeys.of(row, request.outputs().size());
-                    Group group = groups.computeIfAbsent(key, _ -> new Group(key, new ArrayList<>(2), new BitSet()));
-                    group.parts.add(row);
-                    group.senders.set(feed.part());
+                round.add(feed.part(), chunk.rows());
+                if (round.groups.size() > groupCount) {
+                    return Optional.empty();
                 }
             }
         }
+        return Optional.of(round);
+    }
+
+    private void add(int shard, List<@Nullable Object[]> rows) {
+        rowsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).addAll(rows);
+        for (var row : rows) {
+            List<@Nullable Object> key = GroupKeys.of(row, request.outputs().size());
+            Group group = groups.computeIfAbsent(key, _ -> new Group(key, new ArrayList<>(2), new BitSet()));
+            group.parts.add(row);
+            group.senders.set(shard);
+        }
+    }
+
+    /** What was sent of each partition, as a round of its own, by the values of these keys. A shard that has none of it is not in it. */
+    Map<List<@Nullable Object>, Round> partitionedBy(List<Integer> keys) {
+        Map<List<@Nullable Object>, Round> partitions = new LinkedHashMap<>();
+        rowsByShard.forEach((shard, rows) -> rows.forEach(row -> partitions
+                .computeIfAbsent(valuesOf(keys, row), _ -> new Round(request, shards))
+                .add(shard, Collections.singletonList(row))));
+        return partitions;
+    }
+
+    private static List<@Nullable Object> valuesOf(List<Integer> keys, @Nullable Object[] row) {
+        return GroupKeys.of(keys.stream().map(key -> row[key]).toArray(), keys.size());
     }
 
     Collection<Group> groups() {
@@ -107,19 +137,27 @@ final class Round {
 
     /** Some of the groups with the parts that they lack, unless too many lack some. */
     Optional<List<Group>> completed(Collection<Group> wanted) {
+        return completion(incompleteAmong(wanted))
+                .map(whole -> wanted.stream().map(whole).toList());
+    }
+
+    /** Those of the groups of which a shard may have a part that it has not sent. */
+    List<Group> incompleteAmong(Collection<Group> wanted) {
         List<Integer> doubtful = rowsByShard.keySet().stream()
                 .filter(shard -> isCut(shard) || !request.having().isEmpty())
                 .toList();
-        List<Group> incomplete = wanted.stream()
+        return wanted.stream()
                 .filter(group -> !doubtful.stream().allMatch(group.senders::get))
                 .toList();
+    }
+
+    /** Fetches all the parts of some groups, unless those are too many. The function puts a whole group in the place of each. */
+    Optional<UnaryOperator<Group>> completion(List<Group> incomplete) {
         if (incomplete.isEmpty() || incomplete.size() > MAX_NAMED_GROUPS) {
-            return Optional.of(List.copyOf(wanted)).filter(_ -> incomplete.isEmpty());
+            return Optional.of(UnaryOperator.<Group>identity()).filter(_ -> incomplete.isEmpty());
         }
-        var rest = new Round(request.withTop(null).withHaving(naming(request, partsOf(incomplete))), shards);
-        return Optional.of(wanted.stream()
-                .map(group -> rest.groups.getOrDefault(group.key, group))
-                .toList());
+        Round rest = ask(request.withTop(null).withHaving(naming(request, partsOf(incomplete))), shards);
+        return Optional.of(group -> rest.groups.getOrDefault(group.key, group));
     }
 
     static List<@Nullable Object[]> partsOf(Collection<Group> groups) {

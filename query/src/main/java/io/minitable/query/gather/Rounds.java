@@ -7,6 +7,7 @@ import io.minitable.engine.RowBatches;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
 import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.plan.Gathering;
 import io.minitable.sql.plan.Read;
@@ -33,6 +34,12 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
 
     /** A read that rounds can answer keeps no more than this share of the groups that another may. */
     private static final int LEADERS_SHARE = 8;
+    /** Rounds within partitions fetch more rows, and so pay only for this many times the groups. */
+    private static final int PARTITIONS_FACTOR = 4;
+    /** In units of {@code fewRows}: the smallest sample that gets a {@link SpotCheck}, and the largest in which that picks rows. */
+    private static final int SIZE_FOR_A_SPOT_CHECK = 10;
+
+    private static final int SIZE_TO_PICK_IN = 60;
 
     /** The rows of the read, in a sample of about so many rows. */
     public Feed fetch(Read.Partial read, long sampleRows) {
@@ -44,11 +51,26 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
         }
         boolean isSmall = sampleRows < fewRows;
         try (Visit visit = standing.visit(read, shards)) {
-            return switch (read.gathering()) {
+            Gathering gathering = read.gathering();
+            if (gathering instanceof Gathering.Filled filled) {
+                requireFilled(visit.result(), read, filled, sampleRows);
+                gathering = filled.then();
+            }
+            return switch (gathering) {
                 case Gathering.Summarized summarized -> summarized(visit, read, summarized, isSmall);
                 case Gathering.Leaders leaders when !isSmall -> leading(visit, read, leaders);
                 case null, default -> visit.groups(fragment, maxGroups(read));
             };
+        }
+    }
+
+    /** Groups that are kept already, or few, cost the probe itself less than the rounds would. */
+    private void requireFilled(StandingResult result, Read.Partial read, Gathering.Filled filled, long sampleRows) {
+        double size = (double) sampleRows / fewRows;
+        if (result.copy == null
+                && size >= SIZE_FOR_A_SPOT_CHECK
+                && new SpotCheck(read, filled, result.tried, shards).fails(size / SIZE_TO_PICK_IN)) {
+            throw Refusal.THIN_GROUPS.error();
         }
     }
 
@@ -59,7 +81,10 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
                 ? Long.MAX_VALUE
                 : Math.max(
                         top.count(),
-                        2L * fewRows / Math.max(2, shards.partsOf(read).size()));
+                        2L
+                                * fewRows
+                                * (top.partition().isEmpty() ? 1 : PARTITIONS_FACTOR)
+                                / Math.max(2, shards.partsOf(read).size()));
         return (int) Math.min(wanted, standing.maxGroups(read.fragment()));
     }
 

@@ -19,6 +19,8 @@ final class StandingResult {
     final Lock lock = new ReentrantLock(true);
 
     final NamedGroups named = new NamedGroups();
+    /** Those of a {@link SpotCheck}. */
+    final NamedGroups tried = new NamedGroups();
 
     /** Of the states that have quantiles, by their numbers. It is empty before the first fetch. */
     Map<Integer, Resolution> resolutions = Map.of();
@@ -76,6 +78,6 @@ final class StandingResult {
     }
 
     long sizeBytes() {
-        return named.sizeBytes() + (copy == null ? 0 : copy.groups.sizeBytes());
+        return named.sizeBytes() + tried.sizeBytes() + (copy == null ? 0 : copy.groups.sizeBytes());
     }
 }

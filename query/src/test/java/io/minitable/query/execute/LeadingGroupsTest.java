@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,8 +69,50 @@ class LeadingGroupsTest extends OnCrawlTables {
                 .replace("HAVING true", "");
         String first = all + " LIMIT " + random.nextInt(1, 5);
         String rate = any.apply(List.of("100%", "100%", "50%", "80%"));
-        int shards = random.nextInt(1, 6);
+        assertSameAsWithAllGroups(first, rate, random.nextInt(1, 6));
+    }
 
+    /** Some partitions have few groups, some have clear leaders, and in some all the groups tie. */
+    @ParameterizedTest
+    @MethodSource("fewerSeeds")
+    void theFirstGroupsOfEachPartitionAreThoseOfItsWholeOrder(int seed) {
+        var random = new SplittableRandom(seed);
+        Function<List<String>, String> any = choices -> choices.get(random.nextInt(choices.size()));
+        String sql = firstOfEach(
+                any.apply(List.of("row_number", "rank")),
+                any.apply(List.of("lang", "ok", "lang, ok", "nullif(bytes % 3, 1)")),
+                any.apply(List.of("host", "bytes % 211", "url", "CASE WHEN lang = 'en' THEN host ELSE url END")),
+                any.apply(RANKS.subList(RANKS.size() - 9, RANKS.size() - 1))
+                        + any.apply(List.of(" DESC", " DESC NULLS LAST")),
+                random.nextInt(1, 4));
+
+        assertSameAsWithAllGroups(sql, any.apply(List.of("100%", "100%", "50%")), random.nextInt(1, 6));
+    }
+
+    static IntStream fewerSeeds() {
+        return seeds().filter(seed -> seed % 3 == 0);
+    }
+
+    private static String firstOfEach(String function, String partition, String key, String order, int places) {
+        return """
+                SELECT * FROM (SELECT %2$s, %3$s AS key, %1$s() OVER (PARTITION BY %2$s ORDER BY %4$s, %3$s) AS place FROM docs GROUP BY %2$s, %3$s) t
+                WHERE place <= %5$d ORDER BY 1, 2, 3""".formatted(function, partition, key, order, places);
+    }
+
+    @Test
+    void aPartitionOfTiesLeavesTheOthersGroupsOnTheShards() {
+        String key = "CASE WHEN ok AND bytes % 2 = 0 THEN host ELSE url END";
+        tables.run("SELECT ok, %s, count(*) FROM docs GROUP BY 1, 2".formatted(key), "100%", 2);
+        long all = tables.rowsShipped();
+        String sql = firstOfEach("row_number", "ok", key, "count(*) DESC", 2);
+
+        List<String> rows = Crawl.comparable(sql, tables.run(sql, "100%", 2));
+
+        assertThat(tables.rowsShipped()).isLessThan(all / 2);
+        assertThat(rows).isEqualTo(Crawl.comparable(sql, tables.unsplit(sql)));
+    }
+
+    private static void assertSameAsWithAllGroups(String first, String rate, int shards) {
         PreparedQuery query = tables.prepare(first, rate);
         Plan checked = query.plan(1L);
         List<Read> everything = checked.reads().stream()

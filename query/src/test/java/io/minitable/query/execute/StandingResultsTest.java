@@ -290,6 +290,7 @@ class StandingResultsTest {
                 "SELECT host, count(*) FROM clicks GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
                 "SELECT score, sum(bytes) FROM clicks WHERE bytes > 0 GROUP BY 1 ORDER BY max(bytes) DESC, 1 LIMIT 1",
                 "SELECT host, sum(cost) FROM clicks GROUP BY 1 HAVING count(*) > 900",
+                "SELECT * FROM (SELECT ok, host, rank() OVER (PARTITION BY ok ORDER BY count(*) DESC) r FROM clicks GROUP BY 1, 2) t WHERE r <= 2 ORDER BY 1, 2",
                 "SELECT ok, at, count(*) FROM clicks GROUP BY 1, 2 ORDER BY 1, 2 LIMIT 2"
             })
     void repeatedRoundsLookAtFewGroupsAndStillFindTheLeaders(String sql) {

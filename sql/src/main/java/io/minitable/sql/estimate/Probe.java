@@ -14,6 +14,7 @@ import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
@@ -169,6 +170,15 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             return Trees.rewrite(relation, TopLists::hidden);
         }
         return Variant.WHOLE.fill(Trees.mapChildren(relation, Probe::pruned));
+    }
+
+    /** The limit that it implies, if its rows are groups, and this column counts their rows in a sample of this fraction. */
+    public Optional<ThinLimit> thinLimit(Variable support, double fraction) {
+        return ThinGroups.limitOf(totals, support, fraction).filter(_ -> judgesFilling());
+    }
+
+    public boolean judgesFilling() {
+        return test == Test.FILLED || test == Test.FILLED_IF_TESTED;
     }
 
     boolean judgesPlaces() {

@@ -16,6 +16,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,17 +81,41 @@ final class ThinGroups {
         if (rows instanceof Sort sort) {
             return new Sort(filled(test, sort.input(), support, weight), sort.keys());
         }
-        Scalar thin = Numbers.onlyIf(isThin(support), weight);
-        return Probe.of(test, rows, List.of(), List.of(weight, thin), List.of()).attached();
+        return Probe.of(test, rows, List.of(), allAndThin(support, weight), List.of())
+                .attached();
+    }
+
+    private static List<Scalar> allAndThin(Scalar support, Scalar weight) {
+        return List.of(weight, Numbers.onlyIf(isThin(support), weight));
     }
 
     /** A group with one sampled row may stand for as many groups as a row stands for rows, so there must be very few. */
     static Relation withFewStrays(Relation groups, Scalar support, Scaling scaling) {
-        Scalar isStray = Reals.compare(support, "=", 1);
-        Scalar weight = Numbers.choice(isStray, Reals.over(Reals.ONE, scaling.fraction()), Reals.ONE);
-        Scalar strays = Numbers.onlyIf(isStray, weight);
-        return Probe.of(Probe.Test.FILLED_IF_TESTED, groups, List.of(), List.of(weight, strays), List.of())
+        return Probe.of(
+                        Probe.Test.FILLED_IF_TESTED,
+                        groups,
+                        List.of(),
+                        allAndStrays(support, scaling.fraction()),
+                        List.of())
                 .attached();
+    }
+
+    private static List<Scalar> allAndStrays(Scalar support, Scalar fraction) {
+        Scalar isStray = Reals.compare(support, "=", 1);
+        Scalar weight = Numbers.choice(isStray, Reals.over(Reals.ONE, fraction), Reals.ONE);
+        return List.of(weight, Numbers.onlyIf(isStray, weight));
+    }
+
+    /**
+     * What {@link #areFew} implies of the rows, if its totals weigh the groups by their support alone. Thin groups are a larger share of
+     * the groups than they have of the rows. Strays weigh one over the fraction a row, and other groups at most a half.
+     */
+    static Optional<ThinLimit> limitOf(List<Scalar> totals, Variable support, double fraction) {
+        if (totals.equals(allAndThin(support, support)) || totals.equals(allAndThin(support, Scalars.integer(1)))) {
+            return Optional.of(new ThinLimit(ROWS, Stability.TOLERANCE));
+        }
+        return Optional.of(new ThinLimit(2, Stability.TOLERANCE / (1 - Stability.TOLERANCE) * fraction / 2))
+                .filter(_ -> totals.equals(allAndStrays(support, Variant.share(Numbers.real(fraction)))));
     }
 
     /** Asks that the groups have more than a few sites between them. Each one's first does not count, since one site may be in them all. */

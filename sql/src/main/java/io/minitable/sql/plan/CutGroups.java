@@ -38,6 +38,7 @@ import java.util.stream.Stream;
  * <pre>
  * Limit(Sort[k](Aggregation[k](read)))             →  each server sends its first groups
  * Limit(Sort[n DESC](Aggregation[k; n](read)))     →  rounds find the leading groups
+ * Filter[rank &lt;= 3](Windowing[by k; n DESC](…))    →  likewise, for each k
  * Filter[n &gt;= 100](Aggregation[k; n](read))        →  likewise, alone or under such a sort
  * </pre>
  */
@@ -112,7 +113,7 @@ record CutGroups(Reads reads) {
         if (relation instanceof Sort sort) {
             merged(sort.scalars(), List.of(), sort.input()).ifPresent(merged -> {
                 byKeys(merged, sort.keys(), count);
-                byAggregate(merged, sort.keys().getFirst(), count);
+                byAggregate(merged, sort.keys().getFirst(), count, List.of());
             });
         } else {
             merged(List.of(), List.of(), relation)
@@ -142,13 +143,15 @@ record CutGroups(Reads reads) {
         reads.replace(merged.read.with(fragment.withTop(new Top(List.of(), ofResults, count))));
     }
 
-    private void byAggregate(Merged merged, SortKey order, long count) {
+    private void byAggregate(Merged merged, SortKey order, long count, List<Integer> partition) {
         List<Gathering.Floor> floors = floors(merged);
         if (count > 0 && count <= MAX_LEADERS && floors.size() == merged.conditions.size()) {
             Trend.of(merged.values.getFirst())
                     .flatMap(trend -> rank(merged, trend, order))
                     .or(() -> byDistinctCount(merged).filter(_ -> order.descending()))
-                    .ifPresent(rank -> gather(merged, new Gathering.Leaders(rank, (int) count, floors)));
+                    .filter(rank ->
+                            partition.isEmpty() || (rank instanceof Rank.Total && merged.read.gathering() == null))
+                    .ifPresent(rank -> gather(merged, new Gathering.Leaders(rank, (int) count, floors, partition)));
         }
     }
 
@@ -202,16 +205,34 @@ record CutGroups(Reads reads) {
                 : Optional.empty();
     }
 
-    /** A filter may keep only the first places of a ranking of all the groups, which no later group has a part in. */
+    /** A filter may keep only the first places of a ranking of the groups, which no later group has a part in. */
     void ranked(Filter filter) {
         if (filter.input() instanceof Relation.Windowing(Relation groups, List<Binding> windows)
                 && windows.size() == 1
                 && windows.getFirst() instanceof Binding(Variable place, Scalar.Window window)
                 && Set.of("row_number", "rank").contains(window.function().name())
-                && window.partition().isEmpty()
                 && !window.order().isEmpty()) {
-            first(new Sort(groups, window.order()), lastPlace(filter, place));
+            if (window.partition().isEmpty()) {
+                first(new Sort(groups, window.order()), lastPlace(filter, place));
+            } else {
+                firstOfEach(groups, window, lastPlace(filter, place));
+            }
         }
+    }
+
+    /** A shard can tell a group's partition only if that is made of the group's keys. */
+    private void firstOfEach(Relation groups, Scalar.Window window, long count) {
+        SortKey order = window.order().getFirst();
+        List<Scalar> values = Stream.concat(Stream.of(order.value()), window.partition().stream())
+                .toList();
+        merged(values, List.of(), groups).ifPresent(merged -> {
+            List<Scalar> keys = List.copyOf(Binding.variables(merged.groups.keys()));
+            List<Integer> partition =
+                    merged.values.stream().skip(1).map(keys::indexOf).distinct().toList();
+            if (!partition.contains(-1)) {
+                byAggregate(merged, order, count, partition);
+            }
+        });
     }
 
     /** The largest number that the filter lets a column have, or {@link Long#MAX_VALUE}. */

@@ -1,5 +1,6 @@
 package io.minitable.sql.plan;
 
+import io.minitable.sql.estimate.ThinLimit;
 import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.rewrite.Merge;
@@ -23,8 +24,13 @@ public sealed interface Gathering {
      * @param rank null if all the groups that reach the floors are used
      * @param count how many of those that lead by the rank are used
      * @param floors with a rank, these are all the conditions on the groups
+     * @param partition the keys within whose equal values so many are used; empty for one list of all the groups
      */
-    record Leaders(@Nullable Rank rank, int count, List<Floor> floors) implements Gathering {
+    record Leaders(@Nullable Rank rank, int count, List<Floor> floors, List<Integer> partition) implements Gathering {
+        public Leaders(@Nullable Rank rank, int count, List<Floor> floors) {
+            this(rank, count, floors, List.of());
+        }
+
         @Override
         public String purpose() {
             return "find the leading groups, and fetch only those";
@@ -40,6 +46,20 @@ public sealed interface Gathering {
         @Override
         public String purpose() {
             return "fetch the first rows, and more if those may be tied";
+        }
+    }
+
+    /**
+     * A probe refuses the query unless the groups are well filled, so they need not be fetched if a few of them show that they are not.
+     *
+     * @param keyCount how many of the first outputs tell those groups apart. Another is the hash part
+     * @param then how the groups are fetched otherwise
+     */
+    record Filled(
+            int keyCount, List<ThinLimit> limits, @Nullable Summarized then) implements Gathering {
+        @Override
+        public String purpose() {
+            return "try a few groups for thin ones" + (then == null ? "" : ", and " + then.purpose());
         }
     }
 

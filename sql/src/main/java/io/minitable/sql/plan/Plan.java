@@ -24,6 +24,6 @@ public record Plan(List<Read> reads, Relation finalQuery) {
         Relation finalQuery = MergeProjections.apply(Trees.replaceAll(
                 shared.finalQuery,
                 scalar -> scalar instanceof Aggregate aggregate ? SampleAggregates.overRows(aggregate) : scalar));
-        return new Plan(shared.reads, finalQuery);
+        return MarkFilledReads.apply(new Plan(shared.reads, finalQuery));
     }
 }

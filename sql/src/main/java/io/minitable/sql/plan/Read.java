@@ -60,6 +60,10 @@ public sealed interface Read {
             return new Partial(name, table, rate, ranges, replacement, enough, gathering);
         }
 
+        public Partial at(Rate other) {
+            return new Partial(name, table, other, ranges, fragment, enough, gathering);
+        }
+
         Partial with(Gathering added) {
             return new Partial(name, table, rate, ranges, fragment, enough, added);
         }

@@ -39,6 +39,13 @@ public record IndirectColumn(IntegerColumn numbers, Codes values) implements Byt
         }
     }
 
+    /** The same values as a {@link CodedColumn} if all are in one of the dictionaries, and otherwise this column. */
+    public BytesColumn direct() {
+        Dictionary only =
+                values.firstCount == 0 ? values.rest : numbers.max() < values.firstCount ? values.first : null;
+        return only == null ? this : new CodedColumn(numbers, only);
+    }
+
     @Override
     public Reader reader() {
         return new CopyingReader() {

@@ -371,6 +371,18 @@ final class Groups {
         return IntStream.of(Bitmaps.rows(frame.detach())).map(row -> groups[row]);
     }
 
+    boolean isKey(Variable result) {
+        return Columns.resultPosition(result) < keys.size();
+    }
+
+    /** The numbers that stand for some keys of a group. Two groups have equal lists just if they agree in those keys. */
+    List<@Nullable Long> keysOf(int group, List<Variable> results) {
+        return results.stream()
+                .map(Columns::resultPosition)
+                .<@Nullable Long>map(key -> table.isNull(group, key) ? null : Long.valueOf(table.key(group, key)))
+                .toList();
+    }
+
     Contenders contenders() {
         return contenders;
     }

@@ -55,7 +55,9 @@ final class StringPool {
 
         @Override
         public Vector evaluate(Selection batch) {
-            if (!(strings.open(batch) instanceof CodedColumn coded)) {
+            BytesColumn column = strings.open(batch);
+            if (!((column instanceof IndirectColumn indirect ? indirect.direct() : column)
+                    instanceof CodedColumn coded)) {
                 return numberEach(strings, strings.evaluate(batch), pending);
             }
             ColumnValues.read(coded.codes(), batch, codes);
