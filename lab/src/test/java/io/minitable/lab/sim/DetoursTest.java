@@ -158,6 +158,22 @@ class DetoursTest {
     }
 
     @Test
+    void aPeerThatReturnsToOthersAMomentSoonerGetsNoDetour() {
+        introduceTarget();
+        keepCalling();
+        for (int tenths = 50; tenths < 80; tenths++) {
+            network.isolate("target");
+            world.runFor(Duration.ofMillis(100L * tenths));
+            network.heal();
+            network.cut("caller", "target");
+            world.runFor(Duration.ofMillis(450));
+            network.heal();
+            world.runFor(Duration.ofSeconds(2));
+        }
+        assertThat(changes()).isZero();
+    }
+
+    @Test
     void aControllerRelaysOnlyToItsLike() {
         Roster roster = Roster.newBuilder().addServers("target").build();
         for (VirtualProcess relay : relays) {

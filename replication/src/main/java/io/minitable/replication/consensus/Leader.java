@@ -20,6 +20,7 @@ public final class Leader implements Role {
     private static final int QUORUM_TICKS = Raft.ELECTION_TICKS + 6;
     private static final int TRANSFER_TICKS = 20;
     private static final int KEEPING_UP_TICKS = 2;
+    private static final int SLICE_ENTRIES = 256;
 
     private final Contacts contacts;
     private final Ticker ticker;
@@ -185,7 +186,7 @@ public final class Leader implements Role {
     public long sharedIndex() {
         long index = Long.MAX_VALUE;
         for (Progress follower : followers) {
-            if (isAcknowledging(follower)) {
+            if (isAcknowledging(follower) && follower.slicedAtIndex == 0) {
                 index = Math.min(index, follower.matchedIndex);
             }
         }
@@ -319,8 +320,8 @@ public final class Leader implements Role {
         boolean oldest = previousIndex == log.baseIndex();
         boolean mayNeedSnapshot = oldest && follower.probing;
         boolean withEntries = previousIndex < log.lastIndex() && follower.takesEntries() && !mayNeedSnapshot;
-        if (withEntries || follower.due) {
-            long throughIndex = withEntries ? log.appendLimit(previousIndex) : previousIndex;
+        long throughIndex = withEntries ? allowance(output, follower, previousIndex) : previousIndex;
+        if (throughIndex > previousIndex || follower.due) {
             follower.sent(throughIndex, ticker.now());
             output.send(
                     follower.node,
@@ -334,6 +335,34 @@ public final class Leader implements Role {
                             List.of()),
                     throughIndex);
         }
+    }
+
+    /**
+     * The last index to send now. Old entries go in slices, unless commits wait for them. A follower always gets twice as many as
+     * have been appended since its last slice, so it catches up under any load, in about the time that it was away at worst.
+     */
+    private long allowance(Output output, Progress follower, long previousIndex) {
+        long limit = log.appendLimit(previousIndex);
+        if (!output.mustReadAfter(previousIndex) || !commitsWithout(follower)) {
+            follower.slicedAtIndex = 0;
+            return limit;
+        }
+        if (follower.slicedAtIndex == 0) {
+            follower.slicedAtIndex = log.lastIndex();
+        }
+        long owed = 2 * (log.lastIndex() - follower.slicedAtIndex);
+        if (previousIndex + owed < limit && !output.takeTurn(follower.node, previousIndex)) {
+            return previousIndex;
+        }
+        long throughIndex = Math.min(limit, previousIndex + Math.max(owed, SLICE_ENTRIES));
+        follower.slicedAtIndex = throughIndex == log.lastIndex() ? 0 : log.lastIndex();
+        return throughIndex;
+    }
+
+    private boolean commitsWithout(Progress absent) {
+        return log.commitIndex() >= firstIndex && isReachedByMost(1, 1, other ->
+                !other.equals(absent) && isAcknowledging(other) && other.matchedIndex >= earlierCommitIndex
+                        && !contacts.suspects(other.node.getId()) ? 1 : 0);
     }
 
     private void append(GroupEntry.Builder entry) {

@@ -30,6 +30,9 @@ final class Progress {
     /** Its log is not known to reach {@link #sentIndex}, so that stands still, and one append is in flight. */
     boolean probing;
 
+    /** While it catches up in slices, the leader's last index at the latest of them. Otherwise 0. */
+    long slicedAtIndex;
+
     boolean unanswered;
 
     /** It is to get an append, even without entries. */
@@ -98,6 +101,7 @@ final class Progress {
     void probeAt(long index) {
         sentIndex = index;
         windowIndex = 0;
+        slicedAtIndex = 0;
         probing = true;
         unanswered = false;
     }

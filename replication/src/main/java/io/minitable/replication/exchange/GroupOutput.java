@@ -13,15 +13,18 @@ import java.util.function.LongSupplier;
 public final class GroupOutput implements Output, Outbox.Speaker {
     private final Outbox outbox;
     private final Retention retention;
+    private final CatchUpTurns turns;
     private final GroupLog log;
     private final Raft raft;
     private final LongSupplier appliedIndex;
     private boolean called;
     private boolean stopped;
+    private boolean hasTurn;
 
     public GroupOutput(Surroundings surroundings, GroupLog log, Raft raft, LongSupplier appliedIndex) {
         this.outbox = surroundings.outbox();
         this.retention = surroundings.retention();
+        this.turns = surroundings.catchUpTurns();
         this.log = log;
         this.raft = raft;
         this.appliedIndex = appliedIndex;
@@ -45,6 +48,19 @@ public final class GroupOutput implements Output, Outbox.Speaker {
         if (!stopped) {
             raft.emit(this, appliedIndex.getAsLong());
         }
+        turns.noteSpoken(this);
+    }
+
+    @Override
+    public boolean mustReadAfter(long previousIndex) {
+        return log.cached(previousIndex + 1) == null;
+    }
+
+    @Override
+    public boolean takeTurn(NodeRef target, long previousIndex) {
+        retention.claim(log.groupId(), target.getId(), previousIndex);
+        hasTurn = turns.take(this);
+        return hasTurn;
     }
 
     @Override
@@ -57,24 +73,25 @@ public final class GroupOutput implements Output, Outbox.Speaker {
         long previousIndex = empty.previousIndex();
         if (throughIndex == previousIndex) {
             send(target, empty);
-        } else if (log.cached(previousIndex + 1) != null) {
+        } else if (!mustReadAfter(previousIndex)) {
             retention.release(log.groupId(), target.getId());
             send(target, empty.with(log.cached(previousIndex + 1, throughIndex)));
         } else {
             retention.claim(log.groupId(), target.getId(), previousIndex);
             var leader = raft.leader();
-            log.read(
-                    previousIndex + 1,
-                    throughIndex,
-                    Long.MAX_VALUE,
-                    entries -> outbox.callOn(() -> {
-                        // The beat beside an append says that its sender still leads.
-                        if (!stopped
-                                && Objects.equals(raft.leader(), leader)
-                                && Members.isMember(log.effectiveMembers(), target.getId())) {
-                            send(target, empty.with(entries));
-                        }
-                    }));
+            boolean endsTurn = hasTurn;
+            hasTurn = false;
+            log.read(previousIndex + 1, throughIndex, Long.MAX_VALUE, entries -> outbox.callOn(() -> {
+                // The beat beside an append says that its sender still leads.
+                if (!stopped
+                        && Objects.equals(raft.leader(), leader)
+                        && Members.isMember(log.effectiveMembers(), target.getId())) {
+                    send(target, empty.with(entries));
+                }
+                if (endsTurn) {
+                    turns.end();
+                }
+            }));
         }
     }
 

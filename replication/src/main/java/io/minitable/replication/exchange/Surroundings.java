@@ -17,6 +17,7 @@ public record Surroundings(
         Contacts contacts,
         Outbox outbox,
         Retention retention,
+        CatchUpTurns catchUpTurns,
         int maxPending) {
     public long selfId() {
         return environment.self().getId();

@@ -1,4 +1,5 @@
 package io.minitable.replication.group;
+import io.minitable.replication.exchange.CatchUpTurns;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -105,6 +106,7 @@ public final class Host<R> implements ReplicationHost<R> {
                         recovery.shared(),
                         () -> declining || store.isStuck()),
                 new Retention(ticker),
+                new CatchUpTurns(environment.loop()),
                 Math.max(8, environment.settings().count("replication.max_pending_entries", 1024)));
         this.store = store;
         this.logs = recovery.logs();

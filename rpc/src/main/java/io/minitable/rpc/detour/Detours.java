@@ -36,6 +36,7 @@ public final class Detours {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(400);
     private static final Duration LATE_PING_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration REDIAL_PAUSE = Duration.ofMillis(100);
     private static final Duration ONE_WAY_TIMEOUT = Duration.ofSeconds(1);
     private static final int RESTING_CHECKS = 4;
 
@@ -149,6 +150,9 @@ public final class Detours {
                                         PATIENCE_PER_LATENESS * (loop.nanoTime() - dueNanos),
                                         1,
                                         LATE_PING_TIMEOUT.toNanos()))))
+                .thenCompose(works -> works || relay.isEmpty() || hasAnswered.getAsBoolean() || !peer.wasLongAway()
+                        ? CompletableFuture.completedFuture(works)
+                        : redial(peer))
                 .thenApply(directWorks -> {
                     if (hasAnswered.getAsBoolean()) {
                         return true;
@@ -158,6 +162,12 @@ public final class Detours {
                     }
                     return directWorks || relay.isPresent();
                 });
+    }
+
+    /** When a partition ends, a relay may connect while this process's attempt still waits a second to repeat its first packet. */
+    private CompletableFuture<Boolean> redial(Peer peer) {
+        hangUp.accept(peer.address);
+        return loop.after(REDIAL_PAUSE).thenCompose(_ -> ping(peer, null, PING_TIMEOUT));
     }
 
     private CompletableFuture<Void> tryToReturn(Peer peer) {

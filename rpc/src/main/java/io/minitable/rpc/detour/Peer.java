@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** What a process knows of its way to one address. Callers on any thread use the volatile fields; the rest is {@link Detours}'. */
 final class Peer {
     private static final int SILENT_CHECKS = 2;
+    private static final int LONG_SILENT_CHECKS = 15;
 
     final String address;
 
@@ -41,6 +42,10 @@ final class Peer {
 
     Peer(String address) {
         this.address = address;
+    }
+
+    boolean wasLongAway() {
+        return lost || silentChecks >= LONG_SILENT_CHECKS;
     }
 
     boolean isOverdue() {
