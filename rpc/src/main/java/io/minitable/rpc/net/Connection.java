@@ -45,7 +45,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 channel.config()
                         .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
                 if (tls != null) {
-                    channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
+                    // A handshake's signatures take milliseconds, and hundreds of peers connect when a zone returns.
+                    channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), Thread::startVirtualThread));
                 }
                 channel.pipeline().addLast(Frame.splitter(), connection.get());
             }
