@@ -28,16 +28,20 @@ class ReturningFollowerTest {
         for (int round = 0; round < 10; round++) {
             writeToEach(200);
         }
-        groups.nodes.forEach(node -> node.process.setMaxWorkTime(name -> name.endsWith("log-read"), Duration.ofMillis(20)));
+        groups.nodes.forEach(
+                node -> node.process.setMaxWorkTime(name -> name.endsWith("log-read"), Duration.ofMillis(20)));
         world.network().heal();
     }
 
     @Test
     void itGetsThemInSlices() {
         Map<Long, Integer> entriesByTenthOfASecond = new HashMap<>();
-        world.network().tap(packet -> Packets.messages(packet, Message.Append.class)
-                .forEach(append -> entriesByTenthOfASecond.merge(
-                        world.nowNanos() / 100_000_000, append.message().entries().size(), Integer::sum)));
+        world.network()
+                .tap(packet -> Packets.messages(packet, Message.Append.class)
+                        .forEach(append -> entriesByTenthOfASecond.merge(
+                                world.nowNanos() / 100_000_000,
+                                append.message().entries().size(),
+                                Integer::sum)));
 
         groupIds().forEach(groups::awaitSettled);
 

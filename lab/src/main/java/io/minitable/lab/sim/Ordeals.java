@@ -148,7 +148,8 @@ final class Ordeals {
             require("a large write", table.put(List.of(key, LARGE_BODY)));
         }
         // A merge whose outcome would split again is refused.
-        if (cluster.settings().get(LiveSettings.SPLIT_BYTES) > 4L * LARGE_ROWS * LARGE_BODY.length()) {
+        if (cluster.operator().process().settings().get(LiveSettings.SPLIT_BYTES)
+                > 4L * LARGE_ROWS * LARGE_BODY.length()) {
             require("a large merge", cluster.control().mergeTablet(table.id(), Key.of(1L)));
         }
         require("a later write", table.put(List.of(1L, "")));

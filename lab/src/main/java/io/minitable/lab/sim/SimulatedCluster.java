@@ -38,7 +38,6 @@ public final class SimulatedCluster {
 
     private final World world;
     private final Map<String, String> values;
-    private final Settings settings;
     private final int zones;
     private final Map<String, String> zoneByName = new HashMap<>();
     private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
@@ -58,7 +57,6 @@ public final class SimulatedCluster {
         // Quick ticks make a run about twice as dear, so it has them only if it asks.
         chosen.putIfAbsent("tablet.shortest_tick", "1min");
         this.values = Map.copyOf(chosen);
-        this.settings = new Settings(chosen);
         CONTROLLERS.forEach(name -> add(name, NodeRole.CONTROLLER));
         IntStream.rangeClosed(1, tabletServers).forEach(number -> add("t" + number, NodeRole.TABLET));
         IntStream.rangeClosed(1, sampleServers).forEach(number -> add("s" + number, NodeRole.SAMPLE));
@@ -208,8 +206,12 @@ public final class SimulatedCluster {
         return new Settings(all);
     }
 
-    Settings settings() {
-        return settings;
+    /** The names that were given, and that no node has read. */
+    List<String> unreadSettings() {
+        return values.keySet().stream()
+                .filter(name -> nodes().stream()
+                        .allMatch(node -> node.process().settings().unread().contains(name)))
+                .toList();
     }
 
     String describe() {

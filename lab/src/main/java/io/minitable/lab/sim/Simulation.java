@@ -61,10 +61,7 @@ public final class Simulation {
         this.cluster = hasZones(seed)
                 ? new SimulatedCluster(world, settings, 6, 3, 3)
                 : new SimulatedCluster(world, settings, random.nextInt(4, 6), random.nextInt(2, 4));
-        checkState(
-                cluster.hasZones() || cluster.settings().unread().isEmpty(),
-                "no node reads %s",
-                cluster.settings().unread());
+        checkState(cluster.unreadSettings().isEmpty(), "no node reads %s", cluster.unreadSettings());
         cluster.awaitHealthy();
         this.workload = new Workload(cluster);
         this.faults = new Faults(cluster);

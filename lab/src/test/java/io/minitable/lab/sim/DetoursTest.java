@@ -242,7 +242,7 @@ class DetoursTest {
                 .isTrue();
     }
 
-    /** The calls of a process whose connection to the target is served by a thread that sees answers and timeouts so late. */
+    /** The calls of a process whose connection to the target is served by a thread that is so late to send, and again to read. */
     private Rpc withLateThread(VirtualProcess process, Duration lateness) {
         Rpc direct = new Rpc() {
             @Override
@@ -251,10 +251,10 @@ class DetoursTest {
                 CompletableFuture<R> answer = process.rpc().call(address, method, request, timeout);
                 return !address.equals("target")
                         ? answer
-                        : process.after(lateness)
-                                .thenCompose(_ -> timeout.compareTo(lateness) > 0
-                                        ? answer
-                                        : CompletableFuture.failedFuture(
+                        : timeout.compareTo(lateness) > 0
+                                ? process.after(lateness.multipliedBy(2)).thenCompose(_ -> answer)
+                                : process.after(lateness.plus(timeout))
+                                        .thenCompose(_ -> CompletableFuture.failedFuture(
                                                 new NoAnswerException(address, "timed out", true)));
             }
 

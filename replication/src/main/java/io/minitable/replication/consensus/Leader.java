@@ -360,9 +360,16 @@ public final class Leader implements Role {
     }
 
     private boolean commitsWithout(Progress absent) {
-        return log.commitIndex() >= firstIndex && isReachedByMost(1, 1, other ->
-                !other.equals(absent) && isAcknowledging(other) && other.matchedIndex >= earlierCommitIndex
-                        && !contacts.suspects(other.node.getId()) ? 1 : 0);
+        return log.commitIndex() >= firstIndex
+                && isReachedByMost(
+                        1,
+                        1,
+                        other -> !other.equals(absent)
+                                        && isAcknowledging(other)
+                                        && other.matchedIndex >= earlierCommitIndex
+                                        && !contacts.suspects(other.node.getId())
+                                ? 1
+                                : 0);
     }
 
     private void append(GroupEntry.Builder entry) {

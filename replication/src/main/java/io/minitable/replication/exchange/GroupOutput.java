@@ -81,17 +81,21 @@ public final class GroupOutput implements Output, Outbox.Speaker {
             var leader = raft.leader();
             boolean endsTurn = hasTurn;
             hasTurn = false;
-            log.read(previousIndex + 1, throughIndex, Long.MAX_VALUE, entries -> outbox.callOn(() -> {
-                // The beat beside an append says that its sender still leads.
-                if (!stopped
-                        && Objects.equals(raft.leader(), leader)
-                        && Members.isMember(log.effectiveMembers(), target.getId())) {
-                    send(target, empty.with(entries));
-                }
-                if (endsTurn) {
-                    turns.end();
-                }
-            }));
+            log.read(
+                    previousIndex + 1,
+                    throughIndex,
+                    Long.MAX_VALUE,
+                    entries -> outbox.callOn(() -> {
+                        // The beat beside an append says that its sender still leads.
+                        if (!stopped
+                                && Objects.equals(raft.leader(), leader)
+                                && Members.isMember(log.effectiveMembers(), target.getId())) {
+                            send(target, empty.with(entries));
+                        }
+                        if (endsTurn) {
+                            turns.end();
+                        }
+                    }));
         }
     }
 

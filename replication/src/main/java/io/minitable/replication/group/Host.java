@@ -1,5 +1,4 @@
 package io.minitable.replication.group;
-import io.minitable.replication.exchange.CatchUpTurns;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -23,6 +22,7 @@ import io.minitable.replication.consensus.Message;
 import io.minitable.replication.consensus.Session;
 import io.minitable.replication.consensus.Ticker;
 import io.minitable.replication.disk.Disk;
+import io.minitable.replication.exchange.CatchUpTurns;
 import io.minitable.replication.exchange.Outbox;
 import io.minitable.replication.exchange.Retention;
 import io.minitable.replication.exchange.Surroundings;
