@@ -14,12 +14,11 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.awaitility.core.ThrowingRunnable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens what {@code formats/make-folder} wrote with each release. A folder's address is part of it, so the ports are fixed. */
+/** Opens what {@code formats/make-folder} wrote with each release, which it killed, and what {@code stop-folder} made of that. The first release had no backups. A folder's address is part of it, so the ports are fixed. */
 class StoredFormatsTest {
     private static final String URL = "jdbc:postgresql://127.0.0.1:9873/minitable";
     private static final String TOTALS =
@@ -28,15 +27,16 @@ class StoredFormatsTest {
     @TempDir
     Path folder;
 
-    @Test
-    void aFolderOfFormat1OpensWhole() throws Exception {
-        try (Program _ = startOn("format-1", "data")) {
+    @ParameterizedTest
+    @ValueSource(strings = {"format-1", "format-1-stopped"})
+    void aFolderOfFormat1OpensWhole(String archive) throws Exception {
+        try (Program _ = startOn(archive, "data")) {
             eventually(StoredFormatsTest::assertAllIsThere);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"release-2", "release-3"})
+    @ValueSource(strings = {"release-2", "release-2-stopped", "release-3", "release-3-stopped"})
     void aFolderOfALaterReleaseOpensWhole(String release) throws Exception {
         try (Program _ = startOn(release, "data")) {
             eventually(StoredFormatsTest::assertAllIsThere);
