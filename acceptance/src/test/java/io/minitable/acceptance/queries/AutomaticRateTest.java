@@ -13,6 +13,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -160,6 +162,29 @@ class AutomaticRateTest {
                 assertThat(watermarkOf(analyst, filters.getFirst())).isEqualTo(first);
                 analyst.run("COMMIT");
             }
+        }
+    }
+
+    @Test
+    void aQueryUnderWayIgnoresASampleByAColumnThatIsNewerThanItself() throws Exception {
+        Analyst.createNumbers(cluster, "widening", 30_000);
+        long later = 3_000_000
+                + Long.parseLong(cluster.value("UPDATE widening SET kind = kind WHERE id = 1 RETURNING _commit_ts"));
+        try (Analyst analyst = new Analyst(
+                        cluster,
+                        0,
+                        "SET minitable.sample = '10%'",
+                        "SET minitable.max_staleness = '1h'",
+                        "SET minitable.min_watermark = " + later);
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Long> count = threads.submit(() -> analyst.number("SELECT count(*) FROM widening"));
+            cluster.execute(
+                    "ALTER TABLE widening ADD site bigint GENERATED ALWAYS AS (id / 10) STORED",
+                    "CALL minitable.create_sample('widening', '10%', by => 'site')");
+
+            assertThat(count.get()).isEqualTo(10L * Analyst.sampledIds(30_000, "10%").length);
+        } finally {
+            cluster.execute("DROP TABLE widening");
         }
     }
 

@@ -216,6 +216,7 @@ public final class WatermarkKeeper implements ControlPlugin {
                         reports,
                         context.clock().getUnbrokenSinceMicros(),
                         ledger.watermark(table.id())))
+                .or(() -> hasWatermark(table) ? Optional.empty() : forReadsOfTheSource(table))
                 .filter(record -> record.getWatermark() <= context.clock().getNowMicros())
                 .filter(_ -> hasWatermark(table) || context.hasStarted(table.id()))
                 .map(record -> record.toBuilder()
@@ -227,6 +228,18 @@ public final class WatermarkKeeper implements ControlPlugin {
                         : record.toBuilder()
                                 .addAllExpectedShards(table.descriptor().getShardsList())
                                 .build());
+    }
+
+    private Optional<WatermarkRecord> forReadsOfTheSource(Catalog.Table table) {
+        long nowMicros = context.clock().getNowMicros();
+        long readAt = polls.stream()
+                .map(Poll::request)
+                .filter(request -> request.getTableIdsList().contains(table.id()) && request.getMinimum() <= nowMicros)
+                .mapToLong(WatermarkRequest::getMinimum)
+                .max()
+                .orElse(0);
+        return WatermarkRule.beforeFirstSample(
+                table.descriptor(), reports, ClusterClock.eraOf(context.clock()), ledger.watermark(table.id()), readAt);
     }
 
     private CompletableFuture<WatermarkReply> read(WatermarkRequest request) {
@@ -274,6 +287,12 @@ public final class WatermarkKeeper implements ControlPlugin {
         }
         Poll poll = new Poll(request, new CompletableFuture<>());
         polls.add(poll);
+        // No sample server may be reporting on a table that has no ready sample.
+        request.getTableIdsList().stream()
+                .flatMap(id -> context.catalog().table(id).stream())
+                .filter(table -> !hasWatermark(table))
+                .forEach(table -> tablesToJudge.add(table.id()));
+        raise();
         Loop.Timer deadline = loop.schedule(
                 Duration.ofMillis(Math.min(request.getWaitMillis(), MAX_POLL_MILLIS)),
                 () -> Futures.complete(poll.over));

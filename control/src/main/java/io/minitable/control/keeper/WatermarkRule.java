@@ -61,6 +61,23 @@ final class WatermarkRule {
                         .build());
     }
 
+    /**
+     * Raises the watermark of a table with no ready sample to a timestamp at which its source was read, so that its first sample
+     * starts no lower. It stops once a band is complete, or that band would trail such reads for ever.
+     */
+    static Optional<WatermarkRecord> beforeFirstSample(
+            TableDescriptor table, Reports reports, long era, long current, long readAt) {
+        boolean isAnyComplete = bySampling(table.getBandsList()).stream()
+                .anyMatch(bands ->
+                        highestServed(table, reports, era, bands.subList(0, 1)).isPresent());
+        return readAt <= current || isAnyComplete
+                ? Optional.empty()
+                : Optional.of(WatermarkRecord.newBuilder()
+                        .setTableId(table.getId())
+                        .setWatermark(readAt)
+                        .build());
+    }
+
     /** Goes on without each sampling's ready bands from the first that no replica in reach has all of. They become ready again as new ones do. */
     private static Optional<WatermarkRecord> withdrawal(
             TableDescriptor table, Reports reports, long era, long current) {

@@ -55,13 +55,17 @@ final class DatedSourceRead {
         this.watermarks = watermarks;
         this.lookups = lookups;
         this.tables = Origins.storedTables(Trees.scans(query));
-        this.sampledIds = tables.stream()
-                .filter(table -> Origins.hasSample(table, catalog))
-                .map(Table.Stored::id)
-                .toList();
+        this.sampledIds = sampledIds(tables, catalog);
         this.context = context;
         this.settings = context.settings();
         this.patience = WatermarkChoice.patienceOf(settings);
+    }
+
+    private static List<Long> sampledIds(List<Table.Stored> tables, Catalog catalog) {
+        return tables.stream()
+                .filter(table -> Origins.hasSample(table, catalog))
+                .map(Table.Stored::id)
+                .toList();
     }
 
     /** {@code reader} runs the query from the context's snapshot, and gives it the view's watermark. */
@@ -155,16 +159,14 @@ final class DatedSourceRead {
         }
     }
 
+    /** A sample that is still being built counts too. One that is created after the first reading starts later than the snapshot. */
     private void awaitSamples(WatermarkReading first, long timestamp) {
-        List<Long> ready = sampledIds.stream()
-                .filter(id -> first.catalog().table(id).stream()
-                        .flatMap(table -> table.samples().stream())
-                        .anyMatch(sample -> first.isReady(id, sample)))
-                .toList();
+        List<Long> awaited = sampledIds(tables, first.catalog());
         Predicate<WatermarkReading> hasReached =
-                reading -> ready.stream().allMatch(id -> reading.hasReached(id, timestamp));
-        if (!hasReached.test(first)
-                && !hasReached.test(context.cancellation().await(watermarks.readAtLeast(ready, timestamp, patience)))) {
+                reading -> awaited.stream().allMatch(id -> reading.hasReached(id, timestamp));
+        if (!(sampledIds.containsAll(awaited) && hasReached.test(first))
+                && !hasReached.test(
+                        context.cancellation().await(watermarks.readAtLeast(awaited, timestamp, patience)))) {
             throw SqlState.TOO_STALE.error(
                     "the table's watermark has not reached %d, at which its source was read, so a later read could be older"
                             .formatted(timestamp),

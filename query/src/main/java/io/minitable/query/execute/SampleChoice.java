@@ -60,7 +60,9 @@ final class SampleChoice {
                     catalog.table(table.id()).map(Catalog.Table::samples).orElse(List.of());
             // All of a table's rows leave nothing to choose.
             boolean isExact = rate == null || (rate.isWhole() && samples.contains(Sample.ofRows(rate)));
+            // The catalog may be newer than the query, and have a sample by a column that was added since.
             return samples.stream()
+                    .filter(sample -> sample.by().fits(table.schema()))
                     .filter(sample -> sample.by().isRows()
                             || settings.auto() != null
                             || (!isExact && sample.rate().compareTo(Objects.requireNonNull(rate)) >= 0))
