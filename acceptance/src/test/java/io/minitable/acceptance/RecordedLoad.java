@@ -22,8 +22,12 @@ public final class RecordedLoad implements AutoCloseable {
 
     /** Makes and fills the table, and starts the writers and the analysts. */
     public RecordedLoad(TestCluster cluster, Plan plan, Path history) throws IOException, SQLException {
+        this(Target.of(cluster.local()), plan, history);
+    }
+
+    public RecordedLoad(Target target, Plan plan, Path history) throws IOException, SQLException {
         this.history = history;
-        this.workload = new Workload(Target.of(cluster.local()), plan, history);
+        this.workload = new Workload(target, plan, history);
         workload.create();
         workload.load();
         this.run = workload.start();

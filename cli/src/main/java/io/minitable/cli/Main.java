@@ -4,6 +4,7 @@ import io.minitable.cli.cluster.ClusterCommand;
 import io.minitable.cli.demo.DemoCommand;
 import io.minitable.cli.load.ExportCommand;
 import io.minitable.cli.load.ImportCommand;
+import io.minitable.core.Build;
 import io.minitable.node.Commands;
 import io.minitable.node.NodeCommand;
 import io.minitable.workload.check.CheckCommand;
@@ -61,7 +62,7 @@ public final class Main {
         CommandSpec root = CommandSpec.forAnnotatedObject(new Main());
         commandsFor(arguments, commands).forEach(command -> root.addSubcommand(null, new CommandLine(command)));
         CommandLine line = Commands.of(root);
-        line.getCommandSpec().version("minitable " + Main.class.getPackage().getImplementationVersion());
+        line.getCommandSpec().version("minitable " + Build.CURRENT.version());
         int status = line.execute(arguments);
         // System.out throws nothing when a disk is full.
         if (System.out.checkError()) {

@@ -3,6 +3,7 @@ package io.minitable.control;
 import static io.minitable.control.Requests.ATTEMPT_TIMEOUT;
 import static io.minitable.control.Requests.TIMEOUT;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
@@ -252,6 +253,11 @@ public final class ControlClient {
                 .setMaintenance(Maintenance.newBuilder()
                         .setZoneOrNode(zoneOrNode)
                         .setMicros(TimeUnit.MICROSECONDS.convert(length))));
+    }
+
+    /** Raises the cluster version. It is refused with 55000 unless every node runs that release, or has been drained and stopped. */
+    public CompletableFuture<String> finishUpgrade(ClusterVersion version) {
+        return operate(OperationRequest.newBuilder().setFinishUpgrade(version.number()));
     }
 
     /** Lets a drained node hold replicas again. */

@@ -135,6 +135,11 @@ public final class ControllerRole implements Role {
         return group.forceToken();
     }
 
+    /** Whether a command has changed something that its outcome left out. The simulator asks; it takes as long as a snapshot. */
+    public CompletableFuture<Boolean> hasDraftDrifted() {
+        return group.hasDraftDrifted();
+    }
+
     @Override
     public boolean isHealthy() {
         return group.isCaughtUp();

@@ -35,13 +35,11 @@ public record ClusterVersion(int number) {
         return number >= other.number;
     }
 
-    /** Fails unless a cluster of this version may use a feature that came with that one. */
-    public void require(ClusterVersion since, String feature) {
-        if (!isAtLeast(since)) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                    feature + " needs cluster version " + since + ", and the cluster is at " + this,
-                    "Upgrade every node, and then CALL minitable.finish_upgrade('" + since + "').");
-        }
+    /** The error for the use of a feature that came with a later version than this. */
+    public MinitableException refusalOf(String feature, ClusterVersion since) {
+        return SqlState.FEATURE_NOT_SUPPORTED.error(
+                feature + " needs cluster version " + since + ", and the cluster is at " + this,
+                "Upgrade every node, and then CALL minitable.finish_upgrade('" + since + "').");
     }
 
     @Override

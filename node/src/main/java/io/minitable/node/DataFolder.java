@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 
 /** A node's data folder, locked for as long as this is open. It gives the node its identity. */
 final class DataFolder implements AutoCloseable {
-    static final int FORMAT = 1;
+    /** Releases before 0.4 know no cluster version, and read only format 1. So such a folder is marked as soon as it is opened. */
+    static final int FORMAT = 2;
 
     private static final String IDENTITY_FILE = "node.json";
     private static final String DRAFT_FILE = IDENTITY_FILE + DurableFiles.DRAFT_SUFFIX;
@@ -96,7 +97,8 @@ final class DataFolder implements AutoCloseable {
 
     private static NodeRef readIdentity(Path path, String name, String address) throws IOException {
         JsonNode stored = JSON.readTree(path.resolve(IDENTITY_FILE).toFile());
-        if (stored.path("format").asInt() != FORMAT) {
+        int format = stored.path("format").asInt();
+        if (format < 1 || format > FORMAT) {
             throw refusal(
                     path,
                     "has format " + stored.path("format") + ", and this version of Minitable reads format " + FORMAT,
@@ -108,6 +110,9 @@ final class DataFolder implements AutoCloseable {
                     path,
                     "belongs to node %s at %s, not %s at %s".formatted(identity.name, identity.address, name, address),
                     "Start it under its own name and address. To change them, add a new node and drain this one.");
+        }
+        if (format < FORMAT) {
+            writeIdentity(path, new Identity(FORMAT, identity.id, name, address));
         }
         return NodeRef.newBuilder()
                 .setId(identity.id)

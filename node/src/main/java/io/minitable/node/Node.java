@@ -12,15 +12,18 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.minitable.control.ControllerRole;
 import io.minitable.control.agent.CopyCheck;
 import io.minitable.control.agent.NodeAgent;
+import io.minitable.control.agent.NodeMemory;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.GatewayRole;
 import io.minitable.node.console.Console;
+import io.minitable.protocol.CatalogState;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.RestartNeeded;
 import io.minitable.rpc.Role;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Versions;
 import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.sample.SampleRole;
 import io.minitable.tablet.TabletRole;
@@ -57,6 +60,11 @@ final class Node {
 
     static Node start(NodeOptions options) throws IOException {
         options.requireFreePorts();
+        // Before anything in the folder is touched.
+        CatalogState remembered = NodeMemory.in(options.dataDir()).catalog();
+        if (remembered.getVersion() != 0) {
+            Versions.requireAdmitted(remembered.getClusterVersion());
+        }
         DataFolder folder = DataFolder.open(
                 options.dataDir(), options.name(), options.address().toString());
         PrometheusMeterRegistry meters = newMeters(folder.path());

@@ -15,7 +15,8 @@ public record NodeSummary(
         String state,
         int replicas,
         int leaders,
-        boolean leadsControllers) {
+        boolean leadsControllers,
+        @Nullable String version) {
     public static NodeSummary of(NodeListing listing) {
         return new NodeSummary(
                 listing.getNode().getNode().getName(),
@@ -27,6 +28,7 @@ public record NodeSummary(
                 listing.getState(),
                 listing.getReplicas(),
                 listing.getLeaders(),
-                listing.getLeadsControllers());
+                listing.getLeadsControllers(),
+                Strings.emptyToNull(listing.getNode().getBuild().getVersion()));
     }
 }

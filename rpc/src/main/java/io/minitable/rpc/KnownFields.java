@@ -10,6 +10,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import io.minitable.core.Build;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -79,9 +80,11 @@ public final class KnownFields {
         return message;
     }
 
-    /** Also refuses a field whose {@code since} option names a later cluster version than this one. */
+    /** Refuses a field whose {@code since} option names a later cluster version than this one. It costs nothing outside an upgrade. */
     public static void requireAllowed(MessageLite message, ClusterVersion version) {
-        check(message, message.toByteString().newCodedInput(), version);
+        if (!version.isAtLeast(Build.NEWEST)) {
+            check(message, message.toByteString().newCodedInput(), version);
+        }
     }
 
     private static void check(MessageLite message, CodedInputStream encoded, ClusterVersion version) {
@@ -110,7 +113,7 @@ public final class KnownFields {
 
     private void walkValue(Field field, int tag, CodedInputStream in, ClusterVersion version) throws IOException {
         if (field.since > version.number()) {
-            version.require(new ClusterVersion(field.since), type.getName() + "." + field.descriptor.getName());
+            throw version.refusalOf(type.getName() + "." + field.descriptor.getName(), new ClusterVersion(field.since));
         }
         boolean hasLength = WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED;
         if (hasLength && (field.inner != null || field.isEnum)) {
@@ -130,7 +133,8 @@ public final class KnownFields {
     }
 
     private static void requireValue(Field field, int value) {
-        if (field.descriptor.getEnumType().findValueByNumber(value) == null) {
+        if (field.descriptor.getEnumType().findValueByNumber(value) == null
+                && !field.descriptor.getEnumType().isReservedNumber(value)) {
             throw unknown(
                     "value " + value + " of " + field.descriptor.getEnumType().getName());
         }

@@ -19,8 +19,22 @@ import javax.tools.ToolProvider;
  * @param className without {@code io.minitable.}, so that it begins with its module
  */
 public record Patch(String className, String right, String wrong) {
+    private static final String CLASS_PATH = System.getProperty("java.class.path");
+
     /** Compiles a patched copy into the folder, and gives the whole system anew with that class in place of its own. */
     public URLClassLoader plant(Path folder) throws IOException {
+        compile(folder, List.of(write(folder)));
+        List<URL> urls = new ArrayList<>(List.of(folder.toUri().toURL()));
+        for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
+            if (!entry.isEmpty()) {
+                urls.add(Path.of(entry).toUri().toURL());
+            }
+        }
+        return new URLClassLoader(urls.toArray(new URL[0]), ClassLoader.getPlatformClassLoader());
+    }
+
+    /** Writes the patched source into the folder. */
+    public Path write(Path folder) throws IOException {
         String module = className.substring(0, className.indexOf('.'));
         Path source = Path.of("..", module, "src/main/java/io/minitable", className.replace('.', '/') + ".java");
         String pattern = Pattern.compile("\\w+|\\S")
@@ -32,21 +46,17 @@ public record Patch(String className, String right, String wrong) {
         if (place.results().count() != 1) {
             throw new IllegalArgumentException(source + " must have exactly one place that reads: " + right);
         }
-        Path patched = Files.writeString(
+        return Files.writeString(
                 folder.resolve(source.getFileName()), place.replaceFirst(Matcher.quoteReplacement(wrong)));
-        String classPath = System.getProperty("java.class.path");
-        String[] arguments = {
-            "-proc:none", "-implicit:none", "-cp", classPath, "-d", folder.toString(), patched.toString()
-        };
-        if (ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments) != 0) {
-            throw new IllegalArgumentException(source + " does not compile with: " + wrong);
+    }
+
+    /** Compiles the sources against the running system, into the folder. */
+    public static void compile(Path folder, List<Path> sources) {
+        List<String> arguments =
+                new ArrayList<>(List.of("-proc:none", "-implicit:none", "-cp", CLASS_PATH, "-d", folder.toString()));
+        sources.forEach(source -> arguments.add(source.toString()));
+        if (ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new)) != 0) {
+            throw new IllegalArgumentException(sources + " do not compile");
         }
-        List<URL> urls = new ArrayList<>(List.of(folder.toUri().toURL()));
-        for (String entry : classPath.split(File.pathSeparator, -1)) {
-            if (!entry.isEmpty()) {
-                urls.add(Path.of(entry).toUri().toURL());
-            }
-        }
-        return new URLClassLoader(urls.toArray(new URL[0]), ClassLoader.getPlatformClassLoader());
     }
 }

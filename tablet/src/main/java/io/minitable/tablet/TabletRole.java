@@ -89,7 +89,7 @@ public final class TabletRole implements Role {
         this.cluster = cluster;
         clock = cluster.clock();
         keeper = new StoreKeeper(environment, store, settings);
-        replicas = new Replicas(environment, cluster.clock(), keeper, settings);
+        replicas = new Replicas(environment, cluster, keeper, settings);
         host = ReplicationHost.start(environment, "tablet", log, replicas);
         ticker = new Ticker(environment.loop(), cluster, replicas, host, settings);
         host.watchForStalls();

@@ -290,8 +290,8 @@ class CommandLineTest {
         Files.writeString(data.resolve("node.json"), "{\"format\": 1, ");
         assertThat(node("--data-dir d")).contains("has a damaged node.json");
 
-        Files.writeString(data.resolve("node.json"), "{\"format\": 2}");
-        assertThat(node("--data-dir d")).contains("has format 2", "reads format 1");
+        Files.writeString(data.resolve("node.json"), "{\"format\": 3}");
+        assertThat(node("--data-dir d")).contains("has format 3", "reads format 2");
 
         Files.writeString(
                 data.resolve("node.json"), "{\"format\": 1, \"id\": 5, \"name\": \"other\", \"address\": \"a:1\"}");

@@ -102,7 +102,7 @@ final class StatusCommand implements Callable<Integer> {
         if (json) {
             return toJson(view.nodes());
         }
-        TextTable nodes = new TextTable("NODE", "STATE", "ROLES", "ADDRESS", "REPLICAS", "LEADERS", "ZONE");
+        TextTable nodes = new TextTable("NODE", "STATE", "ROLES", "ADDRESS", "REPLICAS", "LEADERS", "VERSION", "ZONE");
         for (var node : view.nodes()) {
             String state = node.state() + (node.leadsControllers() ? " (leader)" : "");
             nodes.add(
@@ -112,6 +112,7 @@ final class StatusCommand implements Callable<Integer> {
                     node.address(),
                     node.replicas(),
                     node.leaders(),
+                    node.version(),
                     node.zone());
         }
         return nodes + "\n\n" + TablesStatus.of(view);

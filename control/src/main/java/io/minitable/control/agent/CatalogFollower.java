@@ -10,6 +10,7 @@ import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.cluster.Versions;
 import io.minitable.rpc.methods.ControlMethods;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,7 +44,7 @@ final class CatalogFollower {
     private final NodeMemory memory;
     private final Worker disk;
     private final SettingsFollower settings;
-    private CatalogState remembered;
+    private volatile CatalogState remembered;
     private CompletableFuture<Void> saved = Futures.done();
     private long savedVersion;
     private long unsavedVersion;
@@ -165,6 +166,7 @@ final class CatalogFollower {
             throw new NoAnswerException("the controllers", "they have not accepted this node", false);
         }
         if (response.getCatalog().getVersion() > current.version()) {
+            Versions.requireAdmitted(response.getCatalog().getClusterVersion());
             Catalog newer = new Catalog(response.getCatalog());
             if (!newer.accountsFor(remembered.getVersion())) {
                 throw new NoAnswerException("the controllers", "they have forgotten this node's catalog", false);

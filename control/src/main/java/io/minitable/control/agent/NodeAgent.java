@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.clock.NodeClock;
 import io.minitable.control.state.NodeRegistry;
+import io.minitable.core.Build;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Locality;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -26,6 +28,7 @@ import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.cluster.Versions;
 import io.minitable.rpc.methods.ControlMethods;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -109,6 +112,13 @@ public final class NodeAgent implements Cluster, Role {
         Gauge.builder("minitable.clock.error.seconds", clock::errorSeconds)
                 .description("Width of this node's bounds on the cluster's time; NaN without a clock")
                 .register(environment.meters());
+        Gauge.builder("minitable.build", () -> 1)
+                .description("Always 1, with the version of Minitable that this node runs")
+                .tag("version", Build.CURRENT.version())
+                .register(environment.meters());
+        Gauge.builder("minitable.cluster.version", () -> version().number())
+                .description("The cluster version that this node works under: 4 for 0.4")
+                .register(environment.meters());
         Gauge.builder("minitable.catalog.version", () -> catalog.current().version())
                 .description("Version of the catalog that this node has")
                 .register(environment.meters());
@@ -188,6 +198,7 @@ public final class NodeAgent implements Cluster, Role {
                 .addAllRoles(roles.stream().sorted().toList())
                 .setHost(locality.host())
                 .setZone(locality.zone())
+                .setBuild(Versions.OWN_BUILD)
                 .build();
     }
 
@@ -227,6 +238,12 @@ public final class NodeAgent implements Cluster, Role {
                 .call(ControlMethods.HEARTBEAT, request.build(), HEARTBEAT_TIMEOUT)
                 .thenCompose(response -> {
                     lastAnswerNanos = environment.loop().nanoTime();
+                    if (response.hasRefusedUnder()) {
+                        throw environment.halt(
+                                "the controllers refuse this node",
+                                Versions.refusal(Build.CURRENT, response.getRefusedUnder())
+                                        .orElseThrow());
+                    }
                     if (response.getWantsReminder()) {
                         return remind().thenCompose(_ -> beat(0));
                     }
@@ -318,6 +335,11 @@ public final class NodeAgent implements Cluster, Role {
     @Override
     public Catalog catalog() {
         return catalog.current();
+    }
+
+    @Override
+    public ClusterVersion version() {
+        return Versions.active(catalog.remembered().getClusterVersion());
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.minitable.control.group;
 import io.minitable.control.clock.Timeline;
 import io.minitable.control.leader.ControlLog;
 import io.minitable.control.state.ControlState;
+import io.minitable.core.Build;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.NodeRole;
@@ -92,6 +93,9 @@ final class ClockTakeover {
                 .setKeepsAnnals(true)
                 .setListsChanges(true)
                 .setClock(timeline.state(environment.loop().nanoTime()));
+        if (state.clusterId() == 0 && !probes.knowsCluster()) {
+            command.setFoundingVersion(Build.NEWEST.number());
+        }
         if (state.clusterId() != 0
                 && timeline.unbrokenSinceMicros() != state.clock().getUnbrokenSinceMicros()) {
             // No controller has run on from the last epoch, so all their disks may be old copies.

@@ -110,6 +110,10 @@ public final class ControlGroup {
         var _ = host.create(GROUP_ID, store.create(GROUP_ID, founders));
     }
 
+    public CompletableFuture<Boolean> hasDraftDrifted() {
+        return leadership.hasDraftDrifted();
+    }
+
     public Optional<String> forceToken() {
         return replica().flatMap(this::forceTokenOf);
     }

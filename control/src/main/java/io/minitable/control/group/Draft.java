@@ -8,6 +8,7 @@ import io.minitable.protocol.ControlSnapshot;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -68,6 +69,23 @@ final class Draft {
             run(() -> copy.apply(entry));
         }
         catchUp();
+    }
+
+    /** Whether the two states differ though they have had the same outcomes, as they would if a change went unrecorded. It copies both. */
+    CompletableFuture<Boolean> hasDrifted() {
+        ControlSnapshot stored = committed.save();
+        ControlState scratch = committed.newDraft();
+        CompletableFuture<Boolean> drifted = new CompletableFuture<>();
+        run(() -> {
+            // Restoring joins neighbouring ranges of keys that have one lineage, which mean the same apart.
+            scratch.restore(stored);
+            ControlSnapshot expected = scratch.save();
+            scratch.restore(copy.save());
+            drifted.complete(copy.lastPieceId() != 0
+                    && copy.lastPieceId() == stored.getLastPieceId()
+                    && !scratch.save().equals(expected));
+        });
+        return drifted;
     }
 
     private void catchUp() {

@@ -100,6 +100,10 @@ public final class Leadership implements ControlContext {
         }
     }
 
+    CompletableFuture<Boolean> hasDraftDrifted() {
+        return draft.get().hasDrifted();
+    }
+
     void afterApply(ControlCommand entry) {
         draft.get().follow(entry);
         leader().ifPresent(Leader::afterApply);

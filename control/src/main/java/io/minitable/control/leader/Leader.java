@@ -4,6 +4,7 @@ import io.minitable.control.clock.Timeline;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.TableTablets;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.CheckLeadersRequest;
@@ -35,10 +36,12 @@ import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.protocol.TabletServerReportResponse;
+import io.minitable.protocol.VersionState;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Versions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -228,6 +231,12 @@ public final class Leader {
                 HeartbeatResponse.newBuilder().setClusterId(term.state().clusterId());
         if (request.getClusterId() != 0 && request.getClusterId() != response.getClusterId()) {
             return CompletableFuture.completedFuture(response.build());
+        }
+        VersionState version = term.state().catalog().state().getClusterVersion();
+        if (Versions.refusal(Versions.build(request.getNode().getBuild()), version)
+                .isPresent()) {
+            return CompletableFuture.completedFuture(
+                    HeartbeatResponse.newBuilder().setRefusedUnder(version).build());
         }
         time.requireRemembered(request.getClock());
         if (!term.state().accountsFor(request.getRememberedVersion())) {
@@ -419,6 +428,8 @@ public final class Leader {
             case MOVE_TABLET -> Operation.of(() -> placementOperations.move(request.getMoveTablet()));
             case DRAIN_NODE -> drains.drain(request);
             case MAINTENANCE -> absences.announce(requestId, request.getMaintenance());
+            case FINISH_UPGRADE ->
+                Operation.of(new Upgrade(term, nodes, new ClusterVersion(request.getFinishUpgrade())));
             case UNDRAIN_NODE -> drains.undrain(requestId, request.getUndrainNode());
             case FORCE_TABLET -> forcedRecovery.begin(requestId, request.getForceTablet());
             case RECOVER_TABLE -> {

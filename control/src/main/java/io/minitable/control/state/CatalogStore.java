@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.MessageLite;
 import io.minitable.control.plugin.CatalogEditor;
 import io.minitable.core.SqlState;
@@ -10,8 +11,10 @@ import io.minitable.protocol.RecentChanges;
 import io.minitable.protocol.Skipped;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.VersionState;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.Versions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -119,6 +122,20 @@ final class CatalogStore implements CatalogEditor {
     @Override
     public void touch() {
         edit(next -> next.setTouches(next.getTouches() + 1));
+    }
+
+    /** Lowers nothing, since a command may come late, or be a forgotten catalog's. */
+    void raiseClusterVersion(VersionState wanted) {
+        VersionState present = catalog.state().getClusterVersion();
+        int active = Math.max(Versions.active(present).number(), wanted.getActive());
+        int required = Ints.max(Versions.required(present).number(), wanted.getRequired(), active);
+        if (active > Versions.active(present).number()
+                || required > Versions.required(present).number()) {
+            edit(next -> next.getClusterVersionBuilder()
+                    .setActive(active)
+                    .setRequired(required)
+                    .setChangedAt(nextVersion()));
+        }
     }
 
     void dismiss(long nodeId, boolean drained) {

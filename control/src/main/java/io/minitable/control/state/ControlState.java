@@ -19,6 +19,8 @@ import io.minitable.protocol.PluginBytes;
 import io.minitable.protocol.StateChange;
 import io.minitable.protocol.TablePlacement;
 import io.minitable.protocol.TabletDescriptor;
+import io.minitable.protocol.VersionState;
+import io.minitable.rpc.KnownFields;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
@@ -263,6 +265,10 @@ public final class ControlState {
                 rules, command.getEntropy() == 0 ? 0 : 1 + Math.floorMod(command.getEntropy(), largestGap()));
         ControlResult.Builder result = ControlResult.newBuilder();
         try {
+            // A forgotten catalog may be of a later cluster version, which its recall restores.
+            if (!command.hasRecallCatalog()) {
+                KnownFields.requireAllowed(command, before.clusterVersion());
+            }
             carryOut(command, rules, result);
             if (before.state().hasChanges() && (command.hasChangeCatalog() || command.hasDiscardTable())) {
                 catalog.listChange(Subjects.changedBy(command, before, catalog()));
@@ -311,6 +317,7 @@ public final class ControlState {
                         .ifPresent(node ->
                                 catalog.dismiss(command.getDismissNodeId(), node.getDraining() && !node.getReplaced()));
             case SET_DRAINING -> setDraining(command.getSetDraining());
+            case RAISE_CLUSTER_VERSION -> catalog.raiseClusterVersion(command.getRaiseClusterVersion());
             case SET_ABSENCE -> nodes.setAbsence(command.getSetAbsence());
             case LIST_SET_ASIDE ->
                 nodes.listSetAside(
@@ -374,6 +381,9 @@ public final class ControlState {
         clock = command.getClock();
         raiseCeiling(ceilingMicros);
         clusterId = clusterId == 0 ? command.getClusterId() : clusterId;
+        catalog.raiseClusterVersion(VersionState.newBuilder()
+                .setActive(command.getFoundingVersion())
+                .build());
         if (command.getKeepsAnnals()) {
             catalog.annals().beginAt(nextId());
         }

@@ -64,6 +64,7 @@ final class ForgottenHistory {
                 .map(divergence -> new Reconciler(own, remembered, divergence));
         boolean listsAllEnds = older.map(LongDivergence::listsAllEnds).orElse(recent.isPresent());
         store.skipTo(Math.max(remembered.version(), remembered.state().getNextId()) + 1);
+        store.raiseClusterVersion(remembered.state().getClusterVersion());
         for (Catalog.Table table : store.catalog().tables()) {
             if (reminder.hasEnded(table.descriptor(), listsAllEnds)) {
                 takeOutOfService(kept(table.descriptor(), ControlState.FORGOTTEN_END));

@@ -24,6 +24,7 @@ import io.minitable.protocol.ForgottenChange;
 import io.minitable.protocol.Rename;
 import io.minitable.protocol.SampleOfTable;
 import io.minitable.protocol.SqlRole;
+import io.minitable.protocol.VersionState;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -59,6 +60,23 @@ class ChangesInBothHistoriesTest {
         createView(lost, "recent", "docs", "first");
         createView(lost, "old", "docs", "first");
         restored.restore(lost.save());
+    }
+
+    @Test
+    void aForgottenUpgradeIsRecalled() throws Exception {
+        apply(
+                lost,
+                ControlCommand.newBuilder()
+                        .setRaiseClusterVersion(VersionState.newBuilder().setActive(900)));
+
+        apply(
+                restored,
+                ControlCommand.newBuilder()
+                        .setRecallCatalog(ControlCommand.RecallCatalog.newBuilder()
+                                .setCatalog(lost.catalog().state())));
+
+        assertThat(restored.catalog().clusterVersion()).hasToString("0.900");
+        assertThat(restored.catalog().state().getClusterVersion().getRequired()).isEqualTo(900);
     }
 
     @ParameterizedTest

@@ -3,13 +3,16 @@ package io.minitable.control.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.RecentChanges;
 import io.minitable.protocol.SqlRole;
 import java.io.IOException;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class OutcomesTest {
@@ -39,6 +42,31 @@ class OutcomesTest {
         assertThat(entries.getFirst().getSerializedSize())
                 .isLessThan(draft.catalog().state().getSerializedSize() / 20);
         assertThat(replica.save()).isEqualTo(draft.save());
+    }
+
+    @Test
+    void aPatchTurnsAnyCatalogIntoAnyOther() throws IOException {
+        Random random = new Random(1);
+        for (int round = 0; round < 2_000; round++) {
+            CatalogState before = randomCatalog(random);
+            CatalogState after = randomCatalog(random);
+
+            assertThat(Patches.apply(Patches.between(before, after), before.toBuilder())
+                            .build())
+                    .isEqualTo(after);
+        }
+    }
+
+    /** With a field of each kind: a number, an optional one, a message, a list and a map. */
+    private static CatalogState randomCatalog(Random random) {
+        CatalogState.Builder catalog = CatalogState.newBuilder().setVersion(random.nextInt(2));
+        random.ints(random.nextInt(5), 0, 2).forEach(catalog::addRecalledVersions);
+        random.ints(random.nextInt(4), 0, 3).forEach(key -> catalog.putSettings("k" + key, "v" + random.nextInt(2)));
+        if (random.nextBoolean()) {
+            RecentChanges.Builder changes = catalog.getChangesBuilder();
+            random.ints(random.nextInt(2), 0, 2).forEach(changes::setUnlistedThrough);
+        }
+        return catalog.build();
     }
 
     @Test

@@ -109,7 +109,9 @@ final class ColumnChanges {
     private TableSchema added(TableSchema schema, Column column) {
         if (column.isGenerated()) {
             GeneratedColumns.requireComputable(
-                    schema.withColumn(column), schema.columns().size());
+                    schema.withColumn(column),
+                    schema.columns().size(),
+                    context.namespace().clusterVersion());
             return schema.withColumn(column);
         }
         if (Defaults.isVolatile(column, context.namespace())) {

@@ -138,7 +138,9 @@ public final class Definitions {
         TableSchema schema = TableSchema.of(
                 create.primaryKey().isEmpty() ? Trees.append(columns, Column.ROW_ID) : columns,
                 key.toArray(String[]::new));
-        schema.generatedColumns().forEach(position -> GeneratedColumns.requireComputable(schema, position));
+        schema.generatedColumns()
+                .forEach(position -> GeneratedColumns.requireComputable(
+                        schema, position, context.namespace().clusterVersion()));
         return schema;
     }
 

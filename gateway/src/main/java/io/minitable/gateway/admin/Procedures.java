@@ -4,6 +4,7 @@ import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.control.ControlClient;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
@@ -54,6 +55,7 @@ public final class Procedures {
     private static final Argument GIVE_UP_ZONE = new Argument("give_up_zone", PgType.BOOL);
     private static final Argument FROM_NODE = new Argument("from_node", PgType.TEXT);
     private static final Argument TO_NODE = new Argument("to_node", PgType.TEXT);
+    private static final Argument VERSION = new Argument("version", PgType.TEXT);
     private static final Argument WAIT = new Argument("wait", PgType.BOOL);
     private static final Argument ACCEPT_LOSS = new Argument("accept_data_loss", PgType.BOOL);
 
@@ -139,6 +141,11 @@ public final class Procedures {
                     change(
                             List.of(ZONE_OR_NODE),
                             call -> call.controllers.setMaintenance(call.text(0), Duration.ZERO))),
+            entry(
+                    "finish_upgrade",
+                    change(
+                            List.of(VERSION),
+                            call -> call.controllers.finishUpgrade(ClusterVersion.parse(call.text(0))))),
             entry("undrain_node", change(List.of(NODE), call -> call.controllers.undrainNode(call.text(0)))),
             entry("force_tablet", change(List.of(TABLET, ACCEPT_LOSS, ACCEPT_EMPTY), Procedures::forceTablet)),
             entry(

@@ -5,6 +5,7 @@ import static io.minitable.gateway.statement.Rows.row;
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import io.minitable.control.SampleProgress;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Key;
 import io.minitable.core.Micros;
 import io.minitable.core.Rate;
@@ -52,9 +53,10 @@ final class ClusterTables {
                     ClusterTables::shards),
             table(
                     "nodes",
-                    "name text, roles _text, address text, state text, replicas int4, leaders int4, leads_controllers bool, zone text, repair_held_until timestamptz",
+                    "name text, roles _text, address text, state text, replicas int4, leaders int4, leads_controllers bool, zone text, repair_held_until timestamptz, version text, cluster_version text",
                     view -> Rows.map(
-                            view.await(view.services().controllers().commands().listNodes()), ClusterTables::node)),
+                            view.await(view.services().controllers().commands().listNodes()),
+                            listing -> node(listing, view.services().cluster().version()))),
             table(
                     "lost_writes",
                     """
@@ -190,7 +192,7 @@ final class ClusterTables {
         return rows;
     }
 
-    private static @Nullable Object[] node(NodeListing listing) {
+    private static @Nullable Object[] node(NodeListing listing, ClusterVersion clusterVersion) {
         NodeRef node = listing.getNode().getNode();
         List<String> roles = listing.getNode().getRolesList().stream()
                 .map(ClusterTables::lowerCase)
@@ -204,7 +206,9 @@ final class ClusterTables {
                 listing.getLeaders(),
                 listing.getLeadsControllers(),
                 Strings.emptyToNull(listing.getNode().getZone()),
-                listing.getRepairHeldUntil() == 0 ? null : Micros.toInstant(listing.getRepairHeldUntil()));
+                listing.getRepairHeldUntil() == 0 ? null : Micros.toInstant(listing.getRepairHeldUntil()),
+                Strings.emptyToNull(listing.getNode().getBuild().getVersion()),
+                clusterVersion.toString());
     }
 
     private static @Nullable Object[] loss(LostWrites loss) {

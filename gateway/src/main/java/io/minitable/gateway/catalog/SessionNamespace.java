@@ -1,5 +1,6 @@
 package io.minitable.gateway.catalog;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.Transaction;
@@ -116,6 +117,11 @@ public final class SessionNamespace implements Namespace {
                         CatalogFunctions.named(name.name()))
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    @Override
+    public ClusterVersion clusterVersion() {
+        return catalog.clusterVersion();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.minitable.gateway.session;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.catalog.SessionNamespace;
@@ -153,6 +154,11 @@ final class KeptPlans {
         @Override
         public List<Routine> routines(Name name) {
             return List.of();
+        }
+
+        @Override
+        public ClusterVersion clusterVersion() {
+            return names.clusterVersion();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.minitable.gateway.statement;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ViewDescriptor;
@@ -130,6 +131,11 @@ final class BlockDefinitions {
         @Override
         public List<Routine> routines(Name name) {
             return names.routines(name);
+        }
+
+        @Override
+        public ClusterVersion clusterVersion() {
+            return names.clusterVersion();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.minitable.gateway.statement;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.bind.Binder;
@@ -100,6 +101,11 @@ public final class EarlyBinding {
         public List<Routine> routines(Name name) {
             requireFit(ask(session -> session.routines(name)).isEmpty());
             return List.of();
+        }
+
+        @Override
+        public ClusterVersion clusterVersion() {
+            return names.clusterVersion();
         }
 
         @Override

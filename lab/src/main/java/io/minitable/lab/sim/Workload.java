@@ -173,6 +173,11 @@ public final class Workload {
     /** Checks the history so far. */
     public void check(Excuses excuses) {
         history.check(excuses);
+        for (SimulatedNode node : cluster.nodes(NodeRole.CONTROLLER)) {
+            if (node.process().isAlive() && world.await(node.controller().hasDraftDrifted())) {
+                throw new AssertionError("the draft of " + node.name() + " has a change that no outcome had");
+            }
+        }
     }
 
     /** Stops the load, waits for its end, and reads every key of every table. */

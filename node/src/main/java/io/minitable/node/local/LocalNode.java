@@ -97,6 +97,11 @@ public final class LocalNode {
 
     /** Starts the process and gives it, unless it is running. It does not wait for it to serve. */
     public Optional<Process> launch() throws IOException {
+        return launch(System.getProperty("java.class.path"));
+    }
+
+    /** The same with the build of Minitable that is on this class path. */
+    public Optional<Process> launch(String classPath) throws IOException {
         if (process().isPresent()) {
             return Optional.empty();
         }
@@ -114,7 +119,7 @@ public final class LocalNode {
                 .directory(runDir().toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile().toFile()));
-        builder.environment().put("CLASSPATH", absoluteClassPath());
+        builder.environment().put("CLASSPATH", absolute(classPath));
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
         Process process = builder.start();
         process.getOutputStream().close();
@@ -125,8 +130,8 @@ public final class LocalNode {
         return Optional.of(process);
     }
 
-    private static String absoluteClassPath() {
-        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+    private static String absolute(String classPath) {
+        return Arrays.stream(classPath.split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
     }

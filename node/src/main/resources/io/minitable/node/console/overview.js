@@ -69,6 +69,7 @@ const NODE_COLUMNS = [
   ["Roles", (node) => node.roles.join(", ")],
   ["Address", (node) => node.address],
   ["Zone", (node) => node.zone ?? ""],
+  ["Version", (node) => node.version ?? ""],
   ["State", (node) => state(node.state, node.state === "up")],
   ["Replicas", (node) => whole(node.replicas), "number"],
   ["Leaders", (node) => whole(node.leaders), "number"],

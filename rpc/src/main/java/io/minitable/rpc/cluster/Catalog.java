@@ -1,5 +1,6 @@
 package io.minitable.rpc.cluster;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
 import io.minitable.core.Sampling;
@@ -73,6 +74,10 @@ public final class Catalog {
 
     public CatalogState state() {
         return state;
+    }
+
+    public ClusterVersion clusterVersion() {
+        return Versions.active(state.getClusterVersion());
     }
 
     public long version() {

@@ -1,5 +1,6 @@
 package io.minitable.rpc.cluster;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.rpc.Loop;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,11 @@ public interface Cluster {
 
     /** The newest catalog that has reached this node; {@link Catalog#EMPTY} before the first. */
     Catalog catalog();
+
+    /** What this node may send and store. It never falls, and it is known from the node's start if the node has had a catalog before. */
+    default ClusterVersion version() {
+        return catalog().clusterVersion();
+    }
 
     /** Tells the listener, on its loop, of the present catalog if there is one and then of newer ones, in order. */
     void onCatalog(Loop loop, Consumer<Catalog> listener);

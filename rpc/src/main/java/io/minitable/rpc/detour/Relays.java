@@ -3,7 +3,6 @@ package io.minitable.rpc.detour;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.RelayedAnswer;
@@ -61,14 +60,14 @@ final class Relays {
                                 answer.getSilence().getReason(),
                                 answer.getSilence().getMayHaveArrived());
                     }
-                    return parse(method.responseParser(), answer.getResponse());
+                    return parse(method::parseResponse, answer.getResponse());
                 });
     }
 
     <Q extends MessageLite, R extends MessageLite> void serve(
             Loop loop, Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
         handlers.put(method.name(), bytes -> {
-            Q request = parse(method.requestParser(), bytes);
+            Q request = parse(method::parseRequest, bytes);
             return loop.submit(() -> handler.apply(request)).thenApply(MessageLite::toByteString);
         });
     }
@@ -101,9 +100,13 @@ final class Relays {
                 .build());
     }
 
-    private static <M> M parse(Parser<M> parser, ByteString bytes) {
+    private interface Reader<M> {
+        M read(ByteString bytes) throws InvalidProtocolBufferException;
+    }
+
+    private static <M> M parse(Reader<M> reader, ByteString bytes) {
         try {
-            return parser.parseFrom(bytes);
+            return reader.read(bytes);
         } catch (InvalidProtocolBufferException malformed) {
             throw SqlState.PROTOCOL_VIOLATION.error("a relayed message is malformed: " + malformed.getMessage());
         }

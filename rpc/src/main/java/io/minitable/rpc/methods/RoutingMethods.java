@@ -8,10 +8,12 @@ import io.minitable.rpc.Method;
 
 /** What the Java client asks of the controllers. */
 public final class RoutingMethods {
-    public static final Method<DescribeTableRequest, DescribeTableResponse> DESCRIBE_TABLE =
-            Method.live("routing.describe_table", DescribeTableRequest.parser(), DescribeTableResponse.parser());
-    public static final Method<LocateRequest, LocateResponse> LOCATE =
-            Method.live("routing.locate", LocateRequest.parser(), LocateResponse.parser());
+    public static final Method<DescribeTableRequest, DescribeTableResponse> DESCRIBE_TABLE = Method.live(
+                    "routing.describe_table", DescribeTableRequest.parser(), DescribeTableResponse.parser())
+            .forClients();
+    public static final Method<LocateRequest, LocateResponse> LOCATE = Method.live(
+                    "routing.locate", LocateRequest.parser(), LocateResponse.parser())
+            .forClients();
 
     private RoutingMethods() {}
 }

@@ -19,17 +19,21 @@ import java.time.Duration;
 
 /** What clients ask of a tablet's leader. */
 public final class TabletMethods {
-    public static final Method<WriteRequest, WriteResponse> WRITE =
-            Method.live("tablet.write", WriteRequest.parser(), WriteResponse.parser());
+    public static final Method<WriteRequest, WriteResponse> WRITE = Method.live(
+                    "tablet.write", WriteRequest.parser(), WriteResponse.parser())
+            .forClients();
     public static final Method<GetRequest, GetResponse> GET =
-            Method.live("tablet.get", GetRequest.parser(), GetResponse.parser());
-    public static final Method<VersionRequest, TabletVersion> VERSION =
-            Method.live("tablet.version", VersionRequest.parser(), TabletVersion.parser());
-    public static final Method<ScanRequest, ScanResponse> SCAN =
-            Method.bulk("tablet.scan", ScanRequest.parser(), ScanResponse.parser());
+            Method.live("tablet.get", GetRequest.parser(), GetResponse.parser()).forClients();
+    public static final Method<VersionRequest, TabletVersion> VERSION = Method.live(
+                    "tablet.version", VersionRequest.parser(), TabletVersion.parser())
+            .forClients();
+    public static final Method<ScanRequest, ScanResponse> SCAN = Method.bulk(
+                    "tablet.scan", ScanRequest.parser(), ScanResponse.parser())
+            .forClients();
 
-    public static final Method<SweepRequest, SweepResponse> SWEEP =
-            Method.bulk("tablet.sweep", SweepRequest.parser(), SweepResponse.parser());
+    public static final Method<SweepRequest, SweepResponse> SWEEP = Method.bulk(
+                    "tablet.sweep", SweepRequest.parser(), SweepResponse.parser())
+            .forClients();
 
     public static final Method<PinRequest, PinResponse> PIN =
             Method.live("tablet.pin", PinRequest.parser(), PinResponse.parser());

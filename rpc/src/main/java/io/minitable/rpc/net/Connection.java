@@ -1,7 +1,10 @@
 package io.minitable.rpc.net;
 
 import com.google.protobuf.MessageLite;
+import io.minitable.core.Build;
+import io.minitable.protocol.BuildDescription;
 import io.minitable.protocol.Empty;
+import io.minitable.rpc.cluster.Versions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -35,6 +38,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final List<ByteBuf> gathered = new ArrayList<>();
     private @Nullable Channel channel;
     private long gatheredBytes;
+    private boolean hasGreeted;
     private boolean hasReceived;
     private boolean closed;
 
@@ -72,6 +76,14 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         Frame.write(gathered.getLast(), kind, methodId, callId, message);
         gatheredBytes += size;
         countUnsent(size);
+    }
+
+    /** Says which build this is, once. */
+    final void greet() {
+        if (!hasGreeted) {
+            hasGreeted = true;
+            write(Frame.HELLO, 0, 0, Versions.OWN_BUILD);
+        }
     }
 
     private void flush() {
@@ -124,7 +136,16 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected final void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
         hasReceived = true;
-        onFrame(Frame.read(bytes));
+        Frame frame = Frame.read(bytes);
+        if (frame.kind() == Frame.HELLO) {
+            greet();
+            Build peer = Versions.build(BuildDescription.parseFrom(frame.message()));
+            if (!Build.CURRENT.canTalkTo(peer)) {
+                throw new Frame.OtherVersionException(peer);
+            }
+        } else if (!closed) {
+            onFrame(frame);
+        }
     }
 
     @Override
@@ -172,7 +193,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** A peer that is set up wrongly tries again many times a second. */
-    private static boolean isWarningDue() {
+    static boolean isWarningDue() {
         long nowNanos = System.nanoTime();
         long dueNanos = NEXT_WARNING_NANOS.get();
         return nowNanos - dueNanos >= 0

@@ -1,11 +1,13 @@
 package io.minitable.rpc.net;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.minitable.core.Build;
 import io.minitable.rpc.Rpc;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.io.UncheckedIOException;
 
 /** The unit on the wire: length (4 bytes), protocol version (1), kind (1), method (4), call id (8), then a message. */
 record Frame(byte kind, int methodId, long callId, ByteBuf body) {
+    /** Of the framing alone. It stays as it is, since releases tell from {@link #HELLO} whether they can work together. */
     static final byte VERSION = 7;
 
     static final byte REQUEST = 1;
@@ -22,15 +25,30 @@ record Frame(byte kind, int methodId, long callId, ByteBuf body) {
     static final byte NOT_SERVED = 5;
     static final byte PING = 6;
 
+    /** A caller's first frame, and the answer to it. Each has its sender's build. Calls follow without waiting. */
+    static final byte HELLO = 7;
+
     private static final int HEADER_BYTES = 14;
 
-    /** The peer is of another release. */
+    /** The peer is of a release that this one cannot work with. */
     static final class OtherVersionException extends IOException {
         private static final long serialVersionUID = 1L;
 
         OtherVersionException(byte version) {
             super("it speaks protocol version " + version + ", and this program version " + VERSION
-                    + "; all nodes and Java clients must be of one release");
+                    + "; releases before 0.4 work with no other");
+        }
+
+        OtherVersionException(Build peer) {
+            super(
+                    "it is Minitable %s, for cluster versions %s to %s, and this program is %s, for %s to %s; upgrade the older one"
+                            .formatted(
+                                    peer.version(),
+                                    peer.oldest(),
+                                    peer.newest(),
+                                    Build.CURRENT.version(),
+                                    Build.CURRENT.oldest(),
+                                    Build.NEWEST));
         }
     }
 
@@ -65,7 +83,7 @@ record Frame(byte kind, int methodId, long callId, ByteBuf body) {
         out.writerIndex(out.writerIndex() + size);
     }
 
-    <T> T parse(Parser<T> parser) throws InvalidProtocolBufferException {
-        return parser.parseFrom(body.nioBuffer());
+    ByteString message() {
+        return UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(body));
     }
 }

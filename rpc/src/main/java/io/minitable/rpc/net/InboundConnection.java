@@ -78,7 +78,17 @@ final class InboundConnection extends Connection {
 
     private <Q extends MessageLite, R extends MessageLite> void dispatch(Service<Q, R> service, Frame frame)
             throws IOException {
-        Q request = frame.parse(service.method.requestParser());
+        Q request;
+        try {
+            request = service.method.parseRequest(frame.message());
+        } catch (MinitableException unknownField) {
+            if (frame.kind() == Frame.REQUEST) {
+                refuse(service.method, frame.callId(), unknownField);
+            } else if (isWarningDue()) {
+                LOG.log(Level.WARNING, "Dropping " + service.method.name() + ": " + unknownField.getMessage());
+            }
+            return;
+        }
         if (frame.kind() == Frame.ONE_WAY) {
             service.loop.runSoon(() -> {
                 var _ = service.handler.apply(request);

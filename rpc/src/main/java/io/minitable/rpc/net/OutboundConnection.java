@@ -1,6 +1,7 @@
 package io.minitable.rpc.net;
 
 import com.google.protobuf.MessageLite;
+import io.minitable.core.MinitableException;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.Failure;
 import io.minitable.rpc.Loop;
@@ -37,13 +38,18 @@ final class OutboundConnection extends Connection {
 
     private record Call<R extends MessageLite>(Method<?, R> method, CompletableFuture<R> result, Loop.Timer timeout) {
         void answer(Frame frame) throws IOException {
-            result.complete(frame.parse(method.responseParser()));
+            try {
+                result.complete(method.parseResponse(frame.message()));
+            } catch (MinitableException unknownField) {
+                result.completeExceptionally(unknownField);
+            }
         }
     }
 
     OutboundConnection(String address, Loop loop) {
         this.address = address;
         this.loop = loop;
+        greet();
     }
 
     <Q extends MessageLite, R extends MessageLite> void call(
@@ -83,7 +89,7 @@ final class OutboundConnection extends Connection {
         }
         switch (frame.kind()) {
             case Frame.RESPONSE -> call.answer(frame);
-            case Frame.FAILURE -> call.result.completeExceptionally(Messages.error(frame.parse(Failure.parser())));
+            case Frame.FAILURE -> call.result.completeExceptionally(Messages.error(Failure.parseFrom(frame.message())));
             default -> fail(frame.callId(), "it does not serve " + call.method.name(), false);
         }
         calls.remove(frame.callId());

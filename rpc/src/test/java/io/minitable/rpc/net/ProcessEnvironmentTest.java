@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.BuildDescription;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.NodeRef;
@@ -16,6 +18,9 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.NotLeaderException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -182,6 +187,50 @@ class ProcessEnvironmentTest {
                     .hasSize(18)
                     .startsWith(0, 0, 0, 14, Frame.VERSION, Frame.PING);
         }
+    }
+
+    @Test
+    void aCallerRefusesAPeerWithWhichItSharesNoClusterVersion() throws IOException {
+        ByteBuf hello = Unpooled.buffer(100);
+        Frame.write(
+                hello,
+                Frame.HELLO,
+                0,
+                0,
+                BuildDescription.newBuilder()
+                        .setVersion("9.1.0")
+                        .setOldestClusterVersion(9_000)
+                        .build());
+        try (ServerSocket newer = freePort()) {
+            var answer = caller.rpc().call("127.0.0.1:" + newer.getLocalPort(), ECHO, ofSize(1), PATIENCE);
+            try (Socket socket = newer.accept()) {
+                socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
+                assertThatThrownBy(() -> Futures.await(answer))
+                        .hasMessageContaining("it is Minitable 9.1.0, for cluster versions 9.0 to 9.1");
+            }
+        }
+    }
+
+    @Test
+    void anUnknownFieldFailsItsCallUnlessItIsInAnAnswerToAClient() {
+        KeySpan later = KeySpan.newBuilder()
+                .setUnknownFields(
+                        UnknownFieldSet.newBuilder().mergeVarintField(900, 1).build())
+                .build();
+        Method<KeySpan, KeySpan> method = Method.live("test.later", KeySpan.parser(), KeySpan.parser());
+        List<KeySpan> handled = new CopyOnWriteArrayList<>();
+        server.rpc().serve(method, request -> {
+            handled.add(request);
+            return CompletableFuture.completedFuture(later);
+        });
+
+        assertThatThrownBy(() -> Futures.await(caller.rpc().call(address, method.forClients(), later, PATIENCE)))
+                .hasMessageContaining("field 900 of KeySpan");
+        assertThat(handled).isEmpty();
+        assertThatThrownBy(() -> Futures.await(caller.rpc().call(address, method, ofSize(1), PATIENCE)))
+                .hasMessageContaining("field 900 of KeySpan");
+        assertThat(Futures.await(caller.rpc().call(address, method.forClients(), ofSize(1), PATIENCE)))
+                .isEqualTo(later);
     }
 
     @Test

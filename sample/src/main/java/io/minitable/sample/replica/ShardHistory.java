@@ -12,6 +12,7 @@ import io.minitable.protocol.ShardHistoryRecord;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.WitnessedKeys;
+import io.minitable.rpc.KnownFields;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
@@ -61,8 +62,8 @@ final class ShardHistory {
     /** It blocks. */
     static ShardHistory load(long shardId, ShardFiles files) {
         try {
-            ShardHistoryRecord record =
-                    ShardHistoryRecord.parseFrom(files.history(shardId).orElse(ByteString.EMPTY));
+            ShardHistoryRecord record = KnownFields.parse(
+                    ShardHistoryRecord.parser(), files.history(shardId).orElse(ByteString.EMPTY));
             if (record.getFormatVersion() > FORMAT_VERSION) {
                 throw SqlState.DATA_CORRUPTED.error("the history of shard " + shardId + " has an unknown format");
             }

@@ -13,6 +13,7 @@ import io.minitable.protocol.SavedBand;
 import io.minitable.protocol.SavedBlock;
 import io.minitable.protocol.SavedDictionary;
 import io.minitable.protocol.StoreManifest;
+import io.minitable.rpc.KnownFields;
 import io.minitable.rpc.Messages;
 import io.minitable.sample.replica.StoreExport;
 import io.minitable.vector.block.Bitmaps;
@@ -78,7 +79,8 @@ final class Checkpoints {
             return Optional.empty();
         }
         try {
-            StoreManifest manifest = StoreManifest.parseFrom(Packed.unpack(Files.readAllBytes(file), file));
+            StoreManifest manifest =
+                    KnownFields.parse(StoreManifest.parser(), Packed.unpack(Files.readAllBytes(file), file));
             if (manifest.getFormatVersion() < 1 || manifest.getFormatVersion() > FORMAT_VERSION) {
                 throw SqlState.DATA_CORRUPTED.error(file + " has an unknown format");
             }

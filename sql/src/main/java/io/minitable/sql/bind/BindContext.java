@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.Typing;
@@ -121,6 +122,11 @@ final class BindContext implements Typing.Session {
     @Override
     public void noteLiteral(String text, Scalar.Constant value) {
         literals.accept(text, value);
+    }
+
+    @Override
+    public ClusterVersion clusterVersion() {
+        return namespace.clusterVersion();
     }
 
     @Override

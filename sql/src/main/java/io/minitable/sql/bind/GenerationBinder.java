@@ -2,6 +2,7 @@ package io.minitable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -17,6 +18,7 @@ import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.TimeZones;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -36,9 +38,9 @@ public final class GenerationBinder {
     }
 
     /** Fails unless a new column's value depends on the key and on nothing else. */
-    public static void requireOfKeyAlone(TableSchema schema, int position) {
+    public static void requireOfKeyAlone(TableSchema schema, int position, ClusterVersion version) {
         Column column = schema.columns().get(position);
-        var context = new BindContext(new LoneTable(schema, Instant.EPOCH), Parameters.NONE);
+        var context = new BindContext(new LoneTable(schema, ZoneOffset.UTC, Instant.EPOCH, version), Parameters.NONE);
         Relation.Scan row = context.scan(new Table.Stored("", 0, schema), null);
         Scalar value = bind(context, Output.of(row).columns(), column);
         if (Scalars.contains(value, Scalar.Subquery.class::isInstance)) {

@@ -1,5 +1,7 @@
 package io.minitable.sql.bind;
 
+import io.minitable.core.Build;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.TableSchema;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.tree.Table;
@@ -10,7 +12,12 @@ import java.util.List;
 import java.util.Optional;
 
 /** The namespace where there is no session: every name means the one table, and there are no routines. */
-public record LoneTable(TableSchema schema, ZoneId timeZone, Instant now) implements Namespace {
+public record LoneTable(TableSchema schema, ZoneId timeZone, Instant now, ClusterVersion clusterVersion)
+        implements Namespace {
+    public LoneTable(TableSchema schema, ZoneId timeZone, Instant now) {
+        this(schema, timeZone, now, Build.NEWEST);
+    }
+
     public LoneTable(TableSchema schema, Instant now) {
         this(schema, ZoneOffset.UTC, now);
     }

@@ -1,5 +1,7 @@
 package io.minitable.sql.bind;
 
+import io.minitable.core.Build;
+import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.syntax.Name;
 import io.minitable.sql.tree.Table;
@@ -27,6 +29,11 @@ public interface Namespace {
 
     /** Hears now and then how many parts the statement's tree has so far. It may wait for memory, or refuse by throwing. */
     default void noteTreeSize(int parts) {}
+
+    /** Limits the functions that may be called. What was accepted once, such as a stored default, is bound without a limit. */
+    default ClusterVersion clusterVersion() {
+        return Build.NEWEST;
+    }
 
     /** Later than {@link #now} inside a transaction block. */
     default Instant statementStart() {

@@ -1,5 +1,6 @@
 package io.minitable.sql.function;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
@@ -19,14 +20,16 @@ public final class Builtin {
     private final Overload overload;
     private final Function<List<Scalar>, SqlType> result;
     private final Body body;
+    private final ClusterVersion since;
     private JavaBody.Factory java = _ -> null;
     private boolean needsGateway;
 
-    Builtin(String name, Overload overload, Function<List<Scalar>, SqlType> result, Body body) {
+    Builtin(String name, Overload overload, Function<List<Scalar>, SqlType> result, Body body, ClusterVersion since) {
         this.name = name;
         this.overload = overload;
         this.result = result;
         this.body = body;
+        this.since = since;
     }
 
     /** A function that a rewrite defines for final steps. Users cannot call it, and it is never sent to a shard. */
@@ -46,7 +49,11 @@ public final class Builtin {
 
     private static Builtin withAnyArguments(String name, Body body) {
         return new Builtin(
-                name, new Overload(List.of(Overload.Parameter.parse("any")), true), _ -> SqlType.UNKNOWN, body);
+                name,
+                new Overload(List.of(Overload.Parameter.parse("any")), true),
+                _ -> SqlType.UNKNOWN,
+                body,
+                ClusterVersion.FIRST);
     }
 
     public String name() {
@@ -103,6 +110,14 @@ public final class Builtin {
     /** How the result moves with the argument at this position: {@code x * -2} decreases with {@code x}. */
     public Monotonicity monotonicity(List<Scalar> arguments, int position) {
         return Behaviour.of(name).slope().of(arguments, position);
+    }
+
+    /** Fails unless every node of a cluster of this version knows the function. */
+    Builtin requireAllowed(ClusterVersion version) {
+        if (!version.isAtLeast(since)) {
+            throw version.refusalOf("function " + name, since);
+        }
+        return this;
     }
 
     Body body() {

@@ -1,6 +1,7 @@
 package io.minitable.sql.function;
 
 import com.google.common.base.Preconditions;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.compute.Bodies;
@@ -30,6 +31,7 @@ public final class Builtins {
     private record Choice(String name, List<PgType> kinds) {}
 
     static {
+        REGISTRY.since(ClusterVersion.FIRST);
         LogicFunctions.register(REGISTRY);
         MathFunctions.register(REGISTRY);
         NumericFunctions.register(REGISTRY);

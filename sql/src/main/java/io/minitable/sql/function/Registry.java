@@ -1,5 +1,7 @@
 package io.minitable.sql.function;
 
+import io.minitable.core.Build;
+import io.minitable.core.ClusterVersion;
 import io.minitable.sql.function.Builtin.Body;
 import io.minitable.sql.function.Builtin.Emitted;
 import io.minitable.sql.function.Builtin.Expanded;
@@ -35,6 +37,12 @@ final class Registry implements JavaBody.Registrar {
     private static final Pattern SIGNATURE = Pattern.compile("(.+)\\((.*?)(\\.\\.\\.)?\\) (\\S+)(?: T=(\\S+))?");
 
     private final Map<String, List<Builtin>> byName = new HashMap<>();
+    private ClusterVersion since = Build.NEWEST;
+
+    /** The overloads that are added from here on came with this cluster version. */
+    void since(ClusterVersion version) {
+        since = version;
+    }
 
     List<Builtin> named(String name) {
         return byName.getOrDefault(name, List.of());
@@ -122,7 +130,8 @@ final class Registry implements JavaBody.Registrar {
             var overload = new Overload(parameters, parts.group(3) != null);
             var type = result != null ? result : result(parts.group(4).replace("T", each));
             for (String name : parts.group(1).split(",", -1)) {
-                byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Builtin(name, overload, type, body));
+                byName.computeIfAbsent(name, _ -> new ArrayList<>())
+                        .add(new Builtin(name, overload, type, body, since));
             }
         }
     }

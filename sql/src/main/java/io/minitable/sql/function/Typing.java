@@ -2,6 +2,8 @@ package io.minitable.sql.function;
 
 import static java.util.stream.Collectors.joining;
 
+import io.minitable.core.Build;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.Builtin.Emitted;
 import io.minitable.sql.function.Builtin.Expanded;
@@ -47,6 +49,10 @@ public final class Typing {
         /** The zone and the moment that give a quoted literal its value. */
         default Clock literalClock() {
             return sessionClock();
+        }
+
+        default ClusterVersion clusterVersion() {
+            return Build.NEWEST;
         }
 
         /** Is told the value that a quoted literal was given. */
@@ -95,7 +101,7 @@ public final class Typing {
     }
 
     public Scalar call(String name, List<Scalar> arguments) {
-        Builtin builtin = Builtins.resolve(name, arguments);
+        Builtin builtin = Builtins.resolve(name, arguments).requireAllowed(session.clusterVersion());
         List<Scalar> coerced = coerceArguments(name, builtin.overload(), arguments);
         if (builtin.body() instanceof Expanded expanded) {
             return expanded.expression().apply(this, coerced);
@@ -111,7 +117,7 @@ public final class Typing {
 
     /** An aggregate or window function with its arguments coerced, and no clauses yet. */
     public Scalar.Aggregate aggregate(String name, List<Scalar> arguments) {
-        Builtin builtin = Builtins.resolve(name, arguments);
+        Builtin builtin = Builtins.resolve(name, arguments).requireAllowed(session.clusterVersion());
         List<Scalar> coerced = coerceArguments(name, builtin.overload(), arguments);
         return new Scalar.Aggregate(
                 name,

@@ -7,6 +7,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Generation;
 import io.minitable.core.Key;
 import io.minitable.core.RowValue;
@@ -47,8 +48,8 @@ public final class GeneratedColumns implements Generation.Values {
     }
 
     /** Fails unless a new column's expression is one that every node can compute from a key. */
-    public static void requireComputable(TableSchema schema, int position) {
-        GenerationBinder.requireOfKeyAlone(schema, position);
+    public static void requireComputable(TableSchema schema, int position, ClusterVersion version) {
+        GenerationBinder.requireOfKeyAlone(schema, position, version);
         var _ = new GeneratedColumn(schema, position);
     }
 

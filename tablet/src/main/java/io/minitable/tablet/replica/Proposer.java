@@ -1,6 +1,7 @@
 package io.minitable.tablet.replica;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.TabletCommand;
@@ -9,6 +10,7 @@ import io.minitable.replication.Closing;
 import io.minitable.replication.Room;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.KnownFields;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.tablet.state.Formats;
@@ -72,6 +74,7 @@ public final class Proposer {
     private final NodeTime time;
     private final StoreKeeper keeper;
     private final Replica replica;
+    private final Supplier<ClusterVersion> clusterVersion;
     private final ReadAhead readAhead;
     private final CountedTime counted;
     private final WriteDeadlines deadlines;
@@ -88,13 +91,20 @@ public final class Proposer {
     private boolean drainScheduled;
     private boolean holdingWrites;
 
-    Proposer(Environment environment, ProposalTurns turns, NodeTime time, StoreKeeper keeper, Replica replica) {
+    Proposer(
+            Environment environment,
+            ProposalTurns turns,
+            NodeTime time,
+            StoreKeeper keeper,
+            Replica replica,
+            Supplier<ClusterVersion> clusterVersion) {
         this.loop = environment.loop();
         this.random = environment.random();
         this.turns = turns;
         this.time = time;
         this.keeper = keeper;
         this.replica = replica;
+        this.clusterVersion = clusterVersion;
         this.readAhead = new ReadAhead(replica.tablet(), keeper.loader());
         this.counted = new CountedTime(loop);
         this.deadlines = new WriteDeadlines(environment, time);
@@ -165,6 +175,8 @@ public final class Proposer {
         command.setBranchId(branchId).setFloor(floor);
         Runnable release = readAhead.prepare(command, replica.group().unappliedEntries() == inFlight.size());
         var entry = new Proposed(command.build());
+        // An entry that an older replica cannot read would halt it at every start.
+        KnownFields.requireAllowed(entry.command, clusterVersion.get());
         inFlight.add(entry);
         return replica.group().propose(entry.bytes).whenComplete((_, failure) -> {
             release.run();

@@ -70,7 +70,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         this.clock = clock;
         this.keeper = keeper;
         this.tablet = tablet;
-        this.proposer = new Proposer(environment, turns, replicas.time(), keeper, this);
+        this.proposer = new Proposer(environment, turns, replicas.time(), keeper, this, replicas::clusterVersion);
         this.pinSteps = new PinSteps(environment.loop(), proposer);
     }
 

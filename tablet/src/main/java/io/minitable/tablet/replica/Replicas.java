@@ -2,6 +2,7 @@ package io.minitable.tablet.replica;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
@@ -22,6 +23,7 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.pin.Pins;
@@ -57,6 +59,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
 
     private final Environment environment;
     private final Counter corruptions;
+    private final Cluster cluster;
     private final ClusterClock clock;
     private final StoreKeeper keeper;
     private final Store store;
@@ -77,12 +80,13 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private RowGuard guard = new RowGuard() {};
     private Function<List<DroppedEntries>, CompletableFuture<Void>> keeperOfWrites = _ -> Futures.done();
 
-    public Replicas(Environment environment, ClusterClock clock, StoreKeeper keeper, TabletSettings settings) {
+    public Replicas(Environment environment, Cluster cluster, StoreKeeper keeper, TabletSettings settings) {
         this.environment = environment;
         this.corruptions = Counter.builder("minitable.tablet.store.corruptions")
                 .description("Times that a checksum failed and the store was rebuilt")
                 .register(environment.meters());
-        this.clock = clock;
+        this.cluster = cluster;
+        this.clock = cluster.clock();
         this.keeper = keeper;
         this.store = keeper.store();
         this.pace = new TransferPace(environment, keeper);
@@ -209,6 +213,10 @@ public final class Replicas implements StateStore<List<WriteResult>> {
 
     Set<Long> tableIds() {
         return byTableAndStart.keySet();
+    }
+
+    ClusterVersion clusterVersion() {
+        return cluster.version();
     }
 
     /** Lets the replicas give up their old changes in memory, and gives the highest time that the cluster has reached here. */

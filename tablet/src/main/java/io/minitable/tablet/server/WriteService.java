@@ -13,6 +13,7 @@ import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.KnownFields;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.methods.TabletMethods;
@@ -164,6 +165,7 @@ public final class WriteService {
     }
 
     private void validate(WriteRequest request) {
+        KnownFields.requireAllowed(request, cluster.version());
         if (request.getMutationsCount() == 0) {
             throw SqlState.INVALID_PARAMETER_VALUE.error("a write needs at least one mutation");
         }

@@ -3,9 +3,11 @@ package io.minitable.tablet.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.SqlState;
+import io.minitable.rpc.KnownFields;
 import io.minitable.tablet.storage.StoreException;
 
 /** The version of what tablets store and log, and the reading of it. */
@@ -21,18 +23,18 @@ public final class Formats {
         }
     }
 
-    /** Parses without copying: the message's byte strings share the input. */
-    public static <M> M parse(Parser<M> parser, ByteString bytes) {
+    /** Parses without copying: the message's byte strings share the input. An unknown field is refused, and is not taken for damage. */
+    public static <M extends MessageLite> M parse(Parser<M> parser, ByteString bytes) {
         try {
             CodedInputStream input = bytes.newCodedInput();
             input.enableAliasing(true);
-            return parser.parseFrom(input);
+            return KnownFields.require(parser.parseFrom(input), bytes.newCodedInput());
         } catch (InvalidProtocolBufferException e) {
             throw new StoreException(StoreException.Kind.CORRUPT, "a stored message cannot be read", e);
         }
     }
 
-    static <M> M parse(Parser<M> parser, byte[] bytes) {
+    static <M extends MessageLite> M parse(Parser<M> parser, byte[] bytes) {
         return parse(parser, UnsafeByteOperations.unsafeWrap(bytes));
     }
 }

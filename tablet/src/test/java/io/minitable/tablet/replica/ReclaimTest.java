@@ -6,7 +6,6 @@ import com.google.common.reflect.Reflection;
 import io.minitable.core.Key;
 import io.minitable.core.Settings;
 import io.minitable.protocol.TabletDescriptor;
-import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.simulation.FixedCluster;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
@@ -87,9 +86,9 @@ class ReclaimTest {
         World world = new World(1);
         VirtualProcess process = world.start("tablet", Settings.defaults());
         TabletSettings settings = TabletSettings.read(Settings.defaults());
-        ClusterClock clock = new FixedCluster(process, List.of()).clock();
+        FixedCluster cluster = new FixedCluster(process, List.of());
 
-        var _ = new Replicas(process, clock, new StoreKeeper(process, store, settings), settings).load();
+        var _ = new Replicas(process, cluster, new StoreKeeper(process, store, settings), settings).load();
         world.runFor(Duration.ofMinutes(1));
 
         assertThat(reclaimed).singleElement().matches(span -> span.contains(Space.ROWS, row));

@@ -21,6 +21,9 @@ import org.rocksdb.MutableColumnFamilyOptions;
 
 /** RocksDB's options, and the owner of the native objects that hold them. */
 final class RocksTuning implements AutoCloseable {
+    /** Left to RocksDB, it would rise with the library, and a node could not go back to its last release. */
+    private static final int FILE_FORMAT = 7;
+
     /** Files go to the disk in steps of this size as they are written. */
     static final int SYNC_BYTES = 1 << 20;
 
@@ -106,6 +109,7 @@ final class RocksTuning implements AutoCloseable {
                 .setHardPendingCompactionBytesLimit(0)
                 .setCompressionType(CompressionType.NO_COMPRESSION);
         BlockBasedTableConfig table = new BlockBasedTableConfig()
+                .setFormatVersion(FILE_FORMAT)
                 .setBlockCache(cache)
                 .setBlockSize(BLOCK_BYTES)
                 // With shared prefixes the index is a third of the size, and so stays in the cache.
