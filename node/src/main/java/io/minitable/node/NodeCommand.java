@@ -5,6 +5,7 @@ import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.rpc.net.Address;
 import io.minitable.rpc.net.ProcessEnvironment;
+import io.minitable.rpc.net.ThreadPriority;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -89,6 +90,9 @@ public final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Node node = start();
+        if (roles.contains(RoleName.SAMPLE) || roles.contains(RoleName.GATEWAY)) {
+            ThreadPriority.lowerCompiler();
+        }
         Runtime.getRuntime().addShutdownHook(new Thread(node::shutDown, "minitable-shutdown"));
         Thread.currentThread().join();
         return 0;

@@ -1,5 +1,9 @@
 package io.minitable.rpc.net;
 
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
@@ -7,9 +11,12 @@ import java.lang.invoke.MethodHandle;
 
 /** Lowers a thread's share of a busy core. The JVM ignores {@link Thread#setPriority} on Linux. */
 @SuppressWarnings("restricted")
-final class ThreadPriority {
+public final class ThreadPriority {
     /** About a sixth of an ordinary thread's share, so that the work still ends on a saturated machine. */
     private static final int NICENESS = 8;
+
+    private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+    private static final int PRIO_PROCESS = 0;
 
     private ThreadPriority() {}
 
@@ -17,14 +24,41 @@ final class ThreadPriority {
     @SuppressWarnings("ThreadPriorityCheck")
     static void lower() {
         Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
-        if (!System.getProperty("os.name").equals("Linux")) {
+        if (IS_LINUX) {
+            lower(0);
+        }
+    }
+
+    /**
+     * Lowers the JVM's optimizing compiler to the level of background work. For a minute after a start it would otherwise take six times
+     * the share of a long scan, for which an analyst waits. Its threads must all exist by now: see {@code bin/jvm/queries.options}.
+     */
+    public static void lowerCompiler() throws IOException {
+        if (!IS_LINUX) {
             return;
         }
-        Linker linker = Linker.nativeLinker();
-        MethodHandle nice = linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"), ThreadPriority::isCompiler)) {
+            threads.forEach(thread -> lower(Integer.parseInt(thread.getFileName().toString())));
+        }
+    }
+
+    private static boolean isCompiler(Path thread) {
         try {
-            nice.invokeExact(NICENESS);
+            return Files.readString(thread.resolve("comm")).startsWith("C2 Compiler");
+        } catch (IOException ended) {
+            return false;
+        }
+    }
+
+    /** Takes Linux's id of a thread, or 0 for the caller. */
+    private static void lower(int threadId) {
+        Linker linker = Linker.nativeLinker();
+        FunctionDescriptor ofThread = FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
+        MethodHandle get = linker.downcallHandle(linker.defaultLookup().findOrThrow("getpriority"), ofThread);
+        MethodHandle set = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("setpriority"), ofThread.appendArgumentLayouts(ValueLayout.JAVA_INT).dropReturnLayout());
+        try {
+            set.invokeExact(PRIO_PROCESS, threadId, (int) get.invokeExact(PRIO_PROCESS, threadId) + NICENESS);
         } catch (Throwable e) {
             throw new IllegalStateException("Could not lower a thread's priority", e);
         }
