@@ -98,6 +98,7 @@ public final class ClusterQueryRunner implements QueryRunner {
                         .asExecutor());
         this.planCache = new PlanCache(environment.memory().setAside(settings, "gateway.plan_memory", 20), meters);
         this.runMeters = QueryRun.Meters.in(meters);
+        PanelRehearsal.beginIfWorthIt(environment, watermarks, this, runMeters.panelTime()::count);
     }
 
     /** The most that one row of a result may take. */

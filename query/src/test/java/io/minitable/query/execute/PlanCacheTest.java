@@ -153,6 +153,16 @@ class PlanCacheTest {
     }
 
     @Test
+    void everyPanelOfTheRehearsalIsPlanned() {
+        assertThat(PanelRehearsal.panelsOf(0))
+                .hasSize(7)
+                .allSatisfy(panel -> assertThat(tables.prepare(panel.replace("FROM t)", "FROM docs)"), "10%")
+                                .plan(0L)
+                                .reads())
+                        .isNotEmpty());
+    }
+
+    @Test
     void plansThatAreNotAskedForMakeRoom() {
         for (int i = 0; i < 1_000; i++) {
             assertThat(fourthRefresh("SELECT count(*) FROM docs WHERE 0 < bytes - " + i, "50%")

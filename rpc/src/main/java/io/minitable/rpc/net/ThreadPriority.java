@@ -1,13 +1,13 @@
 package io.minitable.rpc.net;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** Lowers a thread's share of a busy core. The JVM ignores {@link Thread#setPriority} on Linux. */
 @SuppressWarnings("restricted")
@@ -37,8 +37,10 @@ public final class ThreadPriority {
         if (!IS_LINUX) {
             return;
         }
-        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"), ThreadPriority::isCompiler)) {
-            threads.forEach(thread -> lower(Integer.parseInt(thread.getFileName().toString())));
+        try (DirectoryStream<Path> threads =
+                Files.newDirectoryStream(Path.of("/proc/self/task"), ThreadPriority::isCompiler)) {
+            threads.forEach(
+                    thread -> lower(Integer.parseInt(thread.getFileName().toString())));
         }
     }
 
@@ -53,10 +55,12 @@ public final class ThreadPriority {
     /** Takes Linux's id of a thread, or 0 for the caller. */
     private static void lower(int threadId) {
         Linker linker = Linker.nativeLinker();
-        FunctionDescriptor ofThread = FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
+        FunctionDescriptor ofThread =
+                FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
         MethodHandle get = linker.downcallHandle(linker.defaultLookup().findOrThrow("getpriority"), ofThread);
         MethodHandle set = linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("setpriority"), ofThread.appendArgumentLayouts(ValueLayout.JAVA_INT).dropReturnLayout());
+                linker.defaultLookup().findOrThrow("setpriority"),
+                ofThread.appendArgumentLayouts(ValueLayout.JAVA_INT).dropReturnLayout());
         try {
             set.invokeExact(PRIO_PROCESS, threadId, (int) get.invokeExact(PRIO_PROCESS, threadId) + NICENESS);
         } catch (Throwable e) {
