@@ -21,13 +21,13 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -352,16 +352,31 @@ class RestoreTest {
         throw new IOException("no server has the pipe open");
     }
 
+    private BackupManifest editManifest(Consumer<BackupManifest.Builder> change) throws IOException {
+        Path file = backup.resolve("manifest");
+        BackupManifest.Builder manifest =
+                ManifestFormat.decode(
+                        ByteString.copyFrom(Files.readAllBytes(file)), BackupManifest.parser(), "manifest")
+                        .toBuilder();
+        change.accept(manifest);
+        Files.write(file, ManifestFormat.encode(manifest.build()).toByteArray());
+        return manifest.build();
+    }
+
+    @Test
+    void aBackupOfALaterReleaseIsRefused() throws Exception {
+        editManifest(manifest ->
+                manifest.getCatalogBuilder().getClusterVersionBuilder().setActive(999_000));
+        refuses("0A000", restore());
+        assertThat(tables()).isEmpty();
+    }
+
     @Test
     void timeDoesNotGoBackAfterABackupFromAClockThatWasAhead() throws Exception {
-        Path file = backup.resolve("manifest");
-        BackupManifest manifest = ManifestFormat.decode(
-                ByteString.copyFrom(Files.readAllBytes(file)), BackupManifest.parser(), "manifest");
-        long ahead = manifest.getTimestamp() + Duration.ofHours(3).toNanos() / 1000;
-        Files.write(
-                file,
-                ManifestFormat.encode(manifest.toBuilder().setTimestamp(ahead).build())
-                        .toByteArray());
+        long ahead = editManifest(
+                        manifest -> manifest.setTimestamp(manifest.getTimestamp() + TimeUnit.HOURS.toMicros(3)))
+                .getTimestamp();
+
         cluster.execute(restore(), "INSERT INTO \"No Rows\" VALUES (1)");
         assertThat(cluster.query(ROWS)).isEqualTo(rows);
         assertThat(Long.parseLong(cluster.value("SELECT _commit_ts FROM \"No Rows\"")))

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.minitable.control.ControlClient;
 import io.minitable.control.state.Restores;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.login.Users;
@@ -22,6 +23,7 @@ import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.cluster.Versions;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Name;
 import java.time.Duration;
@@ -94,6 +96,11 @@ final class Restore implements Work {
         BackupJob job = run.job();
         List<Source> sources = sourcesIn(manifest);
         Catalog catalog = run.cancellation().await(cluster.refreshCatalog());
+        ClusterVersion needed = Versions.active(manifest.getCatalog().getClusterVersion());
+        if (!catalog.clusterVersion().isAtLeast(needed)) {
+            // Its rows may be encoded in ways that this cluster's nodes cannot read.
+            throw catalog.clusterVersion().refusalOf("the backup", needed);
+        }
         CatalogState definitions = job.hasTable()
                 ? CatalogState.newBuilder()
                         .addTables(sources.getFirst().saved())

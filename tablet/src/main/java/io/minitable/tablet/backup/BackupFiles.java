@@ -1,6 +1,7 @@
 package io.minitable.tablet.backup;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -140,7 +141,7 @@ record BackupFiles(Archive archive, String location, long id) {
         return index.getPartsList();
     }
 
-    private <M> Optional<M> find(String name, Parser<M> parser) throws IOException {
+    private <M extends MessageLite> Optional<M> find(String name, Parser<M> parser) throws IOException {
         Optional<ByteString> file = archive.read(name, Rpc.MAX_MESSAGE_BYTES);
         return file.isEmpty() ? Optional.empty() : Optional.of(ManifestFormat.decode(file.get(), parser, path(name)));
     }

@@ -9,6 +9,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.rpc.KnownFields;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -27,8 +28,8 @@ public final class ManifestFormat {
         return checked.concat(PartFormat.sha256(checked));
     }
 
-    /** Fails with XX001 if the file is damaged, and with 0A000 if it is of a later format. */
-    public static <M> M decode(ByteString file, Parser<M> parser, String name) throws IOException {
+    /** Fails with XX001 if the file is damaged, and with 0A000 if it has the format or a field of a later release. */
+    public static <M extends MessageLite> M decode(ByteString file, Parser<M> parser, String name) throws IOException {
         int end = file.size() - CHECKSUM_BYTES;
         if (end < HEADER_BYTES
                 || !file.startsWith(MAGIC)
@@ -44,7 +45,7 @@ public final class ManifestFormat {
         }
         try (InputStream message =
                 new ZstdInputStream(file.substring(HEADER_BYTES, end).newInput())) {
-            return parser.parseFrom(message);
+            return KnownFields.parse(parser, message.readAllBytes());
         }
     }
 
