@@ -79,3 +79,8 @@ Reports were gathered for 250 ms and answered together, so their servers came ba
 - Three empty samples were only 72% built after about three minutes. Half of a tablet server's Java time went on looking up the tablets of waiting feeds at each tick, and over a quarter of a sample server's on walking all floors after each chunk. Both are gone, but the run was not repeated.
 - A new client's writes waited for up to 24 s, which we put down to its routes. Each request began at a random key, repeated known routes, and left a gap before itself. Clients now go round their unknown keys in order, and name where their knowledge resumes.
   The controllers hand out 51,000 routes a second, so 117 new clients still need 46 s.
+
+## The second question
+
+With relays taken off the controllers, routes shared and catch-ups sliced, what is the p99 age over 1,008 servers under the same load and faults, and what does the controllers' leader spend its time on?
+Nothing smaller can tell: the false detours began only when each client had a thousand peers.
