@@ -2,15 +2,18 @@ package io.minitable.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.ListNodesResponse;
 import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.protocol.TabletRoute;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.PackedRoutes;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.ControlMethods;
@@ -151,6 +154,20 @@ class ControlScaleTest {
                             : countRoutes(
                                     leader, request.toBuilder().setStartKey(end).build(), ids);
                 });
+    }
+
+    @Test
+    void gatewaysThatListTheNodesTogetherShareOneListing() {
+        ControllerChannel leader = new ControllerChannel(cluster.gateway.process, cluster.gateway.agent);
+        cluster.createTable("docs", 1);
+        Set<ListNodesResponse> listings = Sets.newIdentityHashSet();
+
+        listings.addAll(cluster.await(Futures.all(Stream.generate(
+                        () -> leader.call(ControlMethods.LIST_NODES, Empty.getDefaultInstance(), Duration.ofSeconds(5)))
+                .limit(36)
+                .toList())));
+
+        assertThat(listings).hasSizeLessThan(5);
     }
 
     @Test

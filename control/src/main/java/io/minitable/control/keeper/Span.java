@@ -38,8 +38,11 @@ public record Span(long floor, long frontier) {
     }
 
     static Optional<BandReport> band(ReplicaReport replica, long bandId) {
-        return replica.getBandsList().stream()
-                .filter(band -> band.getBandId() == bandId)
-                .findFirst();
+        for (BandReport band : replica.getBandsList()) {
+            if (band.getBandId() == bandId) {
+                return Optional.of(band);
+            }
+        }
+        return Optional.empty();
     }
 }

@@ -82,6 +82,9 @@ final class WatermarkRule {
     private static Optional<WatermarkRecord> withdrawal(
             TableDescriptor table, Reports reports, long era, long current) {
         List<BandDescriptor> ready = readyBands(table);
+        if (isHeld(table, reports, ready)) {
+            return Optional.empty();
+        }
         List<BandDescriptor> held = new ArrayList<>();
         for (List<BandDescriptor> bands : bySampling(ready)) {
             for (BandDescriptor band : bands) {
@@ -91,7 +94,7 @@ final class WatermarkRule {
                 held.add(band);
             }
         }
-        long target = held.isEmpty() || held.size() == ready.size()
+        long target = held.isEmpty()
                 ? current
                 : highestServed(table, reports, era, held).orElse(current);
         return target - current < WITHDRAWAL_MICROS

@@ -64,6 +64,7 @@ public final class Leader {
     private static final Duration PLACEMENT_PAUSE = Duration.ofMillis(6);
 
     private static final Duration LISTING_PAUSE = Duration.ofMillis(12);
+    private static final Duration LISTING_WAIT_PER_NODE = Duration.ofNanos(100_000);
     private static final Duration ROUTES_PAUSE = Duration.ofMillis(20);
 
     private final Term term;
@@ -87,6 +88,7 @@ public final class Leader {
     private final ZoneRisks risks;
     private final ForcedRecovery forcedRecovery;
     private final Listings listings;
+    private final SharedWalk<ListNodesResponse> nodeListings = new SharedWalk<>(this::describeNodes);
     private final Locator locator;
     private final Reminders reminders;
     private final KeptDataKeeper kept;
@@ -311,8 +313,15 @@ public final class Leader {
     }
 
     public CompletableFuture<ListNodesResponse> listNodes() {
-        return term.log()
-                .barrier()
+        return term.log().barrier().thenCompose(_ -> nodeListings.join());
+    }
+
+    /** Every gateway polls this, so it waits a moment for others to share it. It is made after all of them have asked. */
+    private CompletableFuture<ListNodesResponse> describeNodes() {
+        return term.environment()
+                .loop()
+                .after(LISTING_WAIT_PER_NODE.multipliedBy(
+                        term.state().nodes().all().size()))
                 .thenCompose(_ -> listings.nodes())
                 .thenApply(listed -> listed.toBuilder()
                         .addAllCutLinks(nodes.cutLinks())
