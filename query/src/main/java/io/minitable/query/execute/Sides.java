@@ -43,6 +43,11 @@ record Sides(
         Unfit(String reason) {
             super(SqlState.LIMIT_EXCEEDED, reason, null);
         }
+
+        /** It reads as the failure does, since the client gets it if the plain plan fails too. */
+        Unfit(MinitableException failure) {
+            super(failure.state(), failure.getMessage(), failure.hint());
+        }
     }
 
     /** Feeds the execution by the first plan with sides that is fit, or else by the plain one. Returns the one that was used. */
@@ -82,7 +87,7 @@ record Sides(
         } catch (MinitableException failure) {
             boolean isUnfit =
                     failure.is(BroadcastCache.MISSING) || (failure.state().isDataException() && plan.computesAhead());
-            throw isUnfit ? new Unfit(failure.getMessage()) : failure;
+            throw isUnfit ? new Unfit(failure) : failure;
         }
     }
 

@@ -170,6 +170,17 @@ class BroadcastJoinsTest extends OnCrawlTables {
     }
 
     @Test
+    void anErrorInGroupsThatAreJoinedKeepsItsState() {
+        String sql =
+                "SELECT sum(a) FROM (SELECT lang, sum(7 / (lang <> 'ja')::int) a FROM docs GROUP BY 1) t JOIN langs ON lang = code";
+
+        assertThatThrownBy(() -> tables.run(sql, "100%", 2))
+                .isInstanceOfSatisfying(
+                        MinitableException.class,
+                        error -> assertThat(error.state().code()).isEqualTo("22012"));
+    }
+
+    @Test
     void subqueriesOfTheSameRowsShareOneRead() {
         String sql =
                 "SELECT lang, count(*) * 1.0 / (SELECT count(*) FROM docs), (SELECT avg(bytes) FROM docs) FROM docs GROUP BY 1";
