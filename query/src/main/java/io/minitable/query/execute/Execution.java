@@ -23,10 +23,12 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.page.Page;
+import io.minitable.vector.parallel.SpareCores;
 import io.minitable.vector.relational.Dataflow;
 import io.minitable.vector.relational.ForeignFunctions;
 import io.minitable.vector.scan.Unsupported;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,10 +37,14 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a plan, which owns the feeds of its reads and its session in a worker. */
 final class Execution implements AutoCloseable {
+
+    /** With fewer kept groups, what the variants of a probe share is worth more than threads. */
+    private static final int ROWS_FOR_THREADS = 50_000;
 
     private final WorkerSession session;
     private final Cancellation cancellation;
@@ -52,7 +58,11 @@ final class Execution implements AutoCloseable {
     private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new ArrayDeque<>();
     private @Nullable EngineResult result;
 
-    private Dataflows.@Nullable Loan dataflow;
+    /** The first runs every query, but for those that {@link #queryAll} runs beside it. */
+    private final List<Dataflows.Loan> loans = new ArrayList<>();
+    /** What the dataflows hold together. The lock of {@link #inputs} guards it. */
+    private long computedBytes;
+
     private @Nullable Object panel;
     private boolean mayHaveSubquery = true;
     private boolean usesEngine;
@@ -137,6 +147,50 @@ final class Execution implements AutoCloseable {
         return deferringFailures(query, this::queryAsItIs);
     }
 
+    /**
+     * The rows of several such queries. Over many groups they run side by side, each in a dataflow of its own, and the last in the one
+     * that has the answer. If any of them fails there, all are run in the usual way, which decides what the failure means.
+     */
+    List<List<@Nullable Object[]>> queryAll(List<Relation> queries) {
+        if (queries.size() > 1 && loans.isEmpty()) {
+            List<@Nullable Object[]> last = query(queries.getLast()).toList();
+            if (loans.isEmpty()) {
+                return Trees.append(queryEach(queries.subList(0, queries.size() - 1)), last);
+            }
+        }
+        if (queries.size() == 1 || !failedReads.isEmpty() || inputs.keptRows() < ROWS_FOR_THREADS) {
+            return queryEach(queries);
+        }
+        while (loans.size() < queries.size()) {
+            borrow();
+        }
+        try {
+            return SpareCores.forRows(inputs.keptRows())
+                    .map(
+                            IntStream.range(0, queries.size()).boxed().toList(),
+                            i -> Rows.of(loans.get(queries.size() - 1 - i)
+                                            .result(queries.get(i))
+                                            .rows())
+                                    .toList());
+        } catch (Unsupported | StackOverflowError | MinitableException _) {
+            endRun();
+            cancellation.check();
+            return queryEach(queries);
+        }
+    }
+
+    private List<List<@Nullable Object[]>> queryEach(List<Relation> queries) {
+        return queries.stream().map(each -> query(each).toList()).toList();
+    }
+
+    private void borrow() {
+        loans.add(
+                panel == null
+                        ? dataflows.forOneRun(new Host())
+                        : dataflows.borrow(
+                                List.of(panel, inputs.layout(), loans.size()), inputs.keptRows(), new Host()));
+    }
+
     private Rows deferringFailures(Relation query, Function<Relation, Rows> runner) {
         var defer =
                 new DeferFailures(failedReads, subquery -> queryAsItIs(subquery).drain());
@@ -182,13 +236,11 @@ final class Execution implements AutoCloseable {
         } else if (!inputs.holdAll()) {
             return fallBack("memory");
         }
-        if (dataflow == null) {
-            dataflow = panel == null
-                    ? dataflows.forOneRun(new Host())
-                    : dataflows.borrow(List.of(panel, inputs.layout()), inputs.keptRows(), new Host());
+        if (loans.isEmpty()) {
+            borrow();
         }
         try {
-            return Optional.of(Rows.of(dataflow.result(query).rows()));
+            return Optional.of(Rows.of(loans.getFirst().result(query).rows()));
         } catch (Unsupported cause) {
             return fallBack(cause.reason());
         } catch (StackOverflowError _) {
@@ -211,25 +263,30 @@ final class Execution implements AutoCloseable {
     }
 
     private void endRun() {
-        Dataflows.Loan loan = dataflow;
-        dataflow = null;
-        if (loan != null) {
-            loan.giveBack();
+        computedBytes = 0;
+        while (!loans.isEmpty()) {
+            loans.removeLast().giveBack();
         }
     }
 
+    /** Dataflows that run side by side take turns at what they share. */
     private final class Host implements Dataflow.Host {
         private final Map<String, Page> sidePages = new HashMap<>();
+        private long ownBytes;
 
         @Override
         public List<Page> pagesOf(String read, List<SqlType> types) {
             Broadcast side = sides.get(read);
-            return side == null || panel == null
-                    ? inputs.pages(read, types)
-                    : List.of(sidePages.computeIfAbsent(
-                            read,
-                            _ -> dataflows.pageOf(
-                                    side, types, () -> inputs.pages(read, types).getFirst())));
+            synchronized (inputs) {
+                return side == null || panel == null
+                        ? inputs.pages(read, types)
+                        : List.of(sidePages.computeIfAbsent(
+                                read,
+                                _ -> dataflows.pageOf(
+                                        side,
+                                        types,
+                                        () -> inputs.pages(read, types).getFirst())));
+            }
         }
 
         /** Values that were read by key seldom come again, so they are not worth remembering DuckDB's functions for. */
@@ -237,13 +294,24 @@ final class Execution implements AutoCloseable {
         public ForeignFunctions functions() {
             return readsByKey
                     ? ForeignFunctions.NONE
-                    : new EngineFunctions(query -> interruptibly(() ->
-                            Rows.of(session.queryValues(DuckDbSql.query(query))).toList()));
+                    : new EngineFunctions(query -> {
+                        synchronized (inputs) {
+                            return interruptibly(() -> Rows.of(session.queryValues(DuckDbSql.query(query)))
+                                    .toList());
+                        }
+                    });
         }
 
         @Override
         public boolean hasRoom(long bytes) {
-            return inputs.makeRoom(bytes);
+            synchronized (inputs) {
+                if (!inputs.makeRoom(computedBytes - ownBytes + bytes)) {
+                    return false;
+                }
+                computedBytes += bytes - ownBytes;
+                ownBytes = bytes;
+                return true;
+            }
         }
 
         @Override

@@ -89,10 +89,10 @@ final class FinalStep {
     private static Optional<Refusal> judge(Check check, PreparedQuery query, Execution execution) {
         try {
             return check.probe.judge(
-                    variant -> execution
-                            .query(check.summaries.computeIfAbsent(
+                    variants -> execution.queryAll(variants.stream()
+                            .map(variant -> check.summaries.computeIfAbsent(
                                     variant, _ -> check.probe.summary(variant, query.variables())))
-                            .toList(),
+                            .toList()),
                     execution::fetchOtherHalves);
         } catch (MinitableException failure) {
             if (!failure.state().code().matches("(21|22|0A).*")) {

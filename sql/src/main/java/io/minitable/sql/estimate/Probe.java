@@ -263,10 +263,11 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         return test.others.stream().anyMatch(Variant::isHalf);
     }
 
-    /** Why the query must be refused, if it must. The function gives the rows of a variant's {@link #summary}. */
-    public Optional<Refusal> judge(Function<Variant, List<@Nullable Object[]>> results, Runnable beforeOtherHalves) {
+    /** Why the query must be refused, if it must. The function gives the rows of the {@link #summary} of each of some variants. */
+    public Optional<Refusal> judge(
+            Function<List<Variant>, List<List<@Nullable Object[]>>> results, Runnable beforeOtherHalves) {
         Function<List<Variant>, List<Summary>> summarize =
-                variants -> variants.stream().map(results).map(Summary::of).toList();
+                variants -> results.apply(variants).stream().map(Summary::of).toList();
         List<Summary> summaries = summarize.apply(Trees.append(test.others, Variant.WHOLE));
         Summary whole = summaries.getLast();
         Supplier<List<Summary>> otherHalves = () -> {

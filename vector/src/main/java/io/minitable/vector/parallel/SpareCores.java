@@ -17,7 +17,7 @@ public final class SpareCores implements Workers {
     private static final int MIN_ROWS = 1 << 15;
 
     /** Of one job, with the caller's. */
-    public static final int MAX_THREADS = 8;
+    public static final int MAX_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 16);
 
     private final Semaphore free = new Semaphore(Runtime.getRuntime().availableProcessors() - 2);
 
