@@ -1,7 +1,9 @@
 package io.minitable.query.execute;
 
+import io.minitable.core.MinitableException;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
+import io.minitable.sql.plan.Gathering;
 import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Read;
 import java.util.ArrayDeque;
@@ -20,6 +22,9 @@ final class ReadAhead implements AutoCloseable {
     private final Function<Read, Feed> fetcher;
     private final Cancellation cancellation;
     private final Queue<Read> expected = new ArrayDeque<>();
+    /** Those whose spot checks come before any more reads, since one that fails makes them all needless. */
+    private final Queue<Read.Partial> unchecked = new ArrayDeque<>();
+
     private final IdentityHashMap<Read, CompletableFuture<Feed>> started = new IdentityHashMap<>();
 
     ReadAhead(Function<Read, Feed> fetcher, Cancellation cancellation) {
@@ -39,12 +44,20 @@ final class ReadAhead implements AutoCloseable {
                 && partial.rate() != null
                 && partial.fragment().aggregated()) {
             expected.add(read);
+            if (partial.gathering() instanceof Gathering.Filled) {
+                unchecked.add(partial);
+            }
         }
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing reads would compare their sides.
     Feed fetch(Read read) {
         expected.removeIf(each -> each == read);
+        for (Read.Partial doubtful = unchecked.poll(); doubtful != null; doubtful = unchecked.poll()) {
+            if (doubtful != read || !expected.isEmpty()) {
+                spotCheck(doubtful);
+            }
+        }
         while (started.size() < MAX_READS_AHEAD && !expected.isEmpty()) {
             var _ = started.computeIfAbsent(
                     expected.remove(),
@@ -57,6 +70,17 @@ final class ReadAhead implements AutoCloseable {
         Feed feed = cancellation.await(ahead);
         var _ = started.remove(read);
         return feed;
+    }
+
+    /** An error in a value is left to the read itself, which may be of a subquery that no row reaches. */
+    private void spotCheck(Read.Partial read) {
+        try {
+            fetcher.apply(read.with(Read.Enough.NONE)).close();
+        } catch (MinitableException failure) {
+            if (!DeferFailures.isOfValue(failure)) {
+                throw failure;
+            }
+        }
     }
 
     @Override

@@ -36,10 +36,6 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
     private static final int LEADERS_SHARE = 8;
     /** Rounds within partitions fetch more rows, and so pay only for this many times the groups. */
     private static final int PARTITIONS_FACTOR = 4;
-    /** In units of {@code fewRows}: the smallest sample that gets a {@link SpotCheck}, and the largest in which that picks rows. */
-    private static final int SIZE_FOR_A_SPOT_CHECK = 10;
-
-    private static final int SIZE_TO_PICK_IN = 60;
 
     /** The rows of the read, in a sample of about so many rows. */
     public Feed fetch(Read.Partial read, long sampleRows) {
@@ -53,7 +49,14 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
         try (Visit visit = standing.visit(read, shards)) {
             Gathering gathering = read.gathering();
             if (gathering instanceof Gathering.Filled filled) {
-                requireFilled(visit.result(), read, filled, sampleRows);
+                // Groups that are kept already cost the probe itself less than rounds would.
+                if (visit.result().copy == null
+                        && new SpotCheck(read, filled, visit.result().spotChecks, shards, fewRows).fails(sampleRows)) {
+                    throw Refusal.THIN_GROUPS.error();
+                }
+                if (read.enough().equals(Read.Enough.NONE)) {
+                    return Feed.of(List.of());
+                }
                 gathering = filled.then();
             }
             return switch (gathering) {
@@ -61,16 +64,6 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
                 case Gathering.Leaders leaders when !isSmall -> leading(visit, read, leaders);
                 case null, default -> visit.groups(fragment, maxGroups(read));
             };
-        }
-    }
-
-    /** Groups that are kept already, or few, cost the probe itself less than the rounds would. */
-    private void requireFilled(StandingResult result, Read.Partial read, Gathering.Filled filled, long sampleRows) {
-        double size = (double) sampleRows / fewRows;
-        if (result.copy == null
-                && size >= SIZE_FOR_A_SPOT_CHECK
-                && new SpotCheck(read, filled, result.tried, shards).fails(size / SIZE_TO_PICK_IN)) {
-            throw Refusal.THIN_GROUPS.error();
         }
     }
 

@@ -10,6 +10,7 @@ import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragment.Top;
 import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.plan.Gathering;
 import io.minitable.sql.plan.GroupKeys;
@@ -33,7 +34,12 @@ import org.jspecify.annotations.Nullable;
  * <p>It never clears a read. Where the picks prove nothing, the groups are fetched and the probe decides.
  */
 final class SpotCheck {
-    private static final int PICKS = 1_000;
+    private static final int FIRST_PICKS = 1_000;
+    private static final int MOST_PICKS = 10_000;
+    /** In units of {@code fewRows}: the fewest rows that are worth a check, and the largest sample in which it picks some. */
+    private static final int MANY_ROWS = 10;
+
+    private static final int ROWS_TO_PICK_AMONG = 60;
     /** The rows are picked in a sample that is up to so many powers of ten smaller. Samples are mostly declared in those steps. */
     private static final int MAX_TENTHS = 3;
 
@@ -43,57 +49,108 @@ final class SpotCheck {
 
     private final Read.Partial read;
     private final List<ThinLimit> limits;
-    private final NamedGroups named;
+    private final Memory memory;
+    private final double manyRows;
+    private final double rowsToPickAmong;
     private final Shards shards;
     /** The keys, and the number of each group's rows. */
     private final Fragment sizes;
 
-    /** The named groups are those that the last query of this shape has tried, whose sizes the shards still keep. */
-    SpotCheck(Read.Partial read, Gathering.Filled demand, NamedGroups named, Shards shards) {
+    /** What the queries of one shape hand on to each other. */
+    static final class Memory {
+        /** The groups that were tried last, whose sizes the shards still keep. */
+        private final NamedGroups named = new NamedGroups();
+
+        private int picks = FIRST_PICKS;
+        private boolean hasProvedNothing;
+
+        long sizeBytes() {
+            return named.sizeBytes();
+        }
+    }
+
+    /** {@code fewRows} of a result cost less to send than another round does. */
+    SpotCheck(Read.Partial read, Gathering.Filled demand, Memory memory, Shards shards, int fewRows) {
         this.read = read;
         this.limits = demand.limits();
-        this.named = named;
+        this.memory = memory;
+        this.manyRows = (double) MANY_ROWS * fewRows;
+        this.rowsToPickAmong = (double) ROWS_TO_PICK_AMONG * fewRows;
         this.shards = shards;
         this.sizes = new Fragment(
                 read.fragment().filter(),
-                List.of(),
-                read.fragment().outputs().subList(0, demand.keyCount()),
+                read.fragment().steps(),
+                demand.keys().stream().map(read.fragment().outputs()::get).toList(),
                 true,
                 List.of(new PartialAggregate(PartialAggregate.Function.COUNT, List.of(), null)),
                 List.of(),
                 null);
     }
 
-    /** Whether the groups are too thin. {@code excess} is how many times more rows the read's sample has than it is worth picking among. */
-    boolean fails(double excess) {
+    /** Whether the groups are too thin, in a sample of about so many rows. */
+    boolean fails(long sampleRows) {
+        if (memory.hasProvedNothing || sampleRows < manyRows) {
+            return false;
+        }
+        // The copies that a join makes of a row would all be picked together.
+        boolean isProved = picksAreThin(sampleRows / rowsToPickAmong)
+                && sizes.joins().stream().allMatch(Step.Join::matchesOnce);
+        memory.hasProvedNothing = !isProved;
+        return isProved;
+    }
+
+    /** The read's sample has {@code excess} times the rows that it is worth picking among. */
+    private boolean picksAreThin(double excess) {
         int tenths = Math.clamp((long) Math.ceil(Math.log10(excess)), 0, MAX_TENTHS);
         List<Group> picks = pick(new Rate(requireNonNull(read.rate()).percent().movePointLeft(tenths)));
         Map<List<@Nullable Object>, Long> leastSizes = new HashMap<>();
         picks.forEach(pick -> leastSizes.merge(pick.key(), 1L, Long::sum));
-        if (!breakALimit(picks, leastSizes)) {
-            return false;
-        } else if (named.areKnown() && breakALimit(picks, sizesOfNamedGroups())) {
-            return true;
-        } else if (named.cover(picks)) {
+        double rowsAPick = Math.pow(10, tenths)
+                * Integer.MAX_VALUE
+                / (picks.isEmpty() ? 1 : lotOf(picks.getLast().parts().getFirst()));
+        if (!breakALimit(picks, leastSizes) && !areWorthMore(picks, leastSizes, rowsAPick)) {
             return false;
         }
-        named.add(picks, sizes);
-        return breakALimit(picks, sizesOfNamedGroups());
+        Map<List<@Nullable Object>, Long> found = memory.named.areKnown() ? sizesOfNamedGroups() : Map.of();
+        if (!breakALimit(picks, found) && !memory.named.cover(picks)) {
+            memory.named.add(picks, sizes);
+            found = sizesOfNamedGroups();
+        }
+        if (breakALimit(picks, found)) {
+            return true;
+        }
+
+        if (memory.picks == MOST_PICKS || !areWorthMore(picks, found, rowsAPick)) {
+            return false;
+        }
+        memory.picks = MOST_PICKS;
+        return picksAreThin(excess);
+    }
+
+    /** Whether a limit seems to be broken, by so many thin groups that fetching them would cost more than further picks. */
+    private boolean areWorthMore(List<Group> picks, Map<List<@Nullable Object>, Long> groupSizes, double rowsAPick) {
+        return limits.stream()
+                .anyMatch(limit -> thinAmong(picks, groupSizes, limit)
+                        > Math.max(limit.share() * picks.size(), manyRows / rowsAPick));
+    }
+
+    private long lotOf(@Nullable Object[] picked) {
+        return ((Number) requireNonNull(picked[sizes.outputs().size()])).longValue();
     }
 
     /** The group of each of the rows with the lowest lots. */
     private List<Group> pick(Rate rate) {
         int keyCount = sizes.outputs().size();
-        var lowest =
-                new Top(List.of(), List.of(new SortKey(Columns.result(keyCount, LOT.type()), false, false)), PICKS);
+        var lowest = new Top(
+                List.of(), List.of(new SortKey(Columns.result(keyCount, LOT.type()), false, false)), memory.picks);
         var listing = new Fragment(
-                sizes.filter(), List.of(), Trees.append(sizes.outputs(), LOT), false, List.of(), List.of(), lowest);
+                sizes.filter(), sizes.steps(), Trees.append(sizes.outputs(), LOT), false, List.of(), List.of(), lowest);
         return Round.partsOf(
                         Round.ask(listing, round -> shards.rowsOf(read.at(rate).with(round)))
                                 .groups())
                 .stream()
-                .sorted(Comparator.comparingLong(row -> ((Number) requireNonNull(row[keyCount])).longValue()))
-                .limit(PICKS)
+                .sorted(Comparator.comparingLong(this::lotOf))
+                .limit(memory.picks)
                 .map(row -> new Group(GroupKeys.of(row, keyCount), Collections.singletonList(row), new BitSet()))
                 .toList();
     }
@@ -101,7 +158,7 @@ final class SpotCheck {
     /** It is empty if some shard had to leave groups out, as several keys name all the combinations of their values. */
     private Map<List<@Nullable Object>, Long> sizesOfNamedGroups() {
         Round round = Round.ask(
-                named.only(sizes).withTop(new Top(List.of(), List.of(), LeadingGroups.MAX_LEADERS)),
+                memory.named.only(sizes).withTop(new Top(List.of(), List.of(), LeadingGroups.MAX_LEADERS)),
                 request -> shards.rowsOf(read.with(request)));
         Map<List<@Nullable Object>, Long> found = new HashMap<>();
         if (!round.isCut()) {
@@ -112,13 +169,15 @@ final class SpotCheck {
         return found;
     }
 
-    /** A group whose size is not known counts as well filled. */
     private boolean breakALimit(List<Group> picks, Map<List<@Nullable Object>, Long> groupSizes) {
         return limits.stream()
-                .anyMatch(limit -> limit.isDisprovedBy(
-                        picks.stream()
-                                .filter(pick -> groupSizes.getOrDefault(pick.key(), Long.MAX_VALUE) < limit.rows())
-                                .count(),
-                        picks.size()));
+                .anyMatch(limit -> limit.isDisprovedBy(thinAmong(picks, groupSizes, limit), picks.size()));
+    }
+
+    /** A group whose size is not known counts as well filled. */
+    private static long thinAmong(List<Group> picks, Map<List<@Nullable Object>, Long> groupSizes, ThinLimit limit) {
+        return picks.stream()
+                .filter(pick -> groupSizes.getOrDefault(pick.key(), Long.MAX_VALUE) < limit.rows())
+                .count();
     }
 }

@@ -19,8 +19,7 @@ final class StandingResult {
     final Lock lock = new ReentrantLock(true);
 
     final NamedGroups named = new NamedGroups();
-    /** Those of a {@link SpotCheck}. */
-    final NamedGroups tried = new NamedGroups();
+    final SpotCheck.Memory spotChecks = new SpotCheck.Memory();
 
     /** Of the states that have quantiles, by their numbers. It is empty before the first fetch. */
     Map<Integer, Resolution> resolutions = Map.of();
@@ -78,6 +77,6 @@ final class StandingResult {
     }
 
     long sizeBytes() {
-        return named.sizeBytes() + tried.sizeBytes() + (copy == null ? 0 : copy.groups.sizeBytes());
+        return named.sizeBytes() + spotChecks.sizeBytes() + (copy == null ? 0 : copy.groups.sizeBytes());
     }
 }

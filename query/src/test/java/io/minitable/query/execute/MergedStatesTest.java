@@ -111,6 +111,7 @@ class MergedStatesTest extends OnCrawlTables {
     private static List<Gathering.Summarized> summarized(Plan plan) {
         return plan.reads().stream()
                 .map(read -> ((Read.Partial) read).gathering())
+                .map(gathering -> gathering instanceof Gathering.Filled filled ? filled.then() : gathering)
                 .filter(Gathering.Summarized.class::isInstance)
                 .map(Gathering.Summarized.class::cast)
                 .toList();

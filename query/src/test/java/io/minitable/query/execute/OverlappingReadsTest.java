@@ -12,8 +12,11 @@ import io.minitable.core.TableSchema;
 import io.minitable.engine.RowBatches;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
+import io.minitable.sql.estimate.Refusal;
+import io.minitable.sql.estimate.Unsettled;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Fragment;
+import io.minitable.sql.plan.Gathering;
 import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
@@ -59,6 +62,31 @@ class OverlappingReadsTest implements KeptSides.Versions {
             plan.allReads().stream().skip(1).forEach(read -> reads.fetch(read).close());
         }
         assertThat(fetched).containsExactlyInAnyOrder("of leaders", "first", "second");
+    }
+
+    @Test
+    void noReadStartsBeforeALaterOneHasPassedItsSpotCheck() {
+        var plain = (Read.Partial) planOf("plain").reads().getFirst();
+        var thin = new Read.Partial(
+                "thin",
+                TABLE,
+                Rate.WHOLE,
+                plain.ranges(),
+                plain.fragment(),
+                Read.Enough.ALL,
+                new Gathering.Filled(List.of(), List.of(), null));
+        List<Read> fetched = new CopyOnWriteArrayList<>();
+        try (var reads = new ReadAhead(
+                read -> {
+                    fetched.add(read);
+                    throw Refusal.THIN_GROUPS.error();
+                },
+                new Cancellation())) {
+            reads.expect(plain);
+            reads.expect(thin);
+            assertThatThrownBy(() -> reads.fetch(plain)).isInstanceOf(Unsettled.class);
+        }
+        assertThat(fetched).containsExactly(thin.with(Read.Enough.NONE));
     }
 
     @Test

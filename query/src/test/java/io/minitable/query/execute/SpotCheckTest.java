@@ -19,11 +19,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A few picked rows refuse a query on thin groups before those are fetched, and never one that all the groups would let pass. */
 class SpotCheckTest extends OnCrawlTables {
-    private static final int FEW_ROWS = 100;
+
     private static final long SAMPLE_ROWS = Crawl.DOCS / 2;
     private static final List<String> THIN = List.of(Refusal.THIN_GROUPS.name());
 
+    private int fewRows = 100;
     private boolean hasFetchedGroups;
+    private int pickingRounds;
 
     /** Each has a place for the key of the inner groups. */
     static Stream<String> queries() {
@@ -33,6 +35,9 @@ class SpotCheckTest extends OnCrawlTables {
                 SELECT avg(n) FROM (SELECT count(*) n FROM docs GROUP BY %s) t
                 SELECT avg(n) FROM (SELECT count(DISTINCT ok) n FROM docs GROUP BY %s) t
                 SELECT count(*) FROM (SELECT FROM docs GROUP BY %s, score < 0 HAVING avg(score) > 5) t
+                SELECT count(*) FILTER (WHERE a), count(*) FILTER (WHERE a AND b) FROM (SELECT bool_or(ok) a, bool_or(score > 9) b FROM docs GROUP BY %s) t
+                SELECT avg(n) FROM (SELECT count(*) n FROM docs JOIN langs ON lang = code GROUP BY %s) t
+                SELECT avg(n), max(m) FROM (SELECT count(*) n, mode() WITHIN GROUP (ORDER BY lang) m FROM docs GROUP BY %s) t
                 """.lines();
     }
 
@@ -51,6 +56,17 @@ class SpotCheckTest extends OnCrawlTables {
             String sql = template.formatted("(cost * 100)::int % " + groups);
             assertThat(outcome(sql, SAMPLE_ROWS)).as(sql).isEqualTo(outcome(sql, 0));
         }
+    }
+
+    /** One row in eleven has a group of its own, which a thousand picks do not prove. */
+    @Test
+    void morePicksSettleANarrowCase() {
+        fewRows = 10;
+        String sql = queries().findFirst().orElseThrow().formatted("CASE WHEN score < 5.8 THEN url ELSE lang END");
+
+        assertThat(outcome(sql, 50L * fewRows)).isEqualTo(THIN);
+        assertThat(hasFetchedGroups).isFalse();
+        assertThat(pickingRounds).isEqualTo(2);
     }
 
     /** The binomial tail is added up term by term. */
@@ -79,7 +95,7 @@ class SpotCheckTest extends OnCrawlTables {
             return Crawl.comparable(
                     sql,
                     tables.readingFrom(
-                            read -> new Rounds(FEW_ROWS, standing, shardsOf(read)).fetch(read, sampleRows),
+                            read -> new Rounds(fewRows, standing, shardsOf(read)).fetch(read, sampleRows),
                             () -> tables.run(tables.prepare(sql, "50%"), 2)));
         } catch (Unsettled refusal) {
             return List.of(refusal.reason().name());
@@ -89,6 +105,7 @@ class SpotCheckTest extends OnCrawlTables {
     private RowShards shardsOf(Read.Partial read) {
         return new RowShards(2, round -> {
             hasFetchedGroups |= round.equals(read);
+            pickingRounds += round.fragment().aggregated() ? 0 : 1;
             return tables.answers(round, 2);
         });
     }

@@ -17,6 +17,14 @@ record SideRows(Broadcast side) {
         return side.batches().stream().flatMap(batch -> RowBatches.rows(batch).stream());
     }
 
+    /** Whether the rows all differ in their first so many columns. */
+    boolean areUniqueIn(int columns) {
+        return rows().map(row -> new Row(Arrays.copyOf(row, columns)))
+                        .distinct()
+                        .count()
+                == side.rowCount();
+    }
+
     long leastDifference(SideRows other) {
         return equals(other) ? 0 : 1L + Math.abs(side.rowCount() - other.side.rowCount());
     }

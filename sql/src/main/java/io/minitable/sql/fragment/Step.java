@@ -114,6 +114,11 @@ public sealed interface Step {
             return new Join(keepsUnmatched, keys, columns, replacement);
         }
 
+        /** Whether no row can have two matches. It reads the whole side. */
+        public boolean matchesOnce() {
+            return new SideRows(side).areUniqueIn(keys.size());
+        }
+
         /** The {@link Key#test tests} of the keys. */
         public List<Scalar> conditions() {
             return Streams.zip(keys.stream(), columns.stream(), Key::test).toList();

@@ -52,11 +52,13 @@ public sealed interface Gathering {
     /**
      * A probe refuses the query unless the groups are well filled, so they need not be fetched if a few of them show that they are not.
      *
-     * @param keyCount how many of the first outputs tell those groups apart. Another is the hash part
+     * @param keys the positions of the outputs that tell those groups apart. Others, such as the hash part, divide them further
      * @param then how the groups are fetched otherwise
      */
     record Filled(
-            int keyCount, List<ThinLimit> limits, @Nullable Summarized then) implements Gathering {
+            List<Integer> keys,
+            List<ThinLimit> limits,
+            @Nullable Summarized then) implements Gathering {
         @Override
         public String purpose() {
             return "try a few groups for thin ones" + (then == null ? "" : ", and " + then.purpose());

@@ -6,6 +6,7 @@ import io.minitable.sql.estimate.ThinLimit;
 import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
+import io.minitable.sql.fragment.Step;
 import io.minitable.sql.rewrite.Merge;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -15,9 +16,12 @@ import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells each read of a sample whether a probe demands that all its groups be well filled.
@@ -32,8 +36,11 @@ final class MarkFilledReads {
 
     private MarkFilledReads() {}
 
-    /** A probe whose support is the sum of a read's column, over the groups of its first so many columns. */
-    private record Demand(Probe probe, Variable support, String read, int keyCount, int column) {}
+    /** The sums of one column of a read, for each value of some others. */
+    private record Counted(String read, List<Integer> keys, int column) {}
+
+    /** A probe, and what its support is made of. */
+    private record Demand(Probe probe, Variable support, Counted groups) {}
 
     static Plan apply(Plan plan) {
         List<Demand> demands = Probe.allIn(plan.finalQuery()).stream()
@@ -53,54 +60,56 @@ final class MarkFilledReads {
             return Optional.empty();
         }
         Variable support = used.iterator().next();
-        Scalar count = support;
-        Relation rows = Variant.WHOLE.apply(probe.rows());
-        for (; keepsEachRow(rows); rows = rows.inputs().getFirst()) {
-            count = rows instanceof Project project
-                    ? Trees.substitute(count, Trees.definitions(project.bindings()))
-                    : count;
-        }
-        if (!(rows instanceof Aggregation groups)
-                || !groups.groupingSets().isEmpty()
-                || !(withUnusedColumns(groups.input()) instanceof Relation.Raw read)
-                || Numbers.weightOf(count) != 1) {
-            return Optional.empty();
-        }
-        List<Scalar> keys = groups.keys().stream().map(Binding::value).toList();
-        return Optional.ofNullable(Trees.definitions(groups.aggregates()).get(Numbers.unscaled(count)))
-                .filter(total -> Merge.in(total).equals(Optional.of(Merge.SUM))
-                        && !keys.isEmpty()
-                        && keys.equals(
-                                read.columns().stream().limit(keys.size()).toList()))
-                .map(total -> new Demand(
-                        probe,
-                        support,
-                        read.sql(),
-                        keys.size(),
-                        read.columns().indexOf(total.children().getFirst())));
+        return trace(Variant.WHOLE.apply(probe.rows()), support, null)
+                .map(groups -> new Demand(probe, support, groups));
     }
 
-    private static boolean keepsEachRow(Relation operator) {
-        return operator instanceof Project
-                || operator instanceof Relation.Sort
-                || operator instanceof Relation.Windowing;
+    /**
+     * Follows a count down to a read, through operators that drop no row, and sums of it.
+     *
+     * @param keys those of the groups that it counts the rows of; null above their aggregation
+     */
+    private static Optional<Counted> trace(Relation rows, Scalar count, @Nullable List<Scalar> keys) {
+        return switch (rows) {
+            case Relation.Sort _, Relation.Windowing _ -> trace(rows.inputs().getFirst(), count, keys);
+            case Project(Relation input, List<Binding> bindings) ->
+                trace(
+                        input,
+                        Trees.substitute(count, Trees.definitions(bindings)),
+                        keys == null ? null : defined(keys, bindings));
+            case Aggregation groups
+            when groups.groupingSets().isEmpty() && Numbers.weightOf(count) == 1 ->
+                Optional.ofNullable(Trees.definitions(groups.aggregates()).get(Numbers.unscaled(count)))
+                        .filter(total -> Merge.in(total).equals(Optional.of(Merge.SUM)))
+                        .flatMap(total -> trace(
+                                groups.input(),
+                                total.children().getFirst(),
+                                defined(keys == null ? Binding.variables(groups.keys()) : keys, groups.keys())));
+            case Relation.Raw(String name, List<Variable> columns)
+            when keys != null && !keys.isEmpty() && columns.containsAll(keys) ->
+                Optional.of(
+                        new Counted(name, keys.stream().map(columns::indexOf).toList(), columns.indexOf(count)));
+            default -> Optional.empty();
+        };
     }
 
-    private static Relation withUnusedColumns(Relation rows) {
-        return rows instanceof Project project && project.bindings().equals(Binding.passThrough(project.columns()))
-                ? withUnusedColumns(project.input())
-                : rows;
+    private static List<Scalar> defined(List<? extends Scalar> values, List<Binding> bindings) {
+        Map<Variable, Scalar> definitions = Trees.definitions(bindings);
+        return values.stream()
+                .map(value -> Trees.substitute(value, definitions))
+                .toList();
     }
 
-    /** Rows can be picked by their hashes only while each is sampled by itself, and no join or unnest has copied it. A whole sample refuses nothing. */
+    /** Rows can be picked by their hashes only while each is sampled by itself, and no unnest has copied it. A whole sample refuses nothing. */
     private static Read.Partial marked(Read.Partial read, List<Demand> demands) {
         Fragment fragment = read.fragment();
         Rate rate = read.rate();
         List<Demand> own = demands.stream()
-                .filter(demand -> demand.read.equals(read.name())
-                        && demand.keyCount <= fragment.outputs().size()
+                .filter(demand -> demand.groups.read.equals(read.name())
+                        && Collections.max(demand.groups.keys)
+                                < fragment.outputs().size()
                         && fragment.aggregates().contains(ROW_COUNT)
-                        && demand.column
+                        && demand.groups.column
                                 == fragment.outputs().size()
                                         + fragment.aggregates().indexOf(ROW_COUNT))
                 .toList();
@@ -108,21 +117,21 @@ final class MarkFilledReads {
                 || rate == null
                 || rate.isWhole()
                 || !read.table().by().isRows()
-                || !fragment.steps().isEmpty()
+                || fragment.steps().stream().anyMatch(Step.Unnest.class::isInstance)
                 || fragment.top() != null
                 || !GroupKeys.canIdentify(fragment)
                 || !(read.gathering() == null || read.gathering() instanceof Gathering.Summarized)) {
             return read;
         }
-        int keyCount = own.getFirst().keyCount;
+        List<Integer> keys = own.getFirst().groups.keys;
         List<ThinLimit> limits = own.stream()
-                .filter(demand -> demand.keyCount == keyCount)
+                .filter(demand -> demand.groups.keys.equals(keys))
                 .flatMap(demand ->
                         demand.probe.thinLimit(demand.support, rate.fraction().doubleValue()).stream())
                 .distinct()
                 .toList();
         return limits.isEmpty()
                 ? read
-                : read.with(new Gathering.Filled(keyCount, limits, (Gathering.Summarized) read.gathering()));
+                : read.with(new Gathering.Filled(keys, limits, (Gathering.Summarized) read.gathering()));
     }
 }

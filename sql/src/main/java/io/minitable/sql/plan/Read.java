@@ -15,6 +15,9 @@ public sealed interface Read {
     record Enough(long rows, Which which) {
         public static final Enough ALL = new Enough(Long.MAX_VALUE, Which.ANY);
 
+        /** For a read that is only made to see whether it would refuse its query. */
+        public static final Enough NONE = new Enough(0, Which.ANY);
+
         public enum Which {
             ANY,
             LOWEST_KEYS,
@@ -58,6 +61,10 @@ public sealed interface Read {
             implements Read {
         public Partial with(Fragment replacement) {
             return new Partial(name, table, rate, ranges, replacement, enough, gathering);
+        }
+
+        public Partial with(Enough other) {
+            return new Partial(name, table, rate, ranges, fragment, other, gathering);
         }
 
         public Partial at(Rate other) {
