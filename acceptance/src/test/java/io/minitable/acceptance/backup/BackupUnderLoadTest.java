@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -197,21 +198,32 @@ class BackupUnderLoadTest {
 
     @Test
     void aDrainWaitsForTheBackupThatItsServerHasPinsFor() throws Exception {
-        Future<String> backup = startSlowBackup("drained");
+        Future<String> backup = startSlowBackup("drained", 3000);
         LocalNode leaving = source.node(
                 source.value("SELECT leader FROM minitable.tablets WHERE table_name = 'docs' AND state <> 'sealing'"));
         try {
-            source.execute("CALL minitable.drain_node('" + leaving.name() + "')");
-            assertThat(TestCluster.metric(leaving, "minitable_tablet_pins")).isZero();
-        } finally {
-            source.execute("CALL minitable.undrain_node('" + leaving.name() + "')");
+            Future<Double> pinsAfterDrain = inBackground(() -> {
+                source.execute("CALL minitable.drain_node('" + leaving.name() + "')");
+                return TestCluster.metric(leaving, "minitable_tablet_pins");
+            });
+            // Longer than a drain otherwise goes on after its last replica has left.
+            await().during(Duration.ofSeconds(8))
+                    .atMost(TestCluster.PATIENCE)
+                    .until(() -> source.value(
+                                    "SELECT replicas FROM minitable.nodes WHERE name = '" + leaving.name() + "'")
+                            .equals("0"));
+            source.execute("ALTER SYSTEM SET backup.bytes_per_second = '64MB'");
+            assertThat(pinsAfterDrain.get()).isZero();
             backup.get();
+        } finally {
+            source.execute("ALTER SYSTEM RESET backup.bytes_per_second");
+            source.execute("CALL minitable.undrain_node('" + leaving.name() + "')");
         }
     }
 
     @Test
     void aBackupThatLosesAllItsPinsStartsOverAndLeavesOneFolder() throws Exception {
-        Future<String> backup = startSlowBackup("restarted");
+        Future<String> backup = startSlowBackup("restarted", 200);
         source.nodes(RoleName.TABLET).forEach(source::kill);
         source.restart();
         backup.get();
@@ -224,10 +236,10 @@ class BackupUnderLoadTest {
         }
     }
 
-    private static Future<String> startSlowBackup(String name) throws SQLException {
+    private static Future<String> startSlowBackup(String name, int rows) throws SQLException {
         source.execute(
                 "CREATE TABLE docs (id int PRIMARY KEY, body text)",
-                "INSERT INTO docs SELECT n, repeat('x', 1000) FROM generate_series(1, 200) n");
+                "INSERT INTO docs SELECT n, repeat('x', 1000) FROM generate_series(1, " + rows + ") n");
         Future<String> backup =
                 inBackground(() -> source.value("CALL minitable.backup('" + folder.resolve("backups/" + name) + "')"));
         awaitRowsWritten();
