@@ -5,4 +5,4 @@
 **Fix.** `formats/make-folder` was run with 50f0e81a, and its archive is kept. The folder was flushed once and then killed, so its logs hold a write, `TRUNCATE`, a rename, `DROP TABLE` and changes of
 roles, which must replay as they did. The archive also has a backup of the same state.
 
-**Test.** `StoredFormatsTest` opens the folder and restores the backup. The third release, 363c5914, has its archive too. It is one node with all roles; a cluster of several is not covered.
+**Test.** `StoredFormatsTest` opens the folder and restores the backup. The third release, 363c5914, has its archive too. It is one node with all roles; clusters of several were [tried outside CI](../checks-before-a-release.md).
