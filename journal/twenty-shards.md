@@ -55,3 +55,9 @@ The audit ran for 110 s of the first run, compared at least 118 million of the 8
 The next run should allow half an hour for both.
 
 Both runs together took about 190 core-hours, of which loading was a third. The flight recordings of the first were lost with its machines.
+
+## The third run's question
+
+Since the second run, these roles are back on G1, late shards are no longer hedged, a slow merge is followed by a quick rerun, and a full intake no longer has rows read again.
+Each of those troubles showed only at this size, so one machine cannot say whether they are gone. Do 300 and 3,000 analysts now get their times, while a rate is added and a server dies?
+And are the answers right? PostgreSQL will check those of the 0.01% sample from every stage, and exact queries those of the 1% sample at the end. The machines are the same 28.
