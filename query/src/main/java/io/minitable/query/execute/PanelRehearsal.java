@@ -9,6 +9,7 @@ import io.minitable.engine.query.Requester;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
@@ -24,9 +25,11 @@ import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +44,7 @@ final class PanelRehearsal {
     private static final long LARGE_ROWS = 1_000_000;
 
     private static final long MOST_ROWS = 50_000;
+    private static final int MOST_DIMENSIONS = 16;
     private static final int ROUNDS = 300;
     private static final int ROUNDS_A_SHAPE = 6;
     private static final Duration LONGEST = Duration.ofMinutes(2);
@@ -83,9 +87,13 @@ final class PanelRehearsal {
                                     .filter(table -> readyRates(table, reading)
                                             .anyMatch(rate -> reading.approximateRows(table.id(), rate) >= LARGE_ROWS))
                                     .findFirst()
-                                    .map(table -> environment
-                                            .newWorker("gateway-rehearsal", 1)
-                                            .run(() -> rehearse(table, fewRowsOf(table, reading), runner, panels)))
+                                    .map(table -> {
+                                        Worker worker = environment.newWorker("gateway-rehearsal", 2);
+                                        return CompletableFuture.allOf(
+                                                worker.run(() -> readDimensions(reading.catalog(), runner)),
+                                                worker.run(() ->
+                                                        rehearse(table, fewRowsOf(table, reading), runner, panels)));
+                                    })
                                     .orElseGet(Futures::done));
                 })
                 .exceptionally(failure -> {
@@ -107,8 +115,6 @@ final class PanelRehearsal {
     }
 
     private static void rehearse(Catalog.Table table, Rate rate, QueryRunner runner, LongSupplier panels) {
-        var names = new FixedNamespace(
-                List.of(new Table.Stored("t", table.id(), table.schema())), ZoneOffset.UTC, Instant.EPOCH);
         Stopwatch time = Stopwatch.createStarted();
         Multiset<String> outcomes = TreeMultiset.create();
         IntStream.range(0, ROUNDS)
@@ -116,8 +122,7 @@ final class PanelRehearsal {
                 .flatMap(PanelRehearsal::panelsOf)
                 .takeWhile(_ ->
                         time.elapsed().compareTo(LONGEST) < 0 && panels.getAsLong() < outcomes.size() + REAL_PANELS)
-                .forEach(panel -> outcomes.add(
-                        outcomeOf(Binder.bindQuery(Parser.parseQuery(panel), names, Parameters.NONE), rate, runner)));
+                .forEach(panel -> outcomes.add(outcomeOf(panel, table, rate, runner)));
         LOG.info("Rehearsed panels for {}: {}", time, outcomes);
     }
 
@@ -128,7 +133,22 @@ final class PanelRehearsal {
         return PANELS.lines().map(panel -> panel.replace("#", window).replace("@", ROWS));
     }
 
-    private static String outcomeOf(BoundQuery panel, Rate rate, QueryRunner runner) {
+    /** A tablet server starts its engine at its first exact query, and for those seconds every panel that joins a dimension would wait. */
+    private static void readDimensions(Catalog catalog, QueryRunner runner) {
+        List<String> outcomes = catalog.tables().stream()
+                .filter(table -> table.samples().isEmpty())
+                .limit(MOST_DIMENSIONS)
+                .map(table ->
+                        outcomeOf("SELECT _commit_ts FROM t WHERE _commit_ts % 2 < 2 LIMIT 100", table, null, runner))
+                .toList();
+        LOG.info("Read a few rows of tables without samples: {}", outcomes);
+    }
+
+    /** The query calls the table {@code t}. */
+    private static String outcomeOf(String sql, Catalog.Table table, @Nullable Rate rate, QueryRunner runner) {
+        var names = new FixedNamespace(
+                List.of(new Table.Stored("t", table.id(), table.schema())), ZoneOffset.UTC, Instant.EPOCH);
+        BoundQuery panel = Binder.bindQuery(Parser.parseQuery(sql), names, Parameters.NONE);
         var context = new QueryContext(
                 ReadSettings.DEFAULTS.withSample(rate),
                 null,
