@@ -9,12 +9,12 @@ So: what is the p99 age over 1,000 real tablet servers in three zones, with 20,0
 do they really stall? What happens when a machine or a zone is lost, a sample server pauses, tablets split and move, and a rate is added?
 The cluster grows in steps, eight servers to a machine of 8 cores, and stops at the first size that breaks.
 
-## The answer: a wide miss
+## The first answer: a wide miss
 
-[The manual](../docs/scale.md#a-thousand-tablet-servers) has the figures. The histories of all four runs on 144 and 1,008 servers passed the checker. The machines' speeds vary, with up to half of one's
+[The second run](#the-second-answer) has both runs' figures. The histories of all four runs on 144 and 1,008 servers passed the checker. The machines' speeds vary, with up to half of one's
 cores taken by its host, and their traffic is tunnelled. Each server had one core, where the manual says to buy four. The runs took about 290 core-hours.
 
-At 1,008 servers **the Java clients sent their writes through the controllers**, and that is not mended.
+At 1,008 servers **the Java clients sent their writes through the controllers**.
 
 1. A client that hears nothing from a server for about a second looks for a relay, and keeps it until the direct link has worked for ten seconds on end.
 2. A node relays only to addresses that it calls itself. Of 1,008 servers a tablet server knows a handful, and a controller all. The clients' logs show 55,464 detours, 97% of them through a controller. 21,690 came before any fault.
@@ -24,7 +24,7 @@ At 1,008 servers **the Java clients sent their writes through the controllers**,
 The counts are measured; that the relays caused the load is inferred from them, without a profile. The writers' machines were 86% busy, which may be why links seemed cut. Writes never got over their first backlog.
 The mend to try is that controllers relay no rows, and that a client which is itself late judges no link.
 
-It also left 29 needless files of [kept data](../docs/recovery.md#kept-data), from replicas that moved while the controllers were too slow to vouch for them.
+It also left 29 needless files of [kept data](../docs/recovery.md#kept-data), from replicas that moved while the controllers were too slow to vouch for them. Such files are deleted once they have, which was not logged.
 
 What held: 1,034 nodes were up 15 s after their start. A table of 20,160 tablets and three samples took 21 s more. The servers took 2 million mutations a second, also while a zone was cut off.
 
@@ -84,3 +84,85 @@ Reports were gathered for 250 ms and answered together, so their servers came ba
 
 With relays taken off the controllers, routes shared and catch-ups sliced, what is the p99 age over 1,008 servers under the same load and faults, and what does the controllers' leader spend its time on?
 Nothing smaller can tell: the false detours began only when each client had a thousand peers.
+
+## The second answer
+
+No panel was missed and no write failed. The ages still miss their targets. [The manual](../docs/scale.md#a-thousand-tablet-servers) has each phase.
+
+| 1,008 servers, one run each | first | second (a3761f88) |
+| --- | --- | --- |
+| servers on a machine of 8 cores; clients; seconds | 8; 117; 255 | 6; 126; 175 |
+| missed panels | 3,147 of 12,750 | 0 of 8,750 |
+| writes that failed or had no known outcome | 2.4 million | 0 |
+| age p50; p99 while nothing fails, ms | 1,800; 12,500 | 214; 2,343 |
+| worst age: a machine is destroyed | 9,700 | 983 |
+| a sample server pauses, tablets split and move, a rate is added | 31,300 | 1,032 |
+| a zone is cut off, for 25 and 18 s, and returns | 41,900 | 4,391 |
+| write p50; p99 while nothing fails | 1,081; 59,500 | 1,303; 8,651 |
+| clients' detours; those to a server through a controller | 55,464; 97% | 4,255; none |
+| a server's stalls in an hour: over 100 ms; over 250 | 72; 5.5 | 6.7; 0.4 |
+
+The second run gave each server a third more CPU, and each sample server three cores, so it does not show what the code gained by itself. Starting 237 machines took longer than
+planned, and the schedule was cut to fit. So the calm phase is 35 s, right after the ramp. Both runs passed the checker. With two trials on 72 servers this took 291 core-hours.
+
+### What changed
+
+**Relays.** Three rules were considered for keeping rows off the controllers.
+
+| option | verdict |
+| --- | --- |
+| A cap on the bytes that a controller relays | Its pings would still win the race, and the calls would then fail. |
+| Only peers that call the target themselves | A follower calls no sample server, so a leader that is cut from those would have no way round. |
+| **Every server knows every address, and controllers relay only to each other** | The list has 15 kB. A fingerprint in each heartbeat broke the bound of 200 bytes a server and second, so a node names its list only when asked. |
+
+A client's first 32 peers, the controllers among them, are served by one thread and the others by three more. When one of those three is late, the controllers answer and its peers do not.
+That is our reading of the code, and a test shows that it gives a false detour. A ping times out on its peer's thread, so it measures that thread's lateness, and the process now waits ten times as long again. Refusing to judge at all would leave a client that is
+always late with no way round a real cut. Any answer also ends the inquiry, where only the ping's did.
+
+If any server can relay, a lost zone would have each client ask strangers to dial 336 dead addresses. So a process runs three searches at a time, and a client first tries the tablet's other replicas.
+
+**Routes.** A page of 1,024 routes is now encoded and deflated once, and serves all clients for up to 3 s. In the simulator 100 clients read 6,000 routes each within 3 s, where the old pace needs 12.
+In the real run, new clients' write p99 peaked at 7.6 s and was 1.2 s after 16 s. In the first it never came down.
+
+**A zone's return,** on 72 servers at eight to a machine. Each row had other machines, and the second's were slower.
+
+| after 25 s | worst age | tablet servers' changes of way |
+| --- | --- | --- |
+| with the new relays and the compiler's two flags | 5,406 | 160 |
+| and catch-ups in slices, and a new dial before a detour | 3,932 | 6 |
+| the same processes, a second time | 876 | 4 |
+
+The detours came from connections that were waiting to repeat their first packet while a relay's got through. The slices ended the writes of 5 to 12 MB to the returning logs, but **their gain in age is within the noise.**
+The first return is still the slow one. A recording of a surviving server shows why: its first TLS handshake since it was warm threw away the compiled read path, and code that had never run did the same to parts of the write path. The compiler then
+took 1.6 of the machine's 8 cores, which were 93% busy. The two flags, which are now the default, do not prevent that: they keep untaken branches, and these name classes that were never linked.
+Handshakes now run off the loop. That was not measured by itself, and the return at 1,008 servers still gave 4.4 s. Rehearsing a fault at each start is not tried.
+
+### What is left
+
+**The calm p99 is one event.** In both trials and the large run the worst age came 74 to 80 s into the writes. In the trials, threads' CPU times show the stores' first flush at that moment, on all servers at once. At 1,008, one machine's
+loops then stalled 27 times for over 100 ms. Such a server is slow and not silent, so no follower takes over, and the controllers take 3 s to call it slow. Later flushes did far less harm in the trial that had one by itself.
+We had first guessed at lost packets and paused machines, and a probe on every machine of the first trial found neither. Stopping a machine's eight servers for 700 ms gave ages of only 290 to 473 ms.
+A leader that gives up its tablets when its own ticks lag is not tried.
+
+**The median** is about 75 ms when a sample server has applied a tick, and 130 when the slowest shard's is published. A panel then takes 50 to 60.
+
+**The controllers' leader** used 0.9 cores, and no loop of theirs stalled for 100 ms in the calm phase. Its collector's pauses have a median of 32 ms. Of its 1,790 Java samples then:
+
+| | share |
+| --- | --- |
+| judging the watermark anew at each sample server's report | 27% |
+| rounds over the tablets | 14% |
+| deciding commands, on their own thread; storing their outcomes | 9%; 6% |
+| routes | 6% |
+| tablet servers' reports | 4% |
+
+A third of the first went on looking for a band to withdraw, which now stops at once if all are held.
+
+**Writes are slow,** and not traced. The clients' machines were 90% busy and the servers' 66%, and 72 servers at the same rate for each client and server had a p50 of 28 to 44 ms. With a thousand peers nearly every write is a packet of its own,
+which the tunnel makes dear. Clients still made 824 detours before any fault, and their machines saw TCP timeouts.
+
+**`CREATE TABLE` is still one task:** 89 MB and 207 ms for 30,000 tablets in the simulator. Watermarks share the log with it, and would wait for all its slices too, so we did not cut it up.
+
+**The simulator's large task was not the lineages,** or not only. A second run stopped at 14 MB. Stacks of large tasks showed the listing of all nodes, at 0.9 MB for each of the gateways that polled together. They now share one.
+
+For comparison, the first release ran 600 servers with 4,800 tablets at this rate, from clients that each wrote one range of keys. It missed no answer, with an age p99 of 354 ms, and 1,147 with faults.

@@ -17,7 +17,7 @@ The design asked for leaders, the keeper and routes to move away from the cut. W
 | cost while cut | None. | A hop, and the relay's CPU. |
 | cost otherwise | None. | A map look-up and a future for each call, and a ping about every 0.6 s to a peer that gets only one-way messages. |
 
-Controllers know every node, so they can always relay. We did not let a node relay to any address that a caller names, as that would make a cluster without TLS an open proxy.
+Controllers know every node, so at first they always relayed. That [overloaded them](a-thousand-servers.md), and servers now do it. We did not let a node relay to any address that a caller names, as that would make a cluster without TLS an open proxy.
 
 ## Results
 

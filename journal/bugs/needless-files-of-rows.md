@@ -1,6 +1,6 @@
 # A tablet server leaves a file of rows though nothing was lost
 
-Open.
+Mended.
 
 **Found by** the simulator, in 2 of 1,800 seeds: 700313 and 700737, at 6339afba and at 360f954c.
 
@@ -17,10 +17,12 @@ then abandons it as if it had been forced. Why the controllers did not remove it
 
 The scripted test holds back their order. There the server also reports C's keys to `minitable.lost_writes`, though the table has all their writes.
 
+**The mends.** A file that waits for the controllers' word has a mark beside it, which holds the record and is durable first. A replica that is in a merge's way leaves the server as any other does:
+the controllers compare lineages, and its file stays only after a loss. Only a replica of a tablet that is known to be forced is still abandoned.
+
 **Considered, and not tried.**
 
 - Flushing the store before the file is written. The rows must still reach their file when the store cannot flush.
 - Ending any replica whose keys the absorbed tablet covers. That is unsafe, since it may be the last copy of a lost history.
-- Putting that replica to the controllers, as one that leaves a server is. They compare lineages, so its file would stay only after a loss. This looks right, but changes when rows are destroyed, and needs a long run of disasters.
 
-**Test.** `NeedlessFilesTest` stages both, marked `@KnownBug`. Each checks the history first, so a real loss would fail it.
+**Test.** `NeedlessFilesTest` stages both. Each checks the history first, so a real loss would fail it.
