@@ -1,5 +1,7 @@
 # Backups
 
+This is the first design. Backups have since become [the cluster's own jobs](backups-as-jobs.md).
+
 ## The problem
 
 Replicas copy a mistaken `DROP TABLE` faithfully, and nothing brought a cluster back once the controllers' disks were gone. A trial as a
