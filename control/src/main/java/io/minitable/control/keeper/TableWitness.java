@@ -33,19 +33,30 @@ final class TableWitness {
     private final KeyRangeMap<Source> sources = new KeyRangeMap<>();
     private final List<KeyRange> changedKeys = new ArrayList<>();
 
+    /** Keys that kept their branches, as they do at nearly every report. Those would make an outcome up to 20 times as large. */
+    private final List<KeyRange> advancedKeys = new ArrayList<>();
+
     /** The records of the keys that it has been told of since the last call. */
     HistoryKeeperState.Table.Builder takeChanges() {
         HistoryKeeperState.Table.Builder changes = HistoryKeeperState.Table.newBuilder();
         for (KeyRange keys : changedKeys) {
             addSources(changes.addAllWitnessed(witness.saveWithin(keys)), sources.within(keys));
         }
+        for (KeyRange keys : advancedKeys) {
+            for (WitnessedKeys part : witness.saveWithin(keys)) {
+                changes.addAdvanced(WitnessedKeys.newBuilder().setKeys(part.getKeys()).setLineage(part.getLineage().toBuilder().clearBranches()));
+            }
+            addSources(changes, sources.within(keys));
+        }
         changedKeys.clear();
+        advancedKeys.clear();
         return changes;
     }
 
     /** Replaces its records of the keys that these have. */
     void store(HistoryKeeperState.Table saved) {
         witness.restore(saved.getWitnessedList());
+saved.getAdvancedList().forEach(part -> witness.restoreTimes(Messages.range(part.getKeys()), part.getLineage()));
         for (Source source : saved.getSourcesList()) {
             sources.put(
                     Messages.range(source.getKeys()),
@@ -56,12 +67,13 @@ final class TableWitness {
     /** Follows a leader's lineage, and gives what that has lost. */
     List<LostWrites> hear(HistoryReport.Tablet tablet, List<Long> abandonedIds) {
         KeyRange keys = Messages.range(tablet.getKeys());
-        changedKeys.add(keys);
+        List<WitnessedKeys> before = withoutTimes(keys);
         Verdict verdict = witness.hear(keys, tablet.getLineage());
         if (verdict == Verdict.Plain.WITNESS_BEHIND) {
             witness.forget(keys);
             verdict = witness.hear(keys, tablet.getLineage());
         }
+        (withoutTimes(keys).equals(before) ? advancedKeys : changedKeys).add(keys);
         List<LostWrites> forks = verdict instanceof Verdict.Forked(List<LostWrites> all) ? all : List.of();
         List<LostWrites> losses = forks.stream()
                 .filter(fork -> anySource(
@@ -78,6 +90,12 @@ final class TableWitness {
                 source -> moveTo(source, tablet.getTabletId(), abandonedIds)
                         .setLastWrite(Math.max(source.getLastWrite(), tablet.getLastWrite())));
         return losses;
+    }
+
+    private List<WitnessedKeys> withoutTimes(KeyRange keys) {
+        return witness.saveWithin(keys).stream()
+                .map(part -> part.toBuilder().setLineage(part.getLineage().toBuilder().clearLast().clearIdleMicros()).build())
+                .toList();
     }
 
     /** Gives what the source has lost of a replica's memory. Whatever it may yet turn out to have lost is remembered. */

@@ -244,6 +244,15 @@ public final class Witness {
         return save(seen.parts());
     }
 
+    /** Replaces only the times of the lineages of these keys, with those of this one. */
+    public void restoreTimes(KeyRange keys, Lineage times) {
+        endTracks(keys);
+        for (Part<Seen> part : seen.within(keys)) {
+            Seen before = part.value();
+            seen.put(part.range(), new Seen(before.branches, times.getLast(), Lineages.lastEntry(times), before.lostBranch, null));
+        }
+    }
+
     public List<WitnessedKeys> saveWithin(KeyRange keys) {
         return save(seen.within(keys));
     }
