@@ -46,8 +46,7 @@ only their ratios count. Ranges are over three or four passes.
 
 The second row was a wrong guess: that a lineage's record is as large as its report. Reports carry one branch, and the witness keeps up to 64.
 
-So the loop is a little cheaper than before. A controller holds its state twice, and applies it twice, on two threads. The simulator has one
-thread for both, so its figures for the controllers' loop include the draft's work.
+So the loop is a little cheaper than before. A controller holds its state twice, and applies it twice, on two threads.
 
 ### Checks
 
@@ -78,6 +77,8 @@ It is in the catalog, which every node saves already, and of which nodes remind 
 With one step, a tablet's leader could hear of the raise and send a new entry to a follower that had not saved it. An old build would then open that
 folder, and halt in the middle of it. So the version first becomes *required*, which only turns old builds away, and *active* once all nodes have saved that.
 A node that is down blocks the call, since it may have gone back meanwhile.
+
+At first each heartbeat named its build, which took a settled server from just under 200 bytes a second to 212. Now each leader is told once.
 
 The handshake compares ranges and nothing more. Choosing a version for each connection would cost a round trip, and would not help: a log entry outlives
 its connection.

@@ -5,6 +5,7 @@ import io.minitable.core.Settings;
 import io.minitable.protocol.NodeRef;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.memory.MemoryAccount;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /** All that a role may take from outside. A process gives it real threads and sockets, the simulator virtual ones. */
@@ -25,6 +26,11 @@ public interface Environment {
 
     /** The same node with another loop, for work that must not wait behind this one's. */
     Environment withNewLoop(String name);
+
+    /** One more thread, for computing that does not block. As on a loop, tasks run in order, and one that throws halts the node. */
+    default Executor newSideThread(String name) {
+        return withNewLoop(name).loop();
+    }
 
     /** For use on the loop only. */
     RandomGenerator random();

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -222,6 +223,14 @@ public final class VirtualProcess extends AbstractEnvironment implements Loop {
     @Override
     public Environment withNewLoop(String name) {
         return this;
+    }
+
+    @Override
+    public Executor newSideThread(String name) {
+        return task -> execute(() -> {
+            onWorker = true;
+            task.run();
+        });
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.minitable.core.Locality;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.HeartbeatResponse;
@@ -77,6 +78,10 @@ public final class NodeAgent implements Cluster, Role {
     private volatile Supplier<Duration> hungFor = () -> Duration.ZERO;
     private volatile boolean draining;
     private NodeDescription description;
+
+    /** The clock of the last leader that was told this build. Each needs it only once. */
+    private ClockReading toldBuildTo = ClockReading.getDefaultInstance();
+
     private volatile Set<Long> nearNodeIds = Set.of();
     private volatile long clusterId;
     private List<KeptData> setAside = List.of();
@@ -217,8 +222,12 @@ public final class NodeAgent implements Cluster, Role {
     /** A leader that does not know this node asks for a second heartbeat, which shows that the first was not a late one. */
     private CompletableFuture<Void> beat(long askedAtMicros) {
         long sentNanos = environment.loop().nanoTime();
+        boolean tellsBuild = askedAtMicros != 0 || !isOfToldLeader(clock.latest());
         HeartbeatRequest.Builder request = HeartbeatRequest.newBuilder()
-                .setNode(description)
+                .setNode(
+                        tellsBuild
+                                ? description
+                                : description.toBuilder().clearBuild().build())
                 .setClusterId(clusterId)
                 .setAskedAtMicros(askedAtMicros)
                 .setClock(clock.latest())
@@ -247,10 +256,19 @@ public final class NodeAgent implements Cluster, Role {
                     if (response.getWantsReminder()) {
                         return remind().thenCompose(_ -> beat(0));
                     }
+                    if (tellsBuild) {
+                        toldBuildTo = response.getClock();
+                    }
                     return response.getAskedAtMicros() != 0
                             ? beat(response.getAskedAtMicros())
                             : join(response.getClusterId()).thenRun(() -> accept(response, sentNanos));
                 });
+    }
+
+    private boolean isOfToldLeader(ClockReading reading) {
+        return toldBuildTo.getEpoch() != 0
+                && reading.getEpoch() == toldBuildTo.getEpoch()
+                && reading.getRun() == toldBuildTo.getRun();
     }
 
     private CompletableFuture<Empty> remind() {

@@ -6,9 +6,9 @@ import io.minitable.control.state.ControlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlSnapshot;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 final class Draft {
     private final Environment environment;
     private final ControlState committed;
-    private final Loop ownLoop;
+    private final Executor thread;
     private final ControlState copy;
     private boolean deciding;
 
@@ -35,7 +35,7 @@ final class Draft {
     Draft(Environment environment, ControlState committed) {
         this.environment = environment;
         this.committed = committed;
-        this.ownLoop = environment.withNewLoop("draft").loop();
+        this.thread = environment.newSideThread("draft");
         this.copy = committed.newDraft();
     }
 
@@ -97,7 +97,7 @@ final class Draft {
     }
 
     private void run(Step step) {
-        ownLoop.execute(() -> {
+        thread.execute(() -> {
             try {
                 step.run();
             } catch (InvalidProtocolBufferException unreadable) {

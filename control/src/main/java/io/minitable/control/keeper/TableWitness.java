@@ -44,7 +44,9 @@ final class TableWitness {
         }
         for (KeyRange keys : advancedKeys) {
             for (WitnessedKeys part : witness.saveWithin(keys)) {
-                changes.addAdvanced(WitnessedKeys.newBuilder().setKeys(part.getKeys()).setLineage(part.getLineage().toBuilder().clearBranches()));
+                changes.addAdvanced(WitnessedKeys.newBuilder()
+                        .setKeys(part.getKeys())
+                        .setLineage(part.getLineage().toBuilder().clearBranches()));
             }
             addSources(changes, sources.within(keys));
         }
@@ -56,7 +58,8 @@ final class TableWitness {
     /** Replaces its records of the keys that these have. */
     void store(HistoryKeeperState.Table saved) {
         witness.restore(saved.getWitnessedList());
-saved.getAdvancedList().forEach(part -> witness.restoreTimes(Messages.range(part.getKeys()), part.getLineage()));
+        saved.getAdvancedList()
+                .forEach(part -> witness.restoreTimes(Messages.range(part.getKeys()), part.getLineage()));
         for (Source source : saved.getSourcesList()) {
             sources.put(
                     Messages.range(source.getKeys()),
@@ -94,7 +97,9 @@ saved.getAdvancedList().forEach(part -> witness.restoreTimes(Messages.range(part
 
     private List<WitnessedKeys> withoutTimes(KeyRange keys) {
         return witness.saveWithin(keys).stream()
-                .map(part -> part.toBuilder().setLineage(part.getLineage().toBuilder().clearLast().clearIdleMicros()).build())
+                .map(part -> part.toBuilder()
+                        .setLineage(part.getLineage().toBuilder().clearLast().clearIdleMicros())
+                        .build())
                 .toList();
     }
 

@@ -228,15 +228,17 @@ public final class Leader {
         return listings.routes(tableId, pick);
     }
 
-    public CompletableFuture<HeartbeatResponse> heartbeat(HeartbeatRequest request) {
+    public CompletableFuture<HeartbeatResponse> heartbeat(HeartbeatRequest sent) {
+        HeartbeatRequest request = nodes.withBuild(sent);
         HeartbeatResponse.Builder response =
                 HeartbeatResponse.newBuilder().setClusterId(term.state().clusterId());
         if (request.getClusterId() != 0 && request.getClusterId() != response.getClusterId()) {
             return CompletableFuture.completedFuture(response.build());
         }
         VersionState version = term.state().catalog().state().getClusterVersion();
-        if (Versions.refusal(Versions.build(request.getNode().getBuild()), version)
-                .isPresent()) {
+        if (request.getNode().hasBuild()
+                && Versions.refusal(Versions.build(request.getNode().getBuild()), version)
+                        .isPresent()) {
             return CompletableFuture.completedFuture(
                     HeartbeatResponse.newBuilder().setRefusedUnder(version).build());
         }

@@ -18,7 +18,9 @@ import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletServerReport;
+import io.minitable.protocol.VersionState;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.cluster.Versions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,6 +76,23 @@ final class NodeTracker {
                                 .allMatch(Dismissal::getDrained)
                         && known.getDescription().equals(description))
                 .isPresent();
+    }
+
+    /** Fills in the registered build where a heartbeat leaves it out. One that would be refused stays out, so that the node is asked. */
+    HeartbeatRequest withBuild(HeartbeatRequest heartbeat) {
+        VersionState version = term.state().catalog().state().getClusterVersion();
+        return term.state()
+                .nodes()
+                .node(heartbeat.getNode().getNode().getId())
+                .map(NodeRecord::getDescription)
+                .filter(known -> known.hasBuild() && !heartbeat.getNode().hasBuild())
+                .map(NodeDescription::getBuild)
+                .filter(build ->
+                        Versions.refusal(Versions.build(build), version).isEmpty())
+                .map(build -> heartbeat.toBuilder()
+                        .setNode(heartbeat.getNode().toBuilder().setBuild(build))
+                        .build())
+                .orElse(heartbeat);
     }
 
     /** Completes once the node is registered as it describes itself. */

@@ -249,7 +249,9 @@ public final class Witness {
         endTracks(keys);
         for (Part<Seen> part : seen.within(keys)) {
             Seen before = part.value();
-            seen.put(part.range(), new Seen(before.branches, times.getLast(), Lineages.lastEntry(times), before.lostBranch, null));
+            seen.put(
+                    part.range(),
+                    new Seen(before.branches, times.getLast(), Lineages.lastEntry(times), before.lostBranch, null));
         }
     }
 
