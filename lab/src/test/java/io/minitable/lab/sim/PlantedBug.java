@@ -18,7 +18,7 @@ enum PlantedBug {
             "highestFloor, slowest.value(),",
             "Math.min(highestFloor, 0), slowest.value(),"),
     TAKING_THE_SNAPSHOT_BEFORE_CAPTURE_STARTS(
-            204,
+            104,
             "tablet.state.Capture",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) {",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) { if (true) return OptionalLong.of(tablet.getLogFrom());"),
@@ -28,7 +28,7 @@ enum PlantedBug {
             "right, TabletProgress.newBuilder().setLast(last)",
             "right, TabletProgress.newBuilder().setLast(0)"),
     SHIPPING_FROM_A_TRUNCATED_LOG(
-            120, "tablet.state.Capture", "Math.max(step.since, tablet.getLogFrom())", "step.since"),
+            53, "tablet.state.Capture", "Math.max(step.since, tablet.getLogFrom())", "step.since"),
     CAPTURING_FOR_ONE_SAMPLING_ONLY(
             404, Runs.SITES, "tablet.state.Capture", "i < filters.size()", "i < Math.min(1, filters.size())"),
 
@@ -39,7 +39,7 @@ enum PlantedBug {
     A_FEED_RESTING_THROUGH_AN_ENTRY(
             225, "tablet.forward.ListedFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
     CLOSED_TIME_PASSING_FOR_ENTRIES(
-            247, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
+            131, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_CHANGES(
             265,
             "tablet.state.Absorption",
@@ -58,10 +58,10 @@ enum PlantedBug {
             "tablet.state.Tablet",
             ".setTabletId(split.getChildId())",
             ".setTabletId(split.getChildId()).clearBranches()"),
-    A_SAMPLE_TAKING_A_SECOND_HISTORY(163, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
+    A_SAMPLE_TAKING_A_SECOND_HISTORY(131, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
             231, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
-    EVERY_LEADER_ON_ONE_BRANCH(415, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
+    EVERY_LEADER_ON_ONE_BRANCH(23, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
     A_COMMAND_THAT_IS_NEVER_WITHDRAWN(142, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
             120,
@@ -69,28 +69,28 @@ enum PlantedBug {
             "public Duration hungFor() {",
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
-            209, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
-    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(192, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
+            186, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
+    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(28, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
-            535,
+            595,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "Micros.toInstant(completeUntil)",
             "Micros.toInstant(term.state().clock().getCeilingMicros())"),
     A_LISTED_LOSS_BEGINNING_TOO_LATE(
-            471,
+            131,
             Runs.DISASTERS,
             "control.keeper.Histories",
             "loss.setNoticedAt(noticedAt)",
             "loss.setNoticedAt(noticedAt).setFrom(loss.getTo() - 1)"),
     RESTORED_CONTROLLERS_HALTING(
-            755,
+            179,
             Runs.DISASTERS,
             "control.leader.Reminders",
             "LOG.error(",
             "if (true) throw term.environment().halt(\"it went back\", SqlState.CONFIGURATION_ERROR.error(\"\")); LOG.error("),
     A_TABLET_THAT_WENT_BACK_AND_CANNOT_BE_FORCED(
-            395,
+            347,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "if (hasLeader && !(",
