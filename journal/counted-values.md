@@ -39,8 +39,8 @@ The last two rows have no pairs, and show the numbering of groups together with 
 ## What it costs
 
 - Time is bought with CPU. Shards spent 1,050 ms on the sessions instead of 430, and 800 on viewers by week instead of 535. Viewers by day fell from 1,810 to 740, and top titles from 2,970 to 1,580.
-- A gateway no longer reserves room for its newest result. When the third 249 MB result met a full cache, it was not kept, and its repeat took 1,620 ms where the old build's took 206 and 341.
-  The old build made room by dropping other results. Whether this rule helps under a real overload was not measured.
+- For a while a gateway reserved no room for its newest result. When the third 249 MB result met a full cache, it was not kept, and its repeat took 1,620 ms where the old build's took 206 and 341.
+  The old build made room by dropping other results. Such a result could not be run again for a younger answer either. So two fifths of the cache now go first to the results that were just used, the latest first, as on shards. That was not timed again.
 
 ## Distance from the roofline
 

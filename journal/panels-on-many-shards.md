@@ -34,6 +34,8 @@ it did matter: light panels' p99 was 56 to 80 ms with G1 and 28 with ZGC, for a 
 
 ## Late shards
 
+**These hedges have been deleted,** since they showed no gain and [multiplied under overload](twenty-shards.md). 8ddfd5cc has their code. Only a silent replica is passed over, and never for another that is silent.
+
 A server was hedged only after it had ignored a probe for 100 ms, and then only from what the other replica kept, which is seldom anything. So a pause cost every panel up to 450 ms, and a server that was slow but alive was never hedged.
 
 | option | why not, or why |

@@ -44,7 +44,7 @@ With `bench/fourth-corpus` and 300 analysts, the first minute after all nodes ha
 Shards were not the limit in either. **The target of 1 s is far off on these cores.**
 
 The gateway's rehearsal used to stop at the plan. It now runs whole panels on a few of the cluster's own sampled rows, with columns made from `_commit_ts`. Made-up blocks would have had the gateway compile scan kernels that it never needs.
-It showed no gain here: in 20 s beside nine other starting JVMs it finished 45 panels, and the p99 was 26 s. It now goes on until analysts come, which can help only a gateway that has spare cores and time. That was not measured.
+It showed no gain here: in 20 s beside nine other starting JVMs it finished 45 panels, and the p99 was 26 s. It now goes on until analysts come, which can help only a gateway that has spare cores and time. [Later runs](the-first-minute.md) speak for it.
 
 That run also refused four panels on the smaller samples as dear repeats. A shape's first run had been taken for its cost, with the gateway's own build and the cold code in it. A dear shape now queues as a build until its third run.
 
