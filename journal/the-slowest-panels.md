@@ -8,7 +8,7 @@ the 13 slowest of 100 dashboards. On `sixth-corpus`, two others made 14 of the s
 ## Method
 
 10 million sampled rows on two shards, with heaps of 3 GB, and the whole cluster on 8 quiet cores of an AMD EPYC virtual machine. Each panel has its longest window. A *first* run has a condition that is always true and that nobody has
-used before, and a *repeat* moves the window by a minute. Times are milliseconds at the client, in JVMs about a minute old. **Versions ran one after the other, not alternately,** mostly with one to four asks, so only large ratios count.
+used before, and a *repeat* moves the window by a minute. Times are milliseconds at the client, in JVMs about a minute old. **Single changes ran one after the other, not alternately,** mostly with one to four asks, so only large ratios count.
 The oldest ran on ZGC, and the others on G1. Nothing ran at full size. On 400,000 changing rows, PostgreSQL confirmed 30 of 30 answers of the fifth corpus and 32 of 32 of the sixth.
 
 ## What each change gained
@@ -29,6 +29,15 @@ Each row compares a version with the one before it. The panels without a name ar
 
 Not timed by themselves: ranks within partitions read their later keys only for contenders (sorting every name had been 38% of that gateway's profile), sharing a subquery's read with a riskier one, the fallback from a large side to groups,
 the second stage of picks, and 16 threads for a merge instead of 8.
+
+All together, 8ddfd5cc ran before and after the last version, both on G1 and without churn. These are each cluster's third asks, so its code is colder than above. The answers and the reasons for refusals were equal.
+
+| panel | first: old; new; old | repeat |
+| --- | --- | --- |
+| `revenue_by_services_used` | 1,724; 1,140; 1,848 | 950; 188; 918 |
+| `hottest_uncached_paths` | 1,083; 228; 1,058 | 1,088; 75; 1,003 |
+| `returning_viewers` | 1,930; 321; 2,105 | 1,672; 105; 2,309 |
+| `account_value_deciles` | 565; 231; 771 | 393; 77; 113 |
 
 With 100 simulated analysts on the largest sample, at about twice their usual pace, these were the times of 100 dashboards. The later runs had churn, and the earlier had none.
 
