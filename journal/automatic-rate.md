@@ -89,3 +89,18 @@ So the headline takes refusals from 61% to 39% at this size.
 
 The tablet servers took 2.4 of the four cores that they shared with the gateways. One panel, `city_movers`, had 109 of the misses. Its join with all cities made the keys look narrowed, and a look-up of keys then scanned the source.
 Those look-ups now ask a sample first too, and the panel is refused in 0.1 to 0.3 s once warm. The run was not repeated after that. The first scan for tails also fell in it, and trials were still 29% of the gateway's profile.
+
+### Joins that name keys
+
+The same command with `bench/fifth-corpus` had 262 misses and 58% refused (04cac597). Its key begins with the account. For each new window of three panels, the choice looked up which accounts their joins name, and those exact queries waited until their clients timed out.
+Each row is one run, with answers unchecked.
+
+| change | misses | dashboard p99, s |
+| --- | --- | --- |
+| none | 262 | 87 |
+| A look-up gets 5,000 keys at most, and reads only narrow ranges of a sampled table | 144 | 67 |
+| One that named too many keys is remembered for five minutes, and equal ones wait for it | 229 | 83 |
+| [The first minute's mends](the-first-minute.md) (ebc373cb) | 145 | 65 |
+
+**That is not mended.** All 145 are still those three panels. With 100 analysts on shared cores the steady minute had no miss. Stack dumps show the look-ups waiting for a tablet server, whose engine has a low priority on crowded cores.
+A look-up that is cancelled, or that finds a few hundred large accounts, is not remembered. Which of these keeps the queue alive is not known. The choice should probably not wait for the source at all.

@@ -30,6 +30,9 @@ This is the stage `first` of `bench/sixth-corpus` on 10 million rows, with all n
 **Deleting the gateways' rehearsal was a mistake.** [One earlier pair of runs](serving-many-panels.md#the-first-minute) had shown no gain. But every run without it was far slower than those with it, so it is back.
 No pair differs in the rehearsal alone. Only the compiler's priority was varied by itself, once.
 
+At ebc373cb the minute after a failover had no miss, an age p99 of 162 ms and a dashboard p99 of 860 ms, in one run. Its first minute had 120 misses, and one of 8ddfd5cc had 360.
+The latter's were all of a 1% sample that was not yet ready after the start, so that pair is left out of the table.
+
 **The target of 1 s is still missed.** Two gateways' queries need half a core once warm. In their first minute they took 2.5, much of it for the compilers. Code that is compiled ahead of time would be the next thing to try.
 
 ## Not built

@@ -12,7 +12,7 @@ Three machines come first, to try the launcher and to time the load.
 
 ## The answer: no
 
-[The manual](../docs/scale.md#twenty-shards) has the set-up and the second run. Each run had other machines, whose speeds vary: on one, the host took
+[The manual](../docs/scale.md#twenty-shards) has the set-up and the third run, which is described at the end. Each run had other machines, whose speeds vary: on one, the host took
 3.5 of its 8 cores. Their traffic is tunnelled. So the two runs show kinds of trouble, and do not measure each change by itself.
 
 | second minute at 1%, 300 analysts | e1e024f7 | 22c18646, with the mends of [a thousand servers](a-thousand-servers.md) |
@@ -58,6 +58,28 @@ Both runs together took about 190 core-hours, of which loading was a third. The 
 
 ## The third run's question
 
-Since the second run, these roles are back on G1, late shards are no longer hedged, a slow merge is followed by a quick rerun, and a full intake no longer has rows read again.
+Since the second run, these roles are back on G1, late shards are no longer hedged, a slow merge is followed by a quick rerun, and a full intake is offered a chunk again.
 Each of those troubles showed only at this size, so one machine cannot say whether they are gone. Do 300 and 3,000 analysts now get their times, while a rate is added and a server dies?
-And are the answers right? PostgreSQL will check those of the 0.01% sample from every stage, and exact queries those of the 1% sample at the end. The machines are the same 28.
+And are the answers right? PostgreSQL was to check those of the 0.01% sample from every stage, and exact queries those of the 1% sample at the end. The plan has 28 machines again.
+
+## The third run: worse, and again unchecked
+
+This was ebc373cb, and took 108 core-hours. [The manual](../docs/scale.md#twenty-shards) has each stage. The host took up to 4.5 of a machine's 8 cores.
+
+| | second run, ZGC | third run, G1 |
+| --- | --- | --- |
+| second minute: missed panels; age p99 | none; 680 ms | at least 5; 5 to 10 s |
+| its stalls of over 100 ms on sample servers | none in 60 s | 502 in 90 s, beside 486 such pauses of the collector |
+| its cores for a sample server; a gateway | 0.8; 0.9 | 2.0; 1.8 |
+| a server dies: misses; age p99; dashboard p99 | 2; 2.7 s; 8.4 s | 3; 3.2 s; 8.9 s, with no changes |
+| a rate is added: its time; misses | 109 s; 4 | 176 s; none |
+| 3,000 analysts: misses | 2,909 of 54,740 | at least 1,116 of 30,000 |
+| rows that backfills read, of 1.6 billion needed | about 2.4 billion | 2.33 billion |
+
+- **G1 is probably the wrong collector on twenty shards,** though it was the better one on two. Its pauses account for nearly all the stalls, and any server's pause is every panel's. Machines and code differed too, so this is no proof.
+  Neither collector has been tried with `-Xms` equal to `-Xmx`. The next run should compare them on the same machines.
+- **Pauses cause hedges.** A gateway passed over a silent replica 16 times a second in the second minute, and 111 times under 3,000 analysts.
+- **The backfill's mend gained nothing here.** In the simulator it took the rows read behind a full intake from 234 to 63. But 11% of the chunks still failed, so a full intake was the wrong guess. A store that is backlogged refuses with another error, and is the next suspect.
+- **No answer was checked.** Both checks had been rehearsed on 200,000 rows, where 96 and 37 answers agreed. But loading took 11 minutes instead of 7 and the first backfills 6, and the time for the machines ended before the checks began. They should come first.
+  The changes had a fixed length too, and ended in the second minute. One of their twenty writers never started.
+- **The clients' figures were lost** but for the last stage's, since we gave the machines back before seeing that one had not been copied.
