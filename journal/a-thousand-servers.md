@@ -163,6 +163,7 @@ which the tunnel makes dear. Clients still made 824 detours before any fault, an
 
 **`CREATE TABLE` is still one task:** 89 MB and 207 ms for 30,000 tablets in the simulator. Watermarks share the log with it, and would wait for all its slices too, so we did not cut it up.
 
-**The simulator's large task was not the lineages,** or not only. A second run stopped at 14 MB. Stacks of large tasks showed the listing of all nodes, at 0.9 MB for each of the gateways that polled together. They now share one.
+**The simulator's large task was not the lineages,** or not only. A second run stopped at 14 MB. Stacks of large tasks showed the listing of all nodes, at 0.9 MB for each of the gateways that polled together. They now share one, and the run went to its end and kept the promises.
+Its largest task under faults allocated 8.35 million bytes, just within the bound. Of 5,700 new seeds, [two failed](bugs/slow-way-round-a-cut-from-all-servers.md).
 
 For comparison, the first release ran 600 servers with 4,800 tablets at this rate, from clients that each wrote one range of keys. It missed no answer, with an age p99 of 354 ms, and 1,147 with faults.
