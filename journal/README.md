@@ -142,6 +142,14 @@ specification that it was built to. None of them is in this repository.
 - [Runs on many machines](real-machines.md)
 - [Twenty shards of real size](twenty-shards.md)
 - [A thousand tablet servers](a-thousand-servers.md)
+- [The first minute, and answers that were sent old](the-first-minute.md)
+- [The slowest panels](the-slowest-panels.md)
+- [Upgrades without a stop](rolling-upgrades.md)
+- [Backups as the cluster's jobs](backups-as-jobs.md)
+- [Settings and certificates that change while nodes run](live-settings.md)
+- [A table's first sample, and reads of its source](the-first-watermark.md)
+- [Old bugs, old data and the archive, checked before the fourth release](checks-before-a-release.md)
+- [Figures of earlier code](earlier-figures.md)
 - [A hundred questions about a crawl](a-hundred-questions.md)
 - [The speed of the features beside the main job](other-features.md)
 - [What TLS costs](tls-cost.md)

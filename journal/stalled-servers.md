@@ -32,7 +32,7 @@ Worst age of a probe, and slowest write, in ms, for three stalls of 500 ms. Ever
 | the final code on 8 calm cores: age; writes | | 141, 133, 122; 154, 144, 134 |
 | simulated, 200 servers, one lost for good: watermark age | 785 at 300 servers | 121 |
 
-A stall is noticed after twice the usual silence, so the figures follow the machine's noise. [The manual](../docs/performance.md#when-one-node-fails) has the last run.
+A stall is noticed after twice the usual silence, so the figures follow the machine's noise. [The earlier figures](earlier-figures.md#when-one-node-fails) have the last run.
 
 ## False alarms
 

@@ -9,7 +9,7 @@ the class path.
 ## The comparison
 
 A local cluster on four cores ran `workload` at 3,000 writes a second, three times each and in turn, and every run passed
-`check`. Other work shared those cores. [performance.md](../docs/performance.md#the-cost-of-tls) has the command.
+`check`. Other work shared those cores. [The earlier figures](earlier-figures.md#the-cost-of-tls) have the command.
 
 | | no TLS | JDK | BoringSSL |
 | --- | --- | --- | --- |

@@ -61,7 +61,7 @@ The gateways use more CPU than the sample servers, and the smallest sample is ha
 
 ## What the new checks cost
 
-The same runs at ad484978 are in [the manual](../docs/performance.md#dashboards). They are single runs with other seeds, beside a busy other half of the machine, so only large differences count.
+The same runs at ad484978 are in [the earlier figures](earlier-figures.md#dashboards). They are single runs with other seeds, beside a busy other half of the machine, so only large differences count.
 
 | folder | refused, before; after | gateway cores | dashboard p99 |
 | --- | --- | --- | --- |
