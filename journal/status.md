@@ -18,17 +18,17 @@ Answers were not checked at this size. On 400,000 changing rows, PostgreSQL conf
 | light panels beside heavy ones | 1.5 times the calm p99 | [1.2 times beside queries that are heavy on the CPU, and 2.4 on memory](serving-many-panels.md), in single runs on 10 million rows (07b575ca) | in part |
 | CPU for a new panel, against the better peer | half | [1.07 times, and 0.58 for the shards alone](new-panels.md). 12 of 31 are over 1.5. One run of `third-corpus` on 10 million rows (5fcb4c79) | no |
 | a plain scan | 3 ns a row | [1.6 to 2.3 ns for totals, and 5 to 7 by group](new-panels.md) (5fcb4c79) | for totals |
-| CPU for a repeated panel: median; worst | 4; 100 ms | [3.3 to 3.8 ms for a light one](serving-many-panels.md); [about 2 s](repeats-that-scanned.md) for a sample that is joined to its own groups (03d3a524) | not shown; no |
-| the first minute after a restart, failover or split | no miss, 1 s | fifth, after all nodes start: up to 2 misses, and 16 to 19 s. [After a failover, 7.4 s](serving-many-panels.md), with all nodes on 8 cores (07b575ca) | no |
+| CPU for a repeated panel: median; worst | 4; 100 ms | [3.3 to 3.8 ms for a light one](serving-many-panels.md); [over 8 s](the-slowest-panels.md) of wall time for a rolling distinct count on 10 million rows (d3ceea1f) | not shown; no |
+| the first minute after a restart, failover or split | no miss, 1 s | [no miss, and 7.4 s](the-first-minute.md) after all nodes start, in one run on 10 million rows and 8 cores (22d3cdf4) | no |
 
 ## Failures
 
-Single runs of `bench/failures` below full load, on a noisy machine, up to ac50c222. [The manual](../docs/performance.md#when-one-node-fails) has the method.
+Single runs of `bench/failures` below full load. The first two rows are of 22d3cdf4, in a run that was stopped before hung disks and its check. The others are of ac50c222. [The manual](../docs/performance.md#when-one-node-fails) has the method.
 
 | fault | target | latest | met |
 | --- | --- | --- | --- |
-| a tablet server stalls or dies | age 250 ms, writes 300 ms | stalled: 141 and 154 ms. Killed: 330 and 334 ms, and over 1 s when it returns | for stalls |
-| any other fault of one node | no miss, age 1 s | no miss. Lossy links give 1.0 to 2.1 s, and the rest at most 0.8 s | no |
+| a tablet server stalls or dies | age 250 ms, writes 300 ms | stalled: 63 and 141 ms. Killed: 79 and 186 ms | below full load |
+| any other fault of one node | no miss, age 1 s | no miss. A tablet server's lossy link gives 1.5 s, and the rest at most 0.94 s | no |
 | every node restarts in turn | 1.2 times the calm age | 1.8 times for tablet servers, 4 to 6 for others | no |
 | a zone is lost for ten minutes | no miss, age 1.5 s, no copies | for 15 s: age 179 ms, no copies | in part |
 | three times the capacity for 40 s | 90% throughout, normal after 10 s | 74% at worst | no |
@@ -36,25 +36,25 @@ Single runs of `bench/failures` below full load, on a noisy machine, up to ac50c
 
 ## Writes
 
-Short runs on a noisy machine at 0b185939; [the journal](reads-waits-and-copies.md) has the profile.
+Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: its single writes did 3,270 to 3,680 a CPU-second against 3,490 to 3,860, and its batches 105,000 to 127,000 a second against 95,000 to 116,000. [The profile](reads-waits-and-copies.md) is of 0b185939.
 
 | what | target | latest |
 | --- | --- | --- |
-| CPU for a single mutation; at full size | 150; 190 µs | 232 to 257 µs; not run |
-| single mutations a CPU-second, against Cassandra; PostgreSQL | 4; 2.5 times | 2.8; 1.5 |
-| mutations a second from 32 clients, against PostgreSQL | 1 | 0.8 |
-| batches of 100, a CPU-second | 1 | 0.8 |
-| scattered upserts under `by_key`; with autocommit off | 1; 1 | 0.4 to 0.7 |
+| CPU for a single mutation; at full size | 150; 190 µs | 259 to 286 µs with all roles counted, and 232 to 257 for the tablet servers at 0b185939; not run |
+| single mutations a CPU-second, against Cassandra; PostgreSQL | 4; 2.5 times | 5.0, in one run on a crowded host; 1.7 to 1.9 |
+| mutations a second from 32 clients, against PostgreSQL | 1 | 0.91 to 0.96 |
+| batches of 100, a CPU-second | 1 | 0.68 to 0.87 |
+| scattered upserts under `by_key`; with autocommit off | 1; 1 | 0.4 to 0.7 (0b185939) |
 | throughput on 4 cores, against 1 | 3 times | 2 ‡ |
-| write p99; with slow disk reads | 10; 25 ms | 13 to 14 ms; 10 to 37 † |
+| write p99; with slow disk reads | 10; 25 ms | 16 to 19 ms; 10 to 37 † |
 
 ## Many machines, and estimates
 
 | what | target | latest |
 | --- | --- | --- |
 | 400 million rows in 20 shards | no miss, age p99 250 ms, dashboard p99 500 | **missed.** [One run](twenty-shards.md) (22c18646), with answers unchecked: no miss when calm, age p99 680 ms, dashboard p99 5.3 s. Two misses under faults. 3,000 analysts overload it |
-| 1,000 servers and 20,000 tablets | no miss, age p99 250 ms | **missed.** [One run](a-thousand-servers.md) at a core a server: age p99 12.5 s, a quarter of the panels missed, and `check` passed. 144 servers: no miss, and 860 ms. Simulated with 60,000 tablets, the controllers' loop is [36% busy](../docs/scale.md#simulated) (ac50c222), where the target is 25% |
-| intervals | hold 93% of the time | [the manual](../docs/accuracy.md) has each case. By site they hold 94.5% or more over six laws together, and 91.7% in the worst single one |
+| 1,000 servers and 20,000 tablets | no miss, age p99 250 ms | **no miss, but the ages miss.** [One run of 175 s](a-thousand-servers.md) (a3761f88): age p99 2.3 s when calm, about 1 s under faults, and 4.2 s at a zone's return. Write p50 1.3 s. `check` passed. Simulated with 60,000 tablets, the controllers' loop is [36% busy](../docs/scale.md#simulated), where the target is 25% |
+| intervals | hold 93% of the time | [the design notes](../docs/internals/intervals.md) have each case. By site they hold 94.5% or more over six laws together, and 91.7% in the worst single one |
 | useful answers; far off | two thirds; a tenth | **met:** [69 and 2 of 100 unseen questions](a-hundred-questions.md), with samples of up to 10% of 3 million pages (4c5c3a65) |
 | dashboards at `auto` | those for reads | **missed.** [37% refused, 142 misses and a dashboard p99 of 66 s](automatic-rate.md), in one run on 10 million rows (27baefed). The cause of 109 misses is mended, without a new run |
 
@@ -62,18 +62,20 @@ Short runs on a noisy machine at 0b185939; [the journal](reads-waits-and-copies.
 
 Wrong answers and losses with a `@KnownBug` test: a Java client that is cut off with a forced tablet's old replicas has writes acknowledged. Ages are short if all machines stand still with their dates.
 
-Without a test: if all dates leap ahead together, rows expire early. In [two corners](../docs/known-issues.md#limits), a generated column reads NULL for a key that should have been refused.
+Without a test: if all dates leap ahead together, rows expire early. A generated column [reads NULL](../docs/known-issues.md#limits) for a bad key that is written during an `ADD COLUMN` whose gateway dies.
+
+Also without a test: `round(stddev(x / 60.0), 1)` gives `42883` on a sample, since `SplitAggregates` leaves `CoMoments.merged` a `float8`. `discard_table` accepts an id that never existed.
 
 Dashboards:
 
-- **Slower than e1e024f7:** the repeat of a very large result when a gateway's cache is full (1.6 s for 0.2 to 0.3), and the shards' CPU for a new distinct count of uuids or dense ids (1.5 to 2.4 times). An age of an unbounded input is scanned at each repeat.
+- **Slower than e1e024f7:** the shards' CPU for a new distinct count of uuids or dense ids (1.5 to 2.4 times). An age of an unbounded input is scanned at each repeat.
 - **Slower than de489e6b:** a new percentile of floats, which is partly won back, a repeat of a window on unordered times (about 1.5 times), and an exact sum of quotients under a new filter (5 times).
 - These still scan at each repeat: a side whose every row changes, and later rounds with new bounds. Windows over rows, correlated rolling distinct counts and most joins of two samples fetch every row.
-- Still dear on the gateway: top lists by two keys, by a mean or within partitions, two levels of aggregates over a nearly unique key, and distinct counts of 100 million values. A repeated statement is still parsed and bound.
-- ZGC is the default on sample servers and gateways, and is probably the wrong one: [it gains nothing on two shards](dashboards-on-kept-results.md#the-fifth-set-again-and-the-collector), and stalled on twenty while heaps grew. Hedges of late shards showed no gain, and multiply under overload. Nor did the gateways' rehearsal show any.
+- Still dear on the gateway: top lists by two keys or by a mean, two levels of aggregates over a nearly unique key, and distinct counts of 100 million values. A repeated statement is still parsed and bound.
+- A dead server's shards are cold on their other replicas. Thin groups are now refused from picked rows, with a chance under 1e-11 of refusing wrongly.
 - A sample server's caches are bounded by their settings, but are outside the memory account. So are the keys of a join's look-ups.
 - `ExactDigits` still runs before planning, `Scalar.Raw` remains for what only DuckDB runs, and some array functions and casts have two Java bodies. `sql.estimate` has about 14,000 lines.
-- Two unseen sets of panels have been run, of the three that are wanted.
+- Four unseen sets of panels have been run. None met every target on its first run.
 
 Estimates:
 
@@ -84,15 +86,30 @@ Estimates:
 
 The cluster:
 
-- **Busy Java clients relay their writes through the controllers,** which is the likely cause of the miss at 1,008 servers. It has no test yet.
-- `simulate --scale 1000` stopped at a task of 9 MB. Its likely cause is mended, without a new run. At that size the tick stays at 50 ms. Applying `CREATE`, `TRUNCATE` and `DROP` is one task for a whole table, and small tables that are made on an empty cluster spread over all teams.
+- At 1,008 servers writes took seconds, which was not traced. The first return of a zone still has code compiled again.
+- At 1,000 simulated servers the tick stays at 50 ms. Applying `CREATE`, `TRUNCATE` and `DROP` is one task for a whole table, and small tables that are made on an empty cluster spread over all teams.
 - A tablet that refuses writes for 30 s can leave a statement half written.
-- 1,798 of 1,800 new seeds passed at 6339afba, where 20,000 are wanted. Seeds 700313 and 700737 lose nothing, but [leave a needless file of rows](bugs/needless-files-of-rows.md). Handovers have changed since. 40 real servers with 20,000 tablets and one sample went through a zone's pause and a controller's death with no miss, and ages of up to 9.4 s.
+- @@SEEDS@@ 40 real servers with 20,000 tablets and one sample went through a zone's pause and a controller's death with no miss, and ages of up to 9.4 s.
 - Controllers set aside only the log entries that they know to be suspect, and `salvage` does not read those ([the door](one-door.md)).
 
-Tests: scripted simulator scenes keep the 50 ms tick, though quick ticks are the default. `CountedValuesTest` allows 6.8 bytes an id, where it allowed 4.7. `PlanCacheTest` wants a kept plan at the fourth refresh, not the third, and no longer for every rehearsed panel.
+[Upgrades](rolling-upgrades.md), [backups](backups-as-jobs.md) and [settings](live-settings.md):
+
+- Nothing forces a new field or setting to be gated. `finish_upgrade` is untested under faults. `RollingUpgradeTest` upgrades the load's own gateway beforehand, since a restart ends its sessions.
+- Backups have not run above 2 million rows. In one run a full one took 1.8 s where it took 1.3, and a restore 14 to 15 s where it took 13. CI has no increment on S3.
+- Several changes of admission and priority have no test, and the tests of upgrades were not seen to fail without their code.
+
+A reviewer who wrote none of them found these tests weaker than before:
+
+- `RestoreTest` restarts its killed gateway before the restore ends, and no longer shows that a repeated restore drops leftovers.
+- `FearedFailuresTest` always has samples by site, and takes the number of audits from the system.
+- `CoverageThroughSqlTest` asks again while a notice says that a tail is missing. Without that it failed once, and the cause that was mended is only the likely one.
+- `CancellingSumsTest` lost two cases. `CountedValuesTest` and `PlanCacheTest` are below.
+
+`StalledLeaderTest` no longer covers the onset of a slow disk. Some planted bugs' remembered seeds are stale, which costs CI minutes.
+
+Other tests: scripted simulator scenes keep the 50 ms tick, though quick ticks are the default. `CountedValuesTest` allows 6.8 bytes an id, where it allowed 4.7. `PlanCacheTest` wants a kept plan at the fourth refresh, not the third, and no longer for every rehearsed panel.
 `InPlaceTest` lacks the exhaustive `LIKE` check of 129 characters. Six planted bugs' remembered seeds are not among those that run without a bug.
 
-Loaders: `ALTER TABLE` in a buffered block is refused. `pg_dump` stops at an unknown setting. `bench/features` has not been run again.
+Loaders: `ALTER TABLE` in a buffered block is refused. `pg_dump` stops at an unknown setting. [`bench/features`](../docs/performance.md#the-other-features) has run again, and its worst gaps are not mended: small exact sums, small imports and scattered batches. Exact scans are two to three times as slow as [in the first release](earlier-figures.md#the-other-features), on another machine.
 
-The manual has about 40,000 words outside `docs/internals/`, where the aim is 25,000. The README has about 800.
+@@WORDS@@ Its recovery procedures were rewritten, but not rehearsed.
