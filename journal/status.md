@@ -52,11 +52,11 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 
 | what | target | latest |
 | --- | --- | --- |
-| 400 million rows in 20 shards | no miss, age p99 250 ms, dashboard p99 500 | **missed.** [One run](twenty-shards.md) (22c18646), with answers unchecked: no miss when calm, age p99 680 ms, dashboard p99 5.3 s. Two misses under faults. 3,000 analysts overload it |
+| 400 million rows in 20 shards | no miss, age p99 250 ms, dashboard p99 500 | **missed, and worse than before.** [One run](twenty-shards.md) with G1, answers unchecked: 5 of 3,000 missed, and an age p99 of 5 to 10 s. With ZGC, on other machines, 22c18646 had no miss and 680 ms. The collector is the likely cause, and the first thing to test |
 | 1,000 servers and 20,000 tablets | no miss, age p99 250 ms | **no miss, but the ages miss.** [One run of 175 s](a-thousand-servers.md) (a3761f88): age p99 2.3 s when calm, about 1 s under faults, and 4.2 s at a zone's return. Write p50 1.3 s. `check` passed. Simulated with 60,000 tablets, the controllers' loop is [36% busy](../docs/scale.md#simulated), where the target is 25% |
 | intervals | hold 93% of the time | [the design notes](../docs/internals/intervals.md) have each case. By site they hold 94.5% or more over six laws together, and 91.7% in the worst single one |
 | useful answers; far off | two thirds; a tenth | **met:** [69 and 2 of 100 unseen questions](a-hundred-questions.md), with samples of up to 10% of 3 million pages (4c5c3a65) |
-| dashboards at `auto` | those for reads | **missed.** [37% refused, 142 misses and a dashboard p99 of 66 s](automatic-rate.md), in one run on 10 million rows (27baefed). The cause of 109 misses is mended, without a new run |
+| dashboards at `auto` | those for reads | **missed.** [59% refused, 145 misses and a dashboard p99 of 65 s](automatic-rate.md), in one run of the fifth set on 10 million rows (ebc373cb). Joins' look-ups wait for the source, which has no test |
 
 ## Open
 
@@ -72,6 +72,7 @@ Dashboards:
 - **Slower than de489e6b:** a new percentile of floats, which is partly won back, a repeat of a window on unordered times (about 1.5 times), and an exact sum of quotients under a new filter (5 times).
 - These still scan at each repeat: a side whose every row changes, and later rounds with new bounds. Windows over rows, correlated rolling distinct counts and most joins of two samples fetch every row.
 - Still dear on the gateway: top lists by two keys or by a mean, two levels of aggregates over a nearly unique key, and distinct counts of 100 million values. A repeated statement is still parsed and bound.
+- Once, after a restart, the 1% sample was not ready and 120 panels were missed. That was not investigated.
 - A dead server's shards are cold on their other replicas. Thin groups are now refused from picked rows, with a chance under 1e-11 of refusing wrongly.
 - A sample server's caches are bounded by their settings, but are outside the memory account. So are the keys of a join's look-ups.
 - `ExactDigits` still runs before planning, `Scalar.Raw` remains for what only DuckDB runs, and some array functions and casts have two Java bodies. `sql.estimate` has about 14,000 lines.
