@@ -4,7 +4,10 @@ Each target, its latest figure, and the commit that it was measured on. † mark
 
 ## Reads
 
-All at full size, in [three runs each](dashboards-on-kept-results.md). "Fourth" is `bench/fourth-corpus` at 9f814c8f, by when the code had been tuned to it. "Fifth" is `fifth-corpus` at 03d3a524, also tuned to. In brackets is its first, unseen run, at e1e024f7.
+**The latest unseen set,** `seventh-corpus`, ran at half size on 723f1b40: [the manual](../docs/performance.md#dashboards) has it. Its very first run, on the code of 22d3cdf4, had 75 misses, an age p99 of 184 ms, a dashboard p99 of 209 ms and 9.6% refused.
+`sixth-corpus` first ran at a quarter of the size on 8ddfd5cc: no miss, 111 ms, 223 ms and 6.2%. PostgreSQL later confirmed 32 of its 32 answers on 400,000 rows, but none of the seventh's was checked.
+
+The rest is at full size, in [three runs each](dashboards-on-kept-results.md). "Fourth" is `bench/fourth-corpus` at 9f814c8f, by when the code had been tuned to it. "Fifth" is `fifth-corpus` at 03d3a524, also tuned to. In brackets is its first, unseen run, at e1e024f7.
 Answers were not checked at this size. On 400,000 changing rows, PostgreSQL confirmed 31 of 31 of both `third-corpus` and `fifth-corpus` (90f0b00f).
 
 | what | target | latest | met |
@@ -60,6 +63,8 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 
 ## Open
 
+**The promises were last checked independently at 8ddfd5cc,** whose [two finds](the-first-watermark.md) are mended. The controllers' log, relays and backups have changed since.
+
 Wrong answers and losses with a `@KnownBug` test: a Java client that is cut off with a forced tablet's old replicas has writes acknowledged. Ages are short if all machines stand still with their dates.
 
 Without a test: if all dates leap ahead together, rows expire early. A generated column [reads NULL](../docs/known-issues.md#limits) for a bad key that is written during an `ADD COLUMN` whose gateway dies.
@@ -90,7 +95,7 @@ The cluster:
 - At 1,008 servers writes took seconds, which was not traced. The first return of a zone still has code compiled again.
 - At 1,000 simulated servers the tick stays at 50 ms. Applying `CREATE`, `TRUNCATE` and `DROP` is one task for a whole table, and small tables that are made on an empty cluster spread over all teams.
 - A tablet that refuses writes for 30 s can leave a statement half written.
-- @@SEEDS@@ 40 real servers with 20,000 tablets and one sample went through a zone's pause and a controller's death with no miss, and ages of up to 9.4 s.
+- 5,698 of 5,700 new seeds passed at c338605c, where 20,000 are wanted. In two, [writes took over 5 s to resume](bugs/slow-way-round-a-cut-from-all-servers.md), which is new and has no test. 40 real servers with 20,000 tablets and one sample went through a zone's pause and a controller's death with no miss, and ages of up to 9.4 s.
 - Controllers set aside only the log entries that they know to be suspect, and `salvage` does not read those ([the door](one-door.md)).
 
 [Upgrades](rolling-upgrades.md), [backups](backups-as-jobs.md) and [settings](live-settings.md):
@@ -113,4 +118,4 @@ Other tests: scripted simulator scenes keep the 50 ms tick, though quick ticks a
 
 Loaders: `ALTER TABLE` in a buffered block is refused. `pg_dump` stops at an unknown setting. [`bench/features`](../docs/performance.md#the-other-features) has run again, and its worst gaps are not mended: small exact sums, small imports and scattered batches. Exact scans are two to three times as slow as [in the first release](earlier-figures.md#the-other-features), on another machine.
 
-@@WORDS@@ Its recovery procedures were rewritten, but not rehearsed.
+The manual has 22,900 words outside `docs/internals/`. Its recovery procedures were rewritten, but not rehearsed.
