@@ -63,6 +63,8 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 
 ## Open
 
+**`MainJobTest` failed in CI at 723f1b40,** and had passed at 22d3cdf4: within three minutes the automatic rate did not choose both the source and 10% five times. The cause is unknown.
+
 **The promises were last checked independently at 8ddfd5cc,** whose [two finds](the-first-watermark.md) are mended. The controllers' log, relays and backups have changed since.
 
 Wrong answers and losses with a `@KnownBug` test: a Java client that is cut off with a forced tablet's old replicas has writes acknowledged. Ages are short if all machines stand still with their dates.
