@@ -43,7 +43,7 @@ Each page's request names its rule, and does nothing behind an entry with anothe
 | An error of the condition comes before any write. | A `count(*)` on a snapshot goes first. So a large delete reads its rows twice. One of under 4,096 rows goes the old way, and reads them once. |
 | Rows that are inserted meanwhile stay. | Pages are read from that snapshot's pins. A leader that has lost its pin reads the present rows. At first it then deleted later rows that matched, to spare the statement a `40003`. A review took that for a loss, so such a row now fails the statement. |
 | A row that was changed meanwhile is judged again. | Its key goes back to the gateway, which has the loop for that. Reading the page again could starve on a hot row. |
-| The count is exact. | A page is logged under the gateway's client id and sequence. A retry gets the first attempt's count from the retry record, and the next page covers the same keys again. |
+| The count is exact. | A page is logged under the gateway's client id and sequence. A retry gets the first attempt's answer from the retry record. At first that had only the count, which [lost rows](bugs/repeated-page-of-a-delete.md). |
 | Nothing is deleted after the answer. | A page that finds nothing is logged too. Otherwise its sequence stays free, and a late copy deletes rows that were written since. |
 
 `RETURNING`, subqueries, `random()` and buffered blocks still use the spool.

@@ -154,7 +154,7 @@ public final class TabletRole implements Role {
                 .serve();
         new ReadService(environment, replicas).serve();
         var sweeper = new Sweeper(environment);
-        new DeleteService(environment, clock, replicas, sweeper, filters).serve();
+        new DeleteService(environment, cluster, replicas, sweeper, filters).serve();
         ticker.afterTick(new Expirer(environment, cluster, replicas, sweeper)::check);
         new PinService(environment, cluster.clock(), replicas).serve();
         new AdminService(environment, replicas, host, warmUp, abandonments, recollections, merger, keeper).serve();

@@ -2,6 +2,7 @@ package io.minitable.gateway.write;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.Rows;
@@ -55,6 +56,9 @@ final class SweptDelete {
 
     private final Cancellation stop = new Cancellation();
     private long deletedRows;
+
+    /** The keys that are swept a second time, since a tablet could tell only how many of them an unanswered page had deleted. */
+    private final List<KeyRange> sweptAgain = new ArrayList<>();
 
     private record Flight(SweepRequest request, CompletableFuture<SweptPage> answer) {}
 
@@ -144,6 +148,11 @@ final class SweptDelete {
         inFlight.remove(flight);
         SweepRequest.Builder next = flight.request().toBuilder().setPageRows(page.getPageRows());
         account(page);
+        if (page.getDeletedRows() > 0
+                && page.hasRest()
+                && page.getRest().equals(flight.request().getKeys())) {
+            sweptAgain.add(Messages.range(page.getRest()));
+        }
         judgeAgain(page.getChangedKeysList());
         if (page.hasRest()) {
             send(next.setKeys(page.getRest()));
@@ -173,12 +182,27 @@ final class SweptDelete {
     }
 
     private void judgeAgain(List<ByteString> keys) {
-        if (keys.isEmpty()) {
+        List<Change> spared = new ArrayList<>();
+        List<Change> perhapsDeleted = new ArrayList<>();
+        for (ByteString bytes : keys) {
+            Key key = Key.from(bytes);
+            (sweptAgain.stream().anyMatch(range -> range.contains(key)) ? perhapsDeleted : spared)
+                    .add(Change.toRead(key));
+        }
+        if (!perhapsDeleted.isEmpty()) {
+            // A row there may be an insert after this statement's delete, which must stay, or an update before it,
+            // which must go.
+            fromRows.revise(perhapsDeleted, _ -> {
+                throw SqlState.SERIALIZATION_FAILURE.error(
+                        "the answer to a part of this DELETE was lost, and matching rows have been written since");
+            });
+        }
+        if (spared.isEmpty()) {
             return;
         }
         try (Spool toRead = Spool.of(context);
                 Spool changes = Spool.of(context)) {
-            keys.forEach(key -> toRead.add(Change.toRead(Key.from(key))));
+            spared.forEach(toRead::add);
             deletedRows += fromRows.readAndSend(toRead, changes, _ -> {});
         }
     }

@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -175,6 +176,30 @@ class SweepsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 60})
+    void aRuleThatIsResetDuringASweepWaitsAgainWhenItIsSetAgain(int secondsBetween) {
+        start(1);
+        setPace("256kB");
+        // These make the sweep's first pages slow. Its last finds nothing.
+        world.await(Futures.all(LongStream.range(-3_000, 0)
+                .mapToObj(id -> table.put(List.of(id, Instant.EPOCH)))
+                .toList()));
+        var rule = new Expiry(1, 0, TTL.multipliedBy(2), Duration.ofSeconds(40));
+        world.await(alter(rule));
+        world.runFor(rule.every());
+        cluster.await("the first pages", () -> storedKeys().size() == ROWS);
+        world.await(alter(null));
+        world.runFor(Duration.ofSeconds(secondsBetween));
+        world.await(table.put(List.of((long) ROWS, Instant.EPOCH)));
+
+        world.await(alter(rule));
+
+        world.runFor(rule.every().minusSeconds(1));
+        assertThat(storedKeys().size()).isEqualTo(ROWS + 1);
+        cluster.await("the sweep", () -> storedKeys().size() == ROWS);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"TABLET", "CONTROLLER", "TABLET CONTROLLER"})
     void wrongDatesAndALeapOfTheClockExpireNothingEarly(String roles) {
         start(1);
@@ -262,6 +287,35 @@ class SweepsTest {
     }
 
     @Test
+    void aRowThatIsInsertedAgainAfterAnUnansweredPageStays() {
+        start(1);
+        world.network().hold(packet -> packet.message() instanceof SweepResponse answer && answer.hasPage());
+        CompletableFuture<Long> deleted = delete(KeyRange.ALL, 1);
+        cluster.await("an answer", () -> world.network().heldCount() > 0);
+        assertThat(world.await(table.insert(List.of(1L, now()))).applied()).isTrue();
+        world.await(cluster.control().splitTablet(TABLE, Key.of(500L)));
+        leaderOf(Key.EMPTY).crash();
+        world.network().loseHeld();
+
+        assertThat(world.await(deleted)).isEqualTo(ROWS);
+        assertThat(storedKeys()).containsExactly(Key.of(1L));
+    }
+
+    @Test
+    void deletesThatShareTheLowestPaceAllEnd() {
+        start(1);
+        setPace("256kB");
+        table = table.writingBy(_ -> OptionalLong.of(Micros.of(now().plusSeconds(8))));
+
+        List<CompletableFuture<Long>> parts = LongStream.range(0, ROWS / 1_500)
+                .mapToObj(part -> delete(new KeyRange(Key.of(part * 1_500), Key.of((part + 1) * 1_500)), part + 1, 1))
+                .toList();
+
+        cluster.await("the deletes", () -> parts.stream().allMatch(CompletableFuture::isDone));
+        assertThat(parts).map(CompletableFuture::join).containsOnly(1_500L);
+    }
+
+    @Test
     void aLateCopyOfAPageThatFoundNothingDeletesNothing() {
         start(1);
         world.network().rememberRequests(8);
@@ -292,15 +346,19 @@ class SweepsTest {
     }
 
     private CompletableFuture<Long> delete(KeyRange keys, long sequence) {
+        return delete(keys, 7, sequence);
+    }
+
+    private CompletableFuture<Long> delete(KeyRange keys, long clientId, long sequence) {
         return table.sweep(SweepRequest.newBuilder()
                         .setKeys(Messages.of(keys))
                         .setWrite(WriteRequest.newBuilder()
-                                .setClientId(7)
+                                .setClientId(clientId)
                                 .setSequence(sequence)
                                 .setFinishedBelow(sequence))
                         .build())
                 .thenCompose(page -> page.hasRest()
-                        ? delete(Messages.range(page.getRest()), sequence + 1)
+                        ? delete(Messages.range(page.getRest()), clientId, sequence + 1)
                                 .thenApply(more -> more + page.getDeletedRows())
                         : CompletableFuture.completedFuture((long) page.getDeletedRows()));
     }

@@ -2,6 +2,7 @@ package io.minitable.tablet.state;
 
 import io.minitable.protocol.ExpiryRule;
 import io.minitable.protocol.KnownColumns;
+import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletRecord;
 
 /**
@@ -14,6 +15,13 @@ public final class LoggedExpiry {
     /** A tablet logs no columns until its table is first altered, and so has the rule that the table was made with. */
     public static boolean allows(TabletRecord record, ExpiryRule rule) {
         return !record.hasColumns() || ruleOf(record.getColumns()).equals(rule);
+    }
+
+    /** A sweep may end after its rule. Its mark would let that rule skip its first wait, if it were set again. */
+    static boolean takesMarkOf(TabletRecord record, TabletCommand command) {
+        return command.hasExpiryMark()
+                && (!command.getMarkNeedsRule()
+                        || allows(record, command.getExpiryMark().getRule()));
     }
 
     /** The record with newer columns. Under a new rule it has no mark, so that the first sweep waits a whole interval. */

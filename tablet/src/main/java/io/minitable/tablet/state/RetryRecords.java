@@ -15,7 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -29,6 +29,7 @@ final class RetryRecords {
     static final int MAX_CLIENTS = 4096;
     static final int MAX_REQUESTS_FOR_A_CLIENT = 16;
     static final long MAX_IDLE_MICROS = 10 * 60 * Micros.PER_SECOND;
+    private static final int MAX_PAGE_BYTES = 32 << 10;
 
     private final ClientTable clients = new ClientTable();
 
@@ -131,12 +132,15 @@ final class RetryRecords {
         return Map.of();
     }
 
-    OptionalInt appliedCount(WriteRequest write) {
+    /** What was logged under the request's client id and sequence, by whichever attempt. */
+    Optional<LoggedPage> loggedPage(WriteRequest write) {
         return client(write).getRequestsList().stream()
                 .filter(request -> request.getSequence() == write.getSequence())
-                .mapToInt(request -> (int) results(request).values().stream()
-                        .filter(result -> result > 0)
-                        .count())
+                .map(request -> new LoggedPage(
+                        (int) results(request).values().stream()
+                                .filter(result -> result > 0)
+                                .count(),
+                        request.hasPage() ? request.getPage() : null))
                 .findAny();
     }
 
@@ -251,6 +255,12 @@ final class RetryRecords {
         earlierResults(write).forEach((position, result) -> add(request, position, result));
         for (int i = 0; i < results.size(); i++) {
             add(request, write.getMutations(i).getPosition(), results.get(i));
+        }
+        if (write.getRememberPage()) {
+            ClientRecord.Page page = LoggedPage.keysOf(write.getSweptKeys(), write.getMutationsList(), results);
+            if (page.getSerializedSize() <= MAX_PAGE_BYTES) {
+                request.setPage(page);
+            }
         }
         return request.build();
     }

@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -200,7 +199,7 @@ public final class Tablet {
         if (altered) {
             record = LoggedExpiry.withColumns(record, command.getColumns());
         }
-        if (command.hasExpiryMark()) {
+        if (LoggedExpiry.takesMarkOf(record, command)) {
             record = record.toBuilder().setExpiryMark(command.getExpiryMark()).build();
         }
 
@@ -495,9 +494,9 @@ public final class Tablet {
                 .build();
     }
 
-    /** How many mutations were applied under the request's client id and sequence, if that is still remembered. */
-    public OptionalInt appliedCount(WriteRequest write) {
-        return retries.appliedCount(write);
+    /** The page of deletes that was applied under the request's client id and sequence, if that is still remembered. */
+    public Optional<LoggedPage> loggedPage(WriteRequest write) {
+        return retries.loggedPage(write);
     }
 
     /** What its retry records take in a message. */

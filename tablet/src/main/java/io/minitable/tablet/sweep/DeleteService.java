@@ -1,5 +1,6 @@
 package io.minitable.tablet.sweep;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
@@ -12,7 +13,7 @@ import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
-import io.minitable.rpc.cluster.ClusterClock;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.tree.Scalar;
@@ -21,26 +22,31 @@ import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.server.Redirects;
+import io.minitable.tablet.state.LoggedPage;
 import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Deletes the pages of large {@code DELETE}s for gateways. The statement's count must be exact though answers get lost, so a page goes
- * into the log under the gateway's client id and sequence. An attempt that finds them used answers with the count of the one that did so.
+ * Deletes the pages of large {@code DELETE}s for gateways. Each key is deleted and counted once though answers get lost, so a page goes
+ * into the log under the gateway's client id and sequence. An attempt that finds them used gives the answer of the one that did so.
  */
 public final class DeleteService {
+    private static final ClusterVersion PAGES_ARE_REMEMBERED = new ClusterVersion(5);
+    private static final SweepResponse BUSY =
+            SweepResponse.newBuilder().setBusy(Empty.getDefaultInstance()).build();
+
     private final Environment environment;
-    private final ClusterClock clock;
+    private final Cluster cluster;
     private final Replicas replicas;
     private final Sweeper sweeper;
     private final Filters filters;
 
     public DeleteService(
-            Environment environment, ClusterClock clock, Replicas replicas, Sweeper sweeper, Filters filters) {
+            Environment environment, Cluster cluster, Replicas replicas, Sweeper sweeper, Filters filters) {
         this.environment = environment;
-        this.clock = clock;
+        this.cluster = cluster;
         this.replicas = replicas;
         this.sweeper = sweeper;
         this.filters = filters;
@@ -52,7 +58,7 @@ public final class DeleteService {
 
     private CompletableFuture<SweepResponse> sweep(SweepRequest request) {
         WriteRequest write = request.getWrite();
-        Overrun.requirePlausible(Overrun.carriedBy(write), clock);
+        Overrun.requirePlausible(Overrun.carriedBy(write), cluster.clock());
         Replica replica = replicas.serving(write.getTabletId());
         if (replica == null || replica.tableId() != write.getTableId() || !replica.leading()) {
             return CompletableFuture.completedFuture(redirect(request));
@@ -60,18 +66,17 @@ public final class DeleteService {
         if (write.getFirstSentTimestamp() == 0) {
             return CompletableFuture.completedFuture(tooOld(replica));
         }
-        if (replica.tablet().appliedCount(write).isPresent()) {
+        if (replica.tablet().loggedPage(write).isPresent()) {
             return CompletableFuture.completedFuture(repeated(request, replica));
         }
         if (sweeper.isBusy()) {
-            return CompletableFuture.completedFuture(SweepResponse.newBuilder()
-                    .setBusy(Empty.getDefaultInstance())
-                    .build());
+            return CompletableFuture.completedFuture(BUSY);
         }
         // Two attempts may pick different rows, so neither may pass for a retry of the other.
         WriteRequest envelope = write.toBuilder()
                 .clearMutations()
                 .setFingerprint(environment.entropy())
+                .setRememberPage(cluster.version().isAtLeast(PAGES_ARE_REMEMBERED))
                 .build();
         return sweeper.sweepPage(
                         replica,
@@ -79,8 +84,9 @@ public final class DeleteService {
                         Messages.range(request.getKeys()),
                         request.getPageRows(),
                         rows -> passing(request, rows),
-                        envelope)
-                .thenApply(swept -> answer(request, replica, swept))
+                        () -> envelope)
+                .thenApply(swept ->
+                        swept.map(page -> answer(request, replica, page)).orElse(BUSY))
                 .exceptionally(failure -> {
                     MinitableException error = MinitableException.from(failure);
                     if (error instanceof NotLeaderException) {
@@ -117,18 +123,9 @@ public final class DeleteService {
 
     private SweepResponse answer(SweepRequest request, Replica replica, Sweeper.Swept swept) {
         return switch (swept.result()) {
-            case WriteResult.Committed _ -> {
-                SweptPage.Builder page = SweptPage.newBuilder()
-                        .setDeletedRows(swept.deletedRows())
-                        .addAllChangedKeys(swept.spared())
-                        .setPageRows(swept.page().nextRows())
-                        .setTimestamp(replica.last());
-                Messages.range(request.getKeys())
-                        .after(swept.page().keys())
-                        .map(Messages::of)
-                        .ifPresent(page::setRest);
-                yield SweepResponse.newBuilder().setPage(page).build();
-            }
+            case WriteResult.Committed committed ->
+                pageAnswer(
+                        request, replica, swept.logged(committed), swept.page().nextRows());
             case WriteResult.SequenceTaken _ -> repeated(request, replica);
             case WriteResult.TooOld _ -> tooOld(replica);
             case WriteResult.Late late ->
@@ -140,18 +137,29 @@ public final class DeleteService {
         };
     }
 
-    /** The tablet remembers the earlier attempt's count, but not its keys. So the next page covers them again, and finds what is left. */
     private static SweepResponse repeated(SweepRequest request, Replica replica) {
-        int deletedRows = replica.tablet()
-                .appliedCount(request.getWrite())
+        LoggedPage logged = replica.tablet()
+                .loggedPage(request.getWrite())
                 .orElseThrow(() ->
                         SqlState.OUTCOME_UNKNOWN.error("the tablet no longer knows how many rows a page deleted"));
-        return SweepResponse.newBuilder()
-                .setPage(SweptPage.newBuilder()
-                        .setDeletedRows(deletedRows)
-                        .setRest(request.getKeys())
-                        .setTimestamp(replica.last()))
-                .build();
+        return pageAnswer(request, replica, logged, request.getPageRows());
+    }
+
+    private static SweepResponse pageAnswer(SweepRequest request, Replica replica, LoggedPage logged, int nextRows) {
+        SweptPage.Builder page = SweptPage.newBuilder()
+                .setDeletedRows(logged.deletedRows())
+                .setPageRows(nextRows)
+                .setTimestamp(replica.last());
+        if (logged.keys() == null) {
+            page.setRest(request.getKeys());
+        } else {
+            page.addAllChangedKeys(logged.keys().getSparedKeysList());
+            Messages.range(request.getKeys())
+                    .after(Messages.range(logged.keys().getKeys()))
+                    .map(Messages::of)
+                    .ifPresent(page::setRest);
+        }
+        return SweepResponse.newBuilder().setPage(page).build();
     }
 
     private static SweepResponse tooOld(Replica replica) {

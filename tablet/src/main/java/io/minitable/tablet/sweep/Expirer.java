@@ -2,6 +2,7 @@ package io.minitable.tablet.sweep;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Expiry;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -40,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class Expirer {
     private static final Logger LOG = LoggerFactory.getLogger(Expirer.class);
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(250);
+    private static final ClusterVersion MARKS_NEED_RULES = new ClusterVersion(5);
 
     private final Environment environment;
     private final Cluster cluster;
@@ -52,8 +54,16 @@ public final class Expirer {
     private long clientId;
     private long sequence;
 
-    /** One sweep of one tablet. */
-    private record Pass(Replica replica, ExpiryRule rule, Page.Picker picker) {}
+    /** One sweep of one tablet, which was due after that mark. */
+    private record Pass(Replica replica, ExpiryMark last, Page.Picker picker) {
+        /** Fails once the rule has changed, even if it has since been changed back. */
+        ExpiryRule standingRule() {
+            if (!replica.tablet().record().getExpiryMark().equals(last)) {
+                throw SqlState.NOT_IN_PREREQUISITE_STATE.error("the table's ttl has changed");
+            }
+            return last.getRule();
+        }
+    }
 
     public Expirer(Environment environment, Cluster cluster, Replicas replicas, Sweeper sweeper) {
         this.environment = environment;
@@ -152,17 +162,15 @@ public final class Expirer {
         if (next.getTrustedMicros() - last.getTrustedMicros() < rule.getEveryMicros()) {
             return Futures.done();
         }
-        return sweep(
-                        new Pass(replica, rule, expiredAt(table.schema(), next.getJudgedMicros())),
-                        replica.range().start(),
-                        0)
-                .thenCompose(_ -> log(replica, rule, next));
+        var pass = new Pass(replica, last, expiredAt(table.schema(), next.getJudgedMicros()));
+        return sweep(pass, replica.range().start(), 0).thenCompose(_ -> log(replica, pass.standingRule(), next));
     }
 
-    private static CompletableFuture<Void> log(Replica replica, ExpiryRule rule, ExpiryMark mark) {
+    private CompletableFuture<Void> log(Replica replica, ExpiryRule rule, ExpiryMark mark) {
         return replica.proposer()
                 .command(TabletCommand.newBuilder()
-                        .setExpiryMark(mark.toBuilder().setRule(rule)));
+                        .setExpiryMark(mark.toBuilder().setRule(rule))
+                        .setMarkNeedsRule(cluster.version().isAtLeast(MARKS_NEED_RULES)));
     }
 
     private static Page.Picker expiredAt(TableSchema schema, long nowMicros) {
@@ -180,17 +188,24 @@ public final class Expirer {
     private CompletableFuture<Void> sweep(Pass pass, Key from, int rows) {
         Replica replica = pass.replica();
         return sweeper.sweepPage(
-                        replica, replica::view, new KeyRange(from, Key.EMPTY), rows, pass.picker(), envelope(pass))
-                .thenCompose(swept -> {
-                    if (!(swept.result() instanceof WriteResult.Committed)) {
-                        throw SqlState.UNAVAILABLE.error("its deletes were not applied: " + swept.result());
-                    }
-                    expiredRows.increment(swept.deletedRows());
-                    Page page = swept.page();
-                    return replica.range().endsAfter(page.keys())
-                            ? sweep(pass, page.keys().end(), page.nextRows())
-                            : Futures.done();
-                });
+                        replica,
+                        replica::view,
+                        new KeyRange(from, Key.EMPTY),
+                        rows,
+                        pass.picker(),
+                        () -> envelope(pass))
+                .thenCompose(swept -> swept.isEmpty() ? sweep(pass, from, rows) : goOn(pass, swept.get()));
+    }
+
+    private CompletableFuture<Void> goOn(Pass pass, Sweeper.Swept swept) {
+        if (!(swept.result() instanceof WriteResult.Committed committed)) {
+            throw SqlState.UNAVAILABLE.error("its deletes were not applied: " + swept.result());
+        }
+        expiredRows.increment(swept.logged(committed).deletedRows());
+        Page page = swept.page();
+        return pass.replica().range().endsAfter(page.keys())
+                ? sweep(pass, page.keys().end(), page.nextRows())
+                : Futures.done();
     }
 
     /** The node is one client of all its tablets, so that each keeps one small retry record for it. */
@@ -203,7 +218,7 @@ public final class Expirer {
                 .setFinishedBelow(sequence)
                 .setFingerprint(environment.entropy())
                 .setFirstSentTimestamp(pass.replica().last())
-                .setExpiredBy(pass.rule())
+                .setExpiredBy(pass.standingRule())
                 .build();
     }
 }

@@ -1,24 +1,26 @@
 package io.minitable.tablet.sweep;
 
-import com.google.protobuf.ByteString;
 import io.minitable.core.KeyRange;
 import io.minitable.core.LiveSettings;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Throttle;
 import io.minitable.rpc.Worker;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.replica.Replica;
+import io.minitable.tablet.state.LoggedPage;
 import io.minitable.tablet.state.WriteResult;
 import io.minitable.tablet.storage.StoreException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Takes a server's sweeps forward, a page at a time and at one pace. On the loop only. */
 public final class Sweeper {
@@ -27,29 +29,24 @@ public final class Sweeper {
 
     private static final int MAX_WAITING = 4;
 
+    /** Well within a gateway's patience and its deadline. Otherwise a low pace is used up by pages that come too late to be logged. */
+    private static final Duration MAX_WAIT = Duration.ofSeconds(1);
+
+    private final Loop loop;
     private final Worker readers;
     private final Throttle pace;
-    private final Deque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
+    private final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
     private int running;
 
     /** A page, and what became of the request with its deletes. */
     record Swept(Page page, WriteResult result) {
-        /** The keys whose deletes were not applied. */
-        List<ByteString> spared() {
-            List<Long> timestamps =
-                    result instanceof WriteResult.Committed committed ? committed.timestamps() : List.of();
-            return IntStream.range(0, page.deletes().size())
-                    .filter(i -> i >= timestamps.size() || timestamps.get(i) <= 0)
-                    .mapToObj(i -> page.deletes().get(i).getKey())
-                    .toList();
-        }
-
-        int deletedRows() {
-            return page.deletes().size() - spared().size();
+        LoggedPage logged(WriteResult.Committed committed) {
+            return LoggedPage.of(Messages.of(page.keys()), page.deletes(), committed.timestamps());
         }
     }
 
     public Sweeper(Environment environment) {
+        this.loop = environment.loop();
         this.readers = environment.newBackgroundWorker("tablet-sweep", PAGES_AT_ONCE);
         this.pace = new Throttle(environment, LiveSettings.SWEEP_PACE);
     }
@@ -60,23 +57,33 @@ public final class Sweeper {
     }
 
     /**
-     * Waits for its turn, reads the first page of the keys, and commits its deletes.
+     * Waits for its turn, reads the first page of the keys, and commits its deletes. Empty if its turn did not come soon.
      *
-     * @param envelope a request without mutations. One for expired rows is left out of the log if there are none. Any other
+     * @param envelope gives a request without mutations, once the page is read. One for expired rows is left out of the log if there are none. Any other
      *     is logged even so, which uses up its sequence number, so that a late copy cannot delete rows that were written since.
      */
-    CompletableFuture<Swept> sweepPage(
+    CompletableFuture<Optional<Swept>> sweepPage(
             Replica replica,
             Supplier<TabletView> viewer,
             KeyRange keys,
             int rows,
             Page.Picker picker,
-            WriteRequest envelope) {
-        return turn().thenCompose(_ -> replica.awaitReadable())
+            Supplier<WriteRequest> envelope) {
+        return inTurn(() -> replica.awaitReadable()
                 .thenCompose(_ -> read(replica, viewer, keys, rows, picker))
-                .thenCompose(page -> commit(replica, page, envelope).thenApply(result -> new Swept(page, result)))
-                .whenComplete((swept, failure) ->
-                        pace.pay(failure == null ? swept.page().costBytes() : 0).thenRun(this::endTurn));
+                .thenCompose(
+                        page -> commit(replica, page, envelope.get()).thenApply(result -> new Swept(page, result))));
+    }
+
+    private CompletableFuture<Optional<Swept>> inTurn(Supplier<CompletableFuture<Swept>> work) {
+        return turn().thenCompose(hasTurn -> hasTurn
+                ? Futures.done()
+                        .thenCompose(_ -> work.get())
+                        .whenComplete((swept, failure) -> pace.pay(
+                                        failure == null ? swept.page().costBytes() : 0)
+                                .thenRun(this::endTurn))
+                        .thenApply(Optional::of)
+                : CompletableFuture.completedFuture(Optional.empty()));
     }
 
     private CompletableFuture<Page> read(
@@ -104,20 +111,25 @@ public final class Sweeper {
                         .build());
     }
 
-    private CompletableFuture<Void> turn() {
+    private CompletableFuture<Boolean> turn() {
         if (running < PAGES_AT_ONCE) {
             running++;
-            return Futures.done();
+            return CompletableFuture.completedFuture(true);
         }
-        waiting.addLast(new CompletableFuture<>());
-        return waiting.getLast();
+        CompletableFuture<Boolean> turn = new CompletableFuture<>();
+        waiting.addLast(turn);
+        loop.schedule(MAX_WAIT, () -> {
+            turn.complete(false);
+            waiting.removeIf(CompletableFuture::isDone);
+        });
+        return turn;
     }
 
     private void endTurn() {
         if (waiting.isEmpty()) {
             running--;
         } else {
-            Futures.complete(waiting.removeFirst());
+            waiting.removeFirst().complete(true);
         }
     }
 }

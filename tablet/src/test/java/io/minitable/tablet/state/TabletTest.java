@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.core.RowValue;
@@ -99,6 +100,40 @@ class TabletTest {
         assertThat(LoggedExpiry.allows(tablet.record(), rule)).isFalse();
         logColumns(101, 101, SchemaDescriptor.newBuilder().setExpiry(rule));
         assertThat(LoggedExpiry.allows(tablet.record(), rule)).isTrue();
+    }
+
+    @Test
+    void theMarkOfASweepThatEndsAfterItsRuleIsLeftOut() {
+        logColumns(2, 2, SchemaDescriptor.newBuilder());
+
+        driver.apply(TabletCommand.newBuilder()
+                .setMarkNeedsRule(true)
+                .setExpiryMark(
+                        ExpiryMark.newBuilder().setRule(ExpiryRule.newBuilder().setEveryMicros(1))));
+
+        assertThat(tablet.record().hasExpiryMark()).isFalse();
+    }
+
+    @Test
+    void aPageOfDeletesIsRememberedWithItsSparedKeysUnlessTheyAreTooMany() {
+        assertThat(sweepAbsentRows(1, 2).keys().getSparedKeysList())
+                .containsExactly(Key.of(0L).toByteString(), Key.of(1L).toByteString());
+        assertThat(sweepAbsentRows(2, 10_000)).isEqualTo(new LoggedPage(0, null));
+    }
+
+    private LoggedPage sweepAbsentRows(long sequence, int rows) {
+        WriteRequest.Builder page = request(1, sequence).toBuilder()
+                .setSweptKeys(tablet.record().getKeys())
+                .setRememberPage(true);
+        for (int i = 0; i < rows; i++) {
+            page.addMutationsBuilder()
+                    .setKind(Mutation.Kind.DELETE)
+                    .setKey(Key.of((long) i).toByteString())
+                    .setIfCommitTimestamp(1)
+                    .setPosition(i);
+        }
+        driver.apply(TabletCommand.newBuilder().addWrites(page));
+        return tablet.loggedPage(page.build()).orElseThrow();
     }
 
     /** A null stands for an absent cell. */
