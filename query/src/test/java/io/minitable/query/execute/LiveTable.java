@@ -95,6 +95,11 @@ final class LiveTable {
         return now;
     }
 
+    /** Those of the latest timestamp. */
+    List<List<Object>> rows() {
+        return places.values().stream().map(Place::values).toList();
+    }
+
     Key keyAt(double share) {
         return SCHEMA.key(List.of((long) (share * ids)));
     }

@@ -58,6 +58,7 @@ import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,6 +93,7 @@ final class LocalTables implements AutoCloseable {
     private final Map<String, Stored> tables = new LinkedHashMap<>();
     private final CatalogState.Builder catalog = CatalogState.newBuilder();
     private final Map<StoredColumn, ColumnTail> tails = new HashMap<>();
+    private ZoneId zone = ZoneOffset.UTC;
     private Rate surveyRate = Rate.WHOLE;
     private Dimensions dimensions = Dimensions.NONE;
     private long maxSideBytes = Long.MAX_VALUE;
@@ -105,7 +107,11 @@ final class LocalTables implements AutoCloseable {
     private boolean knowsLimits = true;
     private @Nullable Execution lastExecution;
 
-    private record Stored(Table.Stored table, TreeMap<Key, List<@Nullable Object>> rows) {}
+    private record Stored(Table.Stored table, TreeMap<Key, List<@Nullable Object>> rows) {
+        void add(List<@Nullable Object> row) {
+            rows.put(table.schema().keyOf(row), Trees.append(row, (long) rows.size() + 1));
+        }
+    }
 
     LocalTables(Path directory) {
         spools = new Spools(directory, memory, Settings.defaults(), new SimpleMeterRegistry());
@@ -120,13 +126,24 @@ final class LocalTables implements AutoCloseable {
 
     void create(String name, TableSchema schema, boolean hasSample, Stream<List<@Nullable Object>> rows) {
         var stored = new Stored(new Table.Stored(name, tables.size() + 1, schema), new TreeMap<>());
-        rows.forEach(row -> stored.rows.put(schema.keyOf(row), Trees.append(row, (long) stored.rows.size() + 1)));
+        rows.forEach(stored::add);
         tables.put(name, stored);
         catalog.addTablesBuilder()
                 .setId(stored.table.id())
                 .setName(name)
                 .setSchema(Messages.of(schema))
                 .addAllSampleRates(hasSample ? List.of("100%") : List.of());
+    }
+
+    void replaceRows(String name, List<List<@Nullable Object>> rows) {
+        Stored stored = requireNonNull(tables.get(name));
+        stored.rows.clear();
+        rows.forEach(stored::add);
+        tails.clear();
+    }
+
+    void setTimeZone(ZoneId replacement) {
+        zone = replacement;
     }
 
     /** Replaces a table's samples by one for each of these lists of columns. An empty text stands for rows. */
@@ -360,9 +377,7 @@ final class LocalTables implements AutoCloseable {
 
     BoundQuery bind(String sql) {
         var namespace = new FixedNamespace(
-                tables.values().stream().map(Stored::table).toList(),
-                ZoneOffset.UTC,
-                Crawl.START.plus(Duration.ofDays(3)));
+                tables.values().stream().map(Stored::table).toList(), zone, Crawl.START.plus(Duration.ofDays(3)));
         return Binder.bindQuery(Parser.parseQuery(sql), namespace, Parameters.NONE);
     }
 
