@@ -35,7 +35,7 @@ public final class ArrayText {
     }
 
     public static List<@Nullable Object> parse(String text, Function<String, Object> parseElement) {
-        ArrayText reader = new ArrayText(text.trim());
+        ArrayText reader = new ArrayText(Spaces.trim(text));
         return reader.<@Nullable Object>whole(() -> {
             String element = reader.element();
             return element == null ? null : parseElement.apply(element);
@@ -44,7 +44,7 @@ public final class ArrayText {
 
     /** Reads a list of lists, which may differ in length. A lone element is a list of one: <code>{1,{2,a}}</code> has two. */
     public static List<List<@Nullable String>> parseLists(String text) {
-        ArrayText reader = new ArrayText(text.trim());
+        ArrayText reader = new ArrayText(Spaces.trim(text));
         return reader.whole(() -> reader.peekPastSpace() == '{'
                 ? reader.<@Nullable String>list(reader::element)
                 : Collections.<@Nullable String>singletonList(reader.element()));
@@ -106,7 +106,7 @@ public final class ArrayText {
             }
             escaped |= next == '\\';
             out.append(next == '\\' ? take() : next);
-            keptLength = next > ' ' ? out.length() : keptLength;
+            keptLength = Spaces.is(next) ? keptLength : out.length();
         }
         position--;
         if (keptLength == 0) {
@@ -118,7 +118,7 @@ public final class ArrayText {
 
     private char peekPastSpace() {
         char next = take();
-        while (next <= ' ') {
+        while (Spaces.is(next)) {
             next = take();
         }
         position--;

@@ -22,7 +22,7 @@ public final class Numerics {
             throw tooManyDigits();
         }
         try {
-            return new BigDecimal(text.trim());
+            return new BigDecimal(Spaces.trim(text));
         } catch (NumberFormatException malformed) {
             throw SqlState.INVALID_TEXT_REPRESENTATION.error("invalid input syntax for type numeric: \"" + text + "\"");
         }

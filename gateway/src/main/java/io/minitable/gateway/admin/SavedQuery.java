@@ -2,7 +2,6 @@ package io.minitable.gateway.admin;
 
 import com.google.common.collect.Iterables;
 import io.minitable.core.Column;
-import io.minitable.core.ColumnType;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Result;
@@ -16,20 +15,17 @@ import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Statement;
-import io.minitable.sql.syntax.TypeName;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE TABLE AS. The table is made once the query has given all its rows, so a query that fails leaves none. */
 final class SavedQuery {
-    /** PostgreSQL gives most quotients and averages 16 or 20 decimals. */
-    private static final int QUOTIENT_SCALE = 20;
-
     private final StatementContext context;
     private final Statement.CreateTableAs create;
     private final BoundQuery query;
@@ -55,58 +51,66 @@ final class SavedQuery {
             BlockCommands.refuseOrSkip(context, create.table().name(), create.ifNotExists());
             return "CREATE TABLE AS";
         }
-        TableSchema schema = schema();
-        try (NewRows saved =
-                new NewRows(context, new Table.Stored(create.table().name(), 0, schema))) {
+        List<SavedColumn> columns = columns();
+        TableSchema waiting = schemaOf(columns, SavedColumn::waiting);
+        try (NewRows read = rowsOf(waiting)) {
             if (create.withData()) {
                 context.awaitEarlierWrites();
                 try (Rows rows = context.toSave(query)) {
                     for (@Nullable Object[] row = rows.next(); row != null; row = rows.next()) {
-                        saved.add(saved.encode(Arrays.asList(Arrays.copyOf(row, row.length + 1))));
+                        read.add(read.encode(converted(columns, Arrays.asList(row), SavedColumn::toWait)));
                     }
                 }
             }
-            new Definitions(context).create(name, schema, Map.of(), false);
-            long id = context.confirmedCatalog().requireTable(name).id();
-            return create.withData()
-                    ? "SELECT " + saved.writeTo(new Table.Stored(create.table().name(), id, schema))
-                    : "CREATE TABLE AS";
+            if (columns.stream().noneMatch(SavedColumn::waitsAsText)) {
+                return save(name, waiting, read);
+            }
+            TableSchema stored = schemaOf(columns, SavedColumn::stored);
+            try (NewRows fitted = rowsOf(stored)) {
+                read.takeBack(row -> fitted.add(fitted.encode(converted(columns, row, SavedColumn::toStore))));
+                return save(name, stored, fitted);
+            }
         }
     }
 
-    private TableSchema schema() {
+    private NewRows rowsOf(TableSchema schema) {
+        return new NewRows(context, new Table.Stored(create.table().name(), 0, schema));
+    }
+
+    private String save(String name, TableSchema schema, NewRows rows) {
+        new Definitions(context).create(name, schema, Map.of(), false);
+        long id = context.confirmedCatalog().requireTable(name).id();
+        return create.withData()
+                ? "SELECT " + rows.writeTo(new Table.Stored(create.table().name(), id, schema))
+                : "CREATE TABLE AS";
+    }
+
+    private List<SavedColumn> columns() {
         List<Table.Field> fields =
                 ResultColumns.of(query.relation(), context.services().cluster().catalog());
         if (create.columns().size() > fields.size()) {
             throw Errors.syntax("too many column names were specified");
         }
-        List<Column> columns = new ArrayList<>();
+        List<SavedColumn> columns = new ArrayList<>();
         for (Table.Field field : fields) {
-            String name = Iterables.get(create.columns(), columns.size(), field.name());
-            columns.add(Column.of(
-                    name,
-                    typeOf(
-                            field.type(),
-                            field.origin() == null ? -1 : field.origin().typeModifier())));
+            columns.add(new SavedColumn(Iterables.get(create.columns(), columns.size(), field.name()), field));
         }
-        return TableSchema.of(Trees.append(columns, Column.ROW_ID), Column.ROW_ID.name());
+        return columns;
     }
 
-    /** A column that repeats a stored one keeps its length or precision, which the modifier has. */
-    private static ColumnType typeOf(SqlType type, int modifier) {
-        int size = modifier - Integer.BYTES;
-        return type.kind().isArray()
-                ? typeOf(type.element(), modifier).array()
-                : switch (type.kind()) {
-                    case NUMERIC ->
-                        ColumnType.numeric(
-                                modifier < 0 ? SqlType.MAX_DIGITS : type.precision(),
-                                type.isFloatingNumeric() ? QUOTIENT_SCALE : type.scale());
-                    case VARCHAR -> ColumnType.varchar(Math.max(size, 0));
-                    case BPCHAR -> size > 0 ? new ColumnType(ColumnType.Kind.CHAR, size, 0) : ColumnType.TEXT;
-                    case NAME, CHAR -> ColumnType.TEXT;
-                    case JSON -> ColumnType.of(ColumnType.Kind.JSONB);
-                    default -> Binder.columnType(new TypeName(type.kind().catalogName(), List.of(), false));
-                };
+    private static TableSchema schemaOf(List<SavedColumn> columns, Function<SavedColumn, Column> form) {
+        return TableSchema.of(Trees.append(columns.stream().map(form).toList(), Column.ROW_ID), Column.ROW_ID.name());
+    }
+
+    /** With a place for the hidden key. */
+    private static List<@Nullable Object> converted(
+            List<SavedColumn> columns,
+            List<@Nullable Object> row,
+            BiFunction<SavedColumn, @Nullable Object, @Nullable Object> form) {
+        @Nullable Object[] values = new Object[columns.size() + 1];
+        for (int i = 0; i < columns.size(); i++) {
+            values[i] = form.apply(columns.get(i), row.get(i));
+        }
+        return Arrays.asList(values);
     }
 }

@@ -54,6 +54,15 @@ public final class NewRows implements AutoCloseable {
         spool.add(change);
     }
 
+    /** Gives the rows back, in place of writing them. */
+    public void takeBack(Consumer<List<@Nullable Object>> sink) {
+        for (List<Change> batch = spool.takeBatch(); !batch.isEmpty(); batch = spool.takeBatch()) {
+            context.cancellation().check();
+            batch.forEach(change -> sink.accept(
+                    table.schema().decode(change.key(), change.write().value())));
+        }
+    }
+
     /** Writes the rows in any order, but for those of one key, of which the last stays. Returns their number. */
     public long write() {
         return writeTo(table);

@@ -126,8 +126,9 @@ public final class Casts {
 
     private static String arrayText(SqlType array) {
         String element = elementText(array);
-        String quoted = "CASE WHEN item IS NULL THEN 'NULL' WHEN regexp_matches(item, '(?i)^(null)?$|[{{}\",\\\\\\s]')"
-                + " THEN '\"' || regexp_replace(item, '[\"\\\\]', '\\\\\\0', 'g') || '\"' ELSE item END";
+        String quoted =
+                "CASE WHEN item IS NULL THEN 'NULL' WHEN regexp_matches(item, '(?i)^(null)?$|[{{}\",\\\\[:space:]]')"
+                        + " THEN '\"' || regexp_replace(item, '[\"\\\\]', '\\\\\\0', 'g') || '\"' ELSE item END";
         String elements =
                 "list_transform(list_transform({0}, lambda item: " + element + "), lambda item: " + quoted + ")";
         return array.kind().isVector()

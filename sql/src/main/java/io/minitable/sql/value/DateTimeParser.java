@@ -1,5 +1,6 @@
 package io.minitable.sql.value;
 
+import io.minitable.core.Spaces;
 import io.minitable.core.SqlState;
 import io.minitable.engine.function.Regions;
 import java.time.Clock;
@@ -101,7 +102,7 @@ final class DateTimeParser {
         if (text.length() > MAX_LENGTH) {
             throw BadInput.dateSyntax(typeName, text);
         }
-        return text.trim().toLowerCase(Locale.ROOT);
+        return Spaces.trim(text).toLowerCase(Locale.ROOT);
     }
 
     private static Fields fields(String typeName, String text, Clock session) {

@@ -1,5 +1,6 @@
 package io.minitable.sql.value;
 
+import io.minitable.core.Spaces;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -39,7 +40,7 @@ final class IntervalText {
         }
         try {
             return new IntervalText(text)
-                    .read(text.trim()
+                    .read(Spaces.trim(text)
                             .toLowerCase(Locale.ROOT)
                             .replace("- ", "-")
                             .replace("+ ", "+"));

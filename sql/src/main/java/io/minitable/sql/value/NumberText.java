@@ -1,5 +1,6 @@
 package io.minitable.sql.value;
 
+import io.minitable.core.Spaces;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -26,7 +27,7 @@ final class NumberText {
     private NumberText() {}
 
     static long parseInteger(String typeName, String text, long min, long max) {
-        String digits = text.trim();
+        String digits = Spaces.trim(text);
         if (!INTEGER.matcher(digits).matches()) {
             throw BadInput.syntax(typeName, text);
         }
@@ -50,7 +51,7 @@ final class NumberText {
     }
 
     private static double parseFloating(String typeName, String text, Function<String, Double> convert) {
-        Matcher decimal = DECIMAL.matcher(text.trim());
+        Matcher decimal = DECIMAL.matcher(Spaces.trim(text));
         if (!decimal.matches()) {
             return parseNotFinite(typeName, text);
         }
@@ -63,7 +64,7 @@ final class NumberText {
     }
 
     private static double parseNotFinite(String typeName, String text) {
-        return switch (text.trim().toLowerCase(Locale.ROOT)) {
+        return switch (Spaces.trim(text).toLowerCase(Locale.ROOT)) {
             case "nan" -> Double.NaN;
             case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
             case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
@@ -72,7 +73,7 @@ final class NumberText {
     }
 
     static BigDecimal parseNumeric(String text) {
-        String digits = text.trim();
+        String digits = Spaces.trim(text);
         if (!DECIMAL.matcher(digits).matches()) {
             parseNotFinite("numeric", text);
             throw BadInput.notFinite("numeric");

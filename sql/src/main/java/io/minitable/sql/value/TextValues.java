@@ -1,6 +1,7 @@
 package io.minitable.sql.value;
 
 import io.minitable.core.ArrayText;
+import io.minitable.core.Spaces;
 import io.minitable.core.json.JsonbWriter;
 import java.math.BigDecimal;
 import java.time.Clock;
@@ -83,7 +84,7 @@ public final class TextValues {
     }
 
     public static boolean parseBoolean(String text) {
-        return switch (text.trim().toLowerCase(Locale.ROOT)) {
+        return switch (Spaces.trim(text).toLowerCase(Locale.ROOT)) {
             case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
             case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
             default -> throw BadInput.syntax("boolean", text);
