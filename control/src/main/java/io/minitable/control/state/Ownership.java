@@ -77,6 +77,7 @@ public record Ownership(Catalog catalog, Owner user) {
                 if (change.getCreateView().getReplace()) {
                     requireOwned(name);
                 }
+                requireOwnedOverloads(change.getCreateView().getView());
             }
             case DROP_VIEWS -> {
                 DropViews drop = change.getDropViews();
@@ -84,6 +85,16 @@ public record Ownership(Catalog catalog, Owner user) {
                 requireOwnedWithReaders(drop.getCascade() ? drop.getNamesList() : List.of());
             }
             default -> throw SqlState.INSUFFICIENT_PRIVILEGE.error("permission denied: the change needs an admin");
+        }
+    }
+
+    /** A new function may take calls from others of its name and number of parameters, which is as good as replacing those. */
+    private void requireOwnedOverloads(ViewDescriptor made) {
+        if (made.hasFunction() && catalog.views().named(made.getName()).isEmpty()) {
+            catalog.views().functionsNamed(made.getFunction().getName()).stream()
+                    .filter(old -> old.getFunction().getParametersCount()
+                            == made.getFunction().getParametersCount())
+                    .forEach(old -> requireOwned(old.getName()));
         }
     }
 

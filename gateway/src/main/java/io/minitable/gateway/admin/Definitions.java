@@ -8,6 +8,7 @@ import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
@@ -55,9 +56,16 @@ public final class Definitions {
             case Statement.CreateTableAs create -> SavedQuery.plan(create, parameters, context);
             case Statement.DropTable drop -> tables.holdable("DROP TABLE", () -> tables.drop(drop));
             case Statement.Truncate truncate -> tables.holdable("TRUNCATE TABLE", () -> tables.truncate(truncate));
-            case Statement.AlterTable alter -> tables.command("ALTER TABLE", () -> tables.alter(alter));
+            case Statement.AlterTable alter ->
+                tables.command(
+                        "ALTER TABLE",
+                        () -> context.tableInCatalog(alter.table(), alter.ifExists())
+                                .ifPresent(name -> tables.alter(alter, name)));
             case Statement.Rename rename ->
-                tables.command(rename.viewOnly() ? "ALTER VIEW" : "ALTER TABLE", () -> tables.rename(rename));
+                tables.command(
+                        rename.viewOnly() ? "ALTER VIEW" : "ALTER TABLE",
+                        () -> context.tableInCatalog(rename.relation(), rename.ifExists())
+                                .ifPresent(name -> tables.rename(rename, name)));
             case Statement.CreateView create -> tables.command("CREATE VIEW", () -> tables.createView(create));
             case Statement.DropView drop -> tables.command("DROP VIEW", () -> tables.dropViews(drop));
             case Statement.CreateFunction create ->
@@ -198,7 +206,7 @@ public final class Definitions {
     /** A mistake in the last name must not be found after the first table is gone. */
     private List<String> names(List<Name> tables, boolean mustExist) {
         List<String> names = tables.stream()
-                .map(context::tableInCatalog)
+                .flatMap(table -> context.tableInCatalog(table, !mustExist).stream())
                 .map(rights::requireOwned)
                 .distinct()
                 .toList();
@@ -209,8 +217,8 @@ public final class Definitions {
     }
 
     /** The actions take effect together. If the table changes meanwhile, the statement starts over. */
-    private void alter(Statement.AlterTable alter) {
-        String name = rights.requireOwned(context.tableInCatalog(alter.table()));
+    private void alter(Statement.AlterTable alter, String inCatalog) {
+        String name = rights.requireOwned(inCatalog);
         Catalog catalog = context.confirmedCatalog();
         if (alter.ifExists() && skipsMissing(catalog, name)) {
             return;
@@ -235,25 +243,29 @@ public final class Definitions {
         noteCascade(catalog.views().withReaders(readers), List.of());
     }
 
-    private void rename(Statement.Rename rename) {
-        String name = rights.requireOwned(context.tableInCatalog(rename.relation()));
+    private void rename(Statement.Rename rename, String inCatalog) {
+        String name = rights.requireOwned(inCatalog);
         Catalog catalog = context.confirmedCatalog();
         if (rename.viewOnly() && catalog.table(name).isPresent()) {
             throw SqlState.WRONG_OBJECT_TYPE.error("\"" + name + "\" is not a view");
         } else if (!rename.ifExists() || !skipsMissing(catalog, name)) {
-            String newName =
-                    context.tableToCreate(new Name(TemporaryName.is(name) ? Name.TEMPORARY : null, rename.newName()));
+            String newName = context.tableToCreate(
+                    new Name(TemporaryName.is(name) ? Name.TEMPORARY : Schema.PUBLIC.sqlName(), rename.newName()));
             context.session().temporaries().add(newName, () -> context.awaitChange(controllers.rename(name, newName)));
             context.session().temporaries().remove(name);
         }
     }
 
     private void createView(Statement.CreateView create) {
-        rights.requireMayCreate(StatementContext.userTable(create.view()));
+        rights.requireMayCreate(
+                StatementContext.userTable(context.session().searchPath().toCreate(create.view())));
         ViewDescriptor view = ViewBinder.bind(create, context.namespace());
         for (ViewDescriptor.Source source : view.getSourcesList()) {
-            if (!source.getWrittenName().equals("public." + source.getName())
-                    && context.session().temporaries().has(source.getName())) {
+            if (source.getWrittenName().equals(Name.TEMPORARY + "." + source.getName())
+                    || (source.getWrittenName().equals(source.getName())
+                            && context.findInCatalog(Name.of(source.getName()))
+                                    .filter(TemporaryName::is)
+                                    .isPresent())) {
                 throw Errors.unsupported("a view over the temporary table \"" + source.getName() + "\"");
             }
         }
@@ -262,7 +274,10 @@ public final class Definitions {
 
     private void dropViews(Statement.DropView drop) {
         Catalog catalog = context.confirmedCatalog();
-        List<String> names = names(drop.views(), false).stream()
+        List<String> names = drop.views().stream()
+                .flatMap(view -> context.tableInCatalog(view, drop.ifExists()).stream())
+                .map(rights::requireOwned)
+                .distinct()
                 .filter(name -> !drop.ifExists() || !skipsMissing(catalog, name))
                 .toList();
         context.awaitChange(controllers.dropViews(names, drop.cascade()));
@@ -270,8 +285,7 @@ public final class Definitions {
     }
 
     private boolean skipsMissing(Catalog catalog, String name) {
-        boolean missing =
-                catalog.table(name).isEmpty() && catalog.views().named(name).isEmpty();
+        boolean missing = !catalog.hasRelation(name);
         if (missing) {
             context.session().notice("relation \"" + name + "\" does not exist, skipping");
         }

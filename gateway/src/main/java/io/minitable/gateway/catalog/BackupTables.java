@@ -7,6 +7,7 @@ import io.minitable.control.backup.Jobs;
 import io.minitable.core.Micros;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Rows;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.protocol.BackupJob;
 import io.minitable.sql.value.Interval;
 import java.time.Instant;

@@ -13,6 +13,7 @@ import io.minitable.core.Sample;
 import io.minitable.gateway.login.Users;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Rows;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.NodeListing;

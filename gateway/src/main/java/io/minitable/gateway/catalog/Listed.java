@@ -8,6 +8,7 @@ import io.minitable.core.Generation;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.admin.ExpiryOptions;
 import io.minitable.gateway.login.Users;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.TableOids;
 import io.minitable.gateway.statement.TemporaryTables;
 import io.minitable.protocol.Owner;

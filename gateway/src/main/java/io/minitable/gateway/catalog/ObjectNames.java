@@ -1,6 +1,7 @@
 package io.minitable.gateway.catalog;
 
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.sql.bind.Routine;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Name;
@@ -53,7 +54,7 @@ final class ObjectNames {
     }
 
     private static Optional<Long> table(Name name, SessionView view) {
-        for (Schema schema : view.schemasFor(name)) {
+        for (Schema schema : view.session().searchPath().schemasFor(name)) {
             for (Listed table : view.listed()) {
                 if (table.schema() == schema && table.name().equals(name.name())) {
                     return Optional.of(table.oid());

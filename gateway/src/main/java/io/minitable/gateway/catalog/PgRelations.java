@@ -3,6 +3,7 @@ package io.minitable.gateway.catalog;
 import static io.minitable.gateway.statement.Rows.row;
 
 import io.minitable.gateway.statement.Rows;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -180,7 +181,7 @@ final class PgRelations {
     }
 
     private static List<@Nullable Object[]> objects(SessionView view) {
-        List<Schema> visible = view.visibleSchemas();
+        List<Schema> visible = view.session().searchPath().visible();
         List<@Nullable Object[]> rows = new ArrayList<>();
         view.listed().forEach(table -> addObjects(table, visible.contains(table.schema()), rows));
         return rows;

@@ -9,6 +9,7 @@ import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.Setting;
 import io.minitable.gateway.settings.StartupSettings;
 import io.minitable.gateway.statement.Rows;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.protocol.SqlRole;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.value.Interval;

@@ -4,6 +4,7 @@ import static io.minitable.gateway.catalog.PgRelations.table;
 import static io.minitable.gateway.statement.Rows.row;
 
 import io.minitable.gateway.statement.Rows;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.TableOids;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.value.PgType;

@@ -3,6 +3,7 @@ package io.minitable.gateway.catalog;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.Signals;
 import io.minitable.sql.bind.Routine;
@@ -32,7 +33,7 @@ final class SessionFunctions {
             case "current_schema" ->
                 constant(
                         SqlType.NAME,
-                        view.searchPath().stream()
+                        view.session().searchPath().listed().stream()
                                 .findFirst()
                                 .map(Schema::sqlName)
                                 .orElse(null));
@@ -40,7 +41,9 @@ final class SessionFunctions {
                 List.of(new Routine.Computed(
                         List.of(SqlType.BOOLEAN),
                         SqlType.NAME.array(),
-                        arguments -> (arguments.contains(true) ? view.visibleSchemas() : view.searchPath())
+                        arguments -> (arguments.contains(true)
+                                        ? view.session().searchPath().visible()
+                                        : view.session().searchPath().listed())
                                 .stream().map(Schema::sqlName).toList()));
             case "pg_backend_pid" -> constant(SqlType.INTEGER, session.processId());
             case Signals.CANCEL, Signals.TERMINATE ->

@@ -1,6 +1,8 @@
 package io.minitable.gateway.catalog;
 
 import io.minitable.core.ClusterVersion;
+import io.minitable.gateway.statement.Schema;
+import io.minitable.gateway.statement.SearchPath;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.Transaction;
@@ -23,12 +25,14 @@ import java.util.stream.Stream;
 public final class SessionNamespace implements Namespace {
     private final Catalog catalog;
     private final SessionView view;
+    private final SearchPath path;
     private final Instant created = Instant.now();
     private boolean hasRoutines = true;
     private IntConsumer treeSizes = _ -> {};
 
     public SessionNamespace(Services services, SessionState session, Catalog catalog, Cancellation cancellation) {
         this.view = new SessionView(services, session, cancellation);
+        this.path = session.searchPath();
         this.catalog = view.asSeen(catalog);
     }
 
@@ -51,20 +55,12 @@ public final class SessionNamespace implements Namespace {
 
     @Override
     public Optional<Table> table(Name name) {
-        Optional<String> temporary = view.session().temporaryNamed(name);
-        if (temporary.isPresent() || TemporaryName.is(name.name())) {
-            return temporary.flatMap(inCatalog -> stored(inCatalog, name));
-        }
-        for (Schema schema : view.schemasFor(name)) {
-            Optional<Table> found = schema == Schema.PUBLIC
-                    ? stored(name.name(), name)
-                    : Optional.ofNullable(SystemTables.BY_NAME.get(new Name(schema.sqlName(), name.name())))
-                            .map(table -> table.open(view));
-            if (found.isPresent()) {
-                return found;
-            }
-        }
-        return Optional.empty();
+        return homeOf(name).filter(_ -> !TemporaryName.is(name.name())).flatMap(schema -> switch (schema) {
+            case PUBLIC -> stored(name.name(), name);
+            case PG_TEMP -> stored(view.session().temporaries().inCatalog(name.name()), name);
+            case PG_CATALOG, INFORMATION_SCHEMA, MINITABLE ->
+                systemTable(schema, name).map(table -> table.open(view));
+        });
     }
 
     @Override
@@ -72,11 +68,19 @@ public final class SessionNamespace implements Namespace {
         return catalogFor(name.name())
                 .views()
                 .named(name.name())
-                .filter(found -> !found.hasFunction()
-                        && view.session().temporaryNamed(name).isEmpty())
-                .filter(_ -> view.schemasFor(name).stream()
-                        .takeWhile(schema -> !SystemTables.BY_NAME.containsKey(new Name(schema.sqlName(), name.name())))
-                        .anyMatch(Schema.PUBLIC::equals));
+                .filter(found -> !found.hasFunction() && homeOf(name).equals(Optional.of(Schema.PUBLIC)));
+    }
+
+    private Optional<Schema> homeOf(Name name) {
+        return path.homeOf(
+                name,
+                schema -> schema == Schema.PUBLIC
+                        ? catalogFor(name.name()).hasRelation(name.name())
+                        : systemTable(schema, name).isPresent());
+    }
+
+    private static Optional<SystemTable> systemTable(Schema schema, Name name) {
+        return Optional.ofNullable(SystemTables.BY_NAME.get(new Name(schema.sqlName(), name.name())));
     }
 
     private Optional<Table> stored(String inCatalog, Name written) {
@@ -101,14 +105,14 @@ public final class SessionNamespace implements Namespace {
         return Stream.concat(
                         ofSystem(name).stream(),
                         catalog.views().functionsNamed(name.name()).stream()
-                                .filter(_ -> view.schemasFor(name).contains(Schema.PUBLIC))
+                                .filter(_ -> path.schemasFor(name).contains(Schema.PUBLIC))
                                 .map(Routine.Defined::new))
                 .toList();
     }
 
     private List<Routine> ofSystem(Name name) {
         Schema home = name.name().startsWith("_pg_") ? Schema.INFORMATION_SCHEMA : Schema.PG_CATALOG;
-        if (!view.schemasFor(name).contains(home)) {
+        if (!path.schemasFor(name).contains(home)) {
             return List.of();
         }
         return Stream.of(

@@ -3,6 +3,7 @@ package io.minitable.gateway.catalog;
 import static io.minitable.gateway.statement.Rows.row;
 
 import io.minitable.gateway.statement.Rows;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.protocol.SessionListing;
 import io.minitable.protocol.SlowStatement;
 import java.time.Instant;

@@ -1,11 +1,10 @@
 package io.minitable.gateway.catalog;
 
-import io.minitable.gateway.settings.KnownSettings;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.SessionState;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.sql.syntax.Name;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,33 +76,6 @@ final class SessionView {
                 .filter(schema ->
                         schema != Schema.PG_TEMP || !session.temporaries().isEmpty())
                 .toList();
-    }
-
-    /** The schemas that exist among those in {@code search_path}. */
-    List<Schema> searchPath() {
-        List<Schema> path = new ArrayList<>();
-        for (String entry : session.settings().get(KnownSettings.SEARCH_PATH).split(",", -1)) {
-            Schema.named(entry.replace("\"", "").strip()).ifPresent(path::add);
-        }
-        return path;
-    }
-
-    /** Where a name is looked for, in order. */
-    List<Schema> schemasFor(Name name) {
-        return name.schema() == null
-                ? visibleSchemas()
-                : Schema.named(name.schema()).stream().toList();
-    }
-
-    List<Schema> visibleSchemas() {
-        List<Schema> path = searchPath();
-        if (!path.contains(Schema.PG_CATALOG)) {
-            path.addFirst(Schema.PG_CATALOG);
-        }
-        if (!session.temporaries().isEmpty()) {
-            path.addFirst(Schema.PG_TEMP);
-        }
-        return path;
     }
 
     /** The rows that the function adds for each table. */

@@ -7,6 +7,7 @@ import io.minitable.core.LiveSettings;
 import io.minitable.core.Settings;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Rows;
+import io.minitable.gateway.statement.Schema;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.SettingsInUse;
 import io.minitable.protocol.SettingsInUse.Entry;

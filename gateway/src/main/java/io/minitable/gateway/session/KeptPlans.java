@@ -57,6 +57,7 @@ final class KeptPlans {
     private Catalog boundIn = Catalog.EMPTY;
 
     private SessionSettings.@Nullable Snapshot settings;
+    private long temporariesVersion;
 
     KeptPlans(Services services, SessionState session) {
         this.services = services;
@@ -107,9 +108,12 @@ final class KeptPlans {
         if (!seen.equals(boundIn)) {
             Users.find(catalog, session.user()).ifPresent(session.settings()::follow);
         }
-        if (!seen.equals(boundIn) || !session.settings().snapshot().equals(settings)) {
+        if (!seen.equals(boundIn)
+                || !session.settings().snapshot().equals(settings)
+                || session.temporaries().version() != temporariesVersion) {
             clear();
             boundIn = seen;
+            temporariesVersion = session.temporaries().version();
             settings = session.settings().snapshot();
         }
     }

@@ -40,7 +40,8 @@ final class SessionCommands {
             case Statement.Reset reset -> Plan.command("RESET", () -> reset(reset.name()));
             case Statement.Show show -> show.name().equals(ALL) ? showAll() : show(show.name());
             case Statement.Discard discard ->
-                Plan.command("DISCARD " + discard.what().toUpperCase(Locale.ROOT), () -> discard(discard.what()));
+                Plan.command(
+                        "DISCARD " + discard.what().toUpperCase(Locale.ROOT), () -> discard(discard.what(), context));
             case Statement.Begin begin -> Plan.command(begin.tag(), () -> begin(begin.modes()));
             case Statement.SetTransaction set -> Plan.command("SET", () -> setModes(set.modes(), set.session()));
             case Statement.Commit _ -> end(transaction.status() != Transaction.Status.FAILED, context);
@@ -89,13 +90,25 @@ final class SessionCommands {
                                 KnownSettings.all(), known -> Rows.row(known.name(), settings.get(known.name()), ""))));
     }
 
-    private void discard(String what) {
-        if (!what.equals(ALL) && (!what.equals("temp") || session.temporaries().isEmpty())) {
+    private void discard(String what, StatementContext context) {
+        boolean hasTables = !session.temporaries().isEmpty()
+                || context
+                        .held()
+                        .definitions()
+                        .applyTo(context.services().cluster().catalog())
+                        .tables()
+                        .stream()
+                        .anyMatch(table ->
+                                session.temporaries().nameOf(table.name()).isPresent());
+        if (!what.equals(ALL) && !(what.equals("temp") && hasTables)) {
             return;
         }
         if (transaction.status() != Transaction.Status.NO_BLOCK) {
             throw IN_TRANSACTION.error(
                     "DISCARD " + what.toUpperCase(Locale.ROOT) + " cannot run inside a transaction block");
+        }
+        if (hasTables) {
+            context.markWritten();
         }
         session.temporaries().discard();
         if (!what.equals(ALL)) {

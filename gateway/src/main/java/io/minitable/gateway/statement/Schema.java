@@ -1,11 +1,11 @@
-package io.minitable.gateway.catalog;
+package io.minitable.gateway.statement;
 
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The schemas, which are fixed. */
-enum Schema {
+public enum Schema {
     PG_CATALOG(11),
     PUBLIC(2200),
     INFORMATION_SCHEMA(13_000),
@@ -20,15 +20,15 @@ enum Schema {
         this.oid = oid;
     }
 
-    long oid() {
+    public long oid() {
         return oid;
     }
 
-    String sqlName() {
+    public String sqlName() {
         return sqlName;
     }
 
-    static Optional<Schema> named(@Nullable String name) {
+    public static Optional<Schema> named(@Nullable String name) {
         for (Schema schema : values()) {
             if (schema.sqlName.equals(name)) {
                 return Optional.of(schema);

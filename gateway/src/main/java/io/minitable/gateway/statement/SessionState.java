@@ -10,10 +10,8 @@ import io.minitable.protocol.Owner;
 import io.minitable.protocol.SqlRole;
 import io.minitable.query.execute.SeenWatermark;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.sql.syntax.Name;
 import java.time.Clock;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -98,13 +96,14 @@ public record SessionState(
                 || temporaries.nameOf(table.name()).isPresent();
     }
 
-    /** The session's temporary table that a name means, as the catalog calls it. One that its block has yet to make counts too. */
-    public Optional<String> temporaryNamed(Name name) {
-        boolean isTemporary = name.schema() == null
-                ? temporaries.has(name.name())
-                        || (!transaction.held().isEmpty()
-                                && transaction.held().definitions().defines(temporaries.inCatalog(name.name())))
-                : name.schema().equals(Name.TEMPORARY);
-        return isTemporary ? Optional.of(temporaries.inCatalog(name.name())) : Optional.empty();
+    public SearchPath searchPath() {
+        return new SearchPath(this);
+    }
+
+    /** One that its block has yet to make counts too. */
+    boolean hasTemporary(String name) {
+        return temporaries.has(name)
+                || (!transaction.held().isEmpty()
+                        && transaction.held().definitions().defines(temporaries.inCatalog(name)));
     }
 }

@@ -108,14 +108,45 @@ public final class StatementContext {
         return name.name();
     }
 
-    /** The name in the catalog of a new table, which is temporary only if that is said. */
+    /** The name in the catalog of a new table. */
     public String tableToCreate(Name name) {
-        return name.schema() == null ? userTable(name) : tableInCatalog(name);
+        return inCatalog(session.searchPath().toCreate(name));
     }
 
-    /** As {@link #userTable}, but it may be one of the session's temporary tables. */
+    /** What the catalog calls the table or view that a name means, if it has it. Empty if no schema on the path can have it. */
+    public Optional<String> findInCatalog(Name name) {
+        return session.searchPath()
+                .homeOf(
+                        name,
+                        schema -> schema == Schema.PUBLIC
+                                ? confirmedCatalog().hasRelation(name.name())
+                                : namespace
+                                        .table(new Name(schema.sqlName(), name.name()))
+                                        .isPresent())
+                .map(schema -> inCatalog(new Name(schema.sqlName(), name.name())));
+    }
+
+    /** The same, but where that is empty it fails, or for IF EXISTS gives a notice. */
+    public Optional<String> tableInCatalog(Name name, boolean ifExists) {
+        Optional<String> found = findInCatalog(name);
+        if (found.isEmpty()) {
+            String missing = "relation \"" + name + "\" does not exist";
+            if (!ifExists) {
+                throw SqlState.UNDEFINED_TABLE.error(missing);
+            }
+            session.notice(missing + ", skipping");
+        }
+        return found;
+    }
+
     public String tableInCatalog(Name name) {
-        return session.temporaryNamed(name).orElseGet(() -> userTable(name));
+        return tableInCatalog(name, false).orElseThrow();
+    }
+
+    private String inCatalog(Name withSchema) {
+        return Name.TEMPORARY.equals(withSchema.schema())
+                ? session.temporaries().inCatalog(withSchema.name())
+                : userTable(withSchema);
     }
 
     /** The table that a procedure's argument names, either exactly or as SQL would write it. */

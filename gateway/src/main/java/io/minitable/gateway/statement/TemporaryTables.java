@@ -95,6 +95,12 @@ public final class TemporaryTables {
 
         private long session = random.nextLong();
         private long writtenBytes;
+        private long version;
+
+        /** Differs whenever a name may have come to mean another table. The catalog shows that only later, or never. */
+        public long version() {
+            return version;
+        }
 
         public boolean isEmpty() {
             return names.isEmpty();
@@ -125,6 +131,7 @@ public final class TemporaryTables {
                             "a session can have at most " + MAX_TABLES_A_SESSION + " temporary tables");
                 }
                 openSessions.add(session);
+                version++;
             }
             try {
                 command.run();
@@ -138,6 +145,7 @@ public final class TemporaryTables {
         /** Notes that no table of the catalog has this name any more. */
         public void remove(String inCatalog) {
             nameOf(inCatalog).ifPresent(names::remove);
+            version++;
         }
 
         void charge(List<Write> writes) {
@@ -155,6 +163,7 @@ public final class TemporaryTables {
         /** Gives them all up. */
         public void discard() {
             names.clear();
+            version++;
             writtenBytes = 0;
             if (openSessions.remove(session)) {
                 session = random.nextLong();

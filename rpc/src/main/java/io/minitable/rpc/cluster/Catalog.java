@@ -102,6 +102,11 @@ public final class Catalog {
                 .findAny();
     }
 
+    /** Whether a table or a view has the name. */
+    public boolean hasRelation(String name) {
+        return table(name).isPresent() || views.named(name).isPresent();
+    }
+
     public Views views() {
         return views;
     }

@@ -136,7 +136,7 @@ final class BindContext implements Typing.Session {
 
     @Override
     public Clock literalClock() {
-        return relations.viewClock().orElseGet(() -> preparedAt == null ? sessionClock() : preparedAt);
+        return relations.storedClock().orElseGet(() -> preparedAt == null ? sessionClock() : preparedAt);
     }
 
     @Override

@@ -131,7 +131,7 @@ final class CallBinder {
             call = typing.call(name.name(), arguments);
         } catch (MinitableException misfit) {
             // A user's function may have the name of a built-in one for other types, as host(text) does.
-            if (context.namespace().routines(name).stream().noneMatch(Routine.Defined.class::isInstance)) {
+            if (context.relations().routines(name).stream().noneMatch(Routine.Defined.class::isInstance)) {
                 throw misfit;
             }
             return new RoutineBinder(context).scalar(name, arguments);

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import io.minitable.core.Column;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Errors;
@@ -16,6 +17,7 @@ import io.minitable.sql.value.PgType;
 import io.minitable.sql.value.TextValues;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The values that columns take where a write gives none. */
@@ -29,9 +31,21 @@ public final class Defaults {
         if (column.defaultSql() == null) {
             return new Scalar.Constant(column.dropped() ? null : column.defaultValue(), SqlType.of(column.type()));
         }
-        Scalar value = new ExpressionBinder(context, Scope.EMPTY)
-                .plain("DEFAULT", Parser.parseExpression(column.defaultSql()));
+        Expression written = Parser.parseExpression(column.defaultSql());
+        Scalar value = context.relations()
+                .withinDefault(() -> new ExpressionBinder(context, Scope.EMPTY).plain("DEFAULT", written));
         return WriteBinder.assigned(context, column, value);
+    }
+
+    /** The catalog's names of the functions that the default calls, or would call if one more were made. */
+    public static List<String> calls(Column column, Namespace namespace, Optional<ViewDescriptor> supposed) {
+        var context = new BindContext(namespace, Parameters.toDescribe(List.of()));
+        supposed.ifPresent(context.relations()::suppose);
+        context.relations().startRecording();
+        var _ = bind(context, column);
+        return context.relations().recorded().stream()
+                .map(ViewDescriptor.Source::getName)
+                .toList();
     }
 
     /** Checks a new default, and tells whether it can differ among the rows of one statement, as {@code random()} does. */

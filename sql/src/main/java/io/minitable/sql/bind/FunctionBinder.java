@@ -3,7 +3,9 @@ package io.minitable.sql.bind;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Streams;
+import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
+import io.minitable.engine.function.Regions;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.bind.Output.Named;
 import io.minitable.sql.function.ArrayFunctions;
@@ -16,6 +18,7 @@ import io.minitable.sql.function.Typing;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
+import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.syntax.Statement.FunctionParameter;
 import io.minitable.sql.tree.Scalar;
@@ -50,6 +53,10 @@ public final class FunctionBinder {
         ViewDescriptor.Builder definition = ViewDescriptor.newBuilder()
                 .setName(nameOf(name, create.parameters()))
                 .setSql(create.sql());
+        // As in PostgreSQL, only the literals of a quoted body are read by each caller.
+        if (!create.quoted()) {
+            definition.setTimeZone(Regions.nameOf(namespace.timeZone())).setCreatedMicros(Micros.of(namespace.now()));
+        }
         ViewDescriptor.Function.Builder function = definition
                 .getFunctionBuilder()
                 .setName(name)
@@ -61,7 +68,9 @@ public final class FunctionBinder {
             function.addParametersBuilder().setName(parameter.name()).setTypeOid(kind.oid());
             arguments.add(context.variables().create(parameter.name(), SqlType.of(kind)));
         }
-        if (isHiddenByBuiltin(name, arguments)) {
+        if (isHiddenByBuiltin(name, arguments)
+                || namespace.routines(new Name("pg_catalog", name)).stream()
+                        .anyMatch(routine -> routine.parameters().size() == arguments.size())) {
             throw Errors.unsupported(
                     "a function whose calls a built-in one would take", "Give it another name than \"" + name + "\".");
         }
@@ -98,7 +107,10 @@ public final class FunctionBinder {
                         routine.parameters().stream(),
                         (argument, type) -> context.typing().convert(argument, type.kind()))
                 .toList();
-        Scalar value = Scalars.usingAll(arguments, once -> expand(context, routine.definition(), once));
+        Scalar value = Scalars.usingAll(
+                arguments,
+                once -> context.relations()
+                        .within(routine.definition(), () -> expand(context, routine.definition(), once)));
         // Functions that each use a parameter twice double the expression at every level.
         context.budget().spend(Trees.size(value));
         return value;

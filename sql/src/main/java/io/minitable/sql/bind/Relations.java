@@ -2,6 +2,7 @@ package io.minitable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.minitable.core.Column;
 import io.minitable.core.Micros;
 import io.minitable.core.Sampling;
@@ -22,14 +23,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens the tables and views that one statement names. A view is bound as its text would be in a subquery, except that its
- * sources and their columns go by the names that they had when it was made, and columns added since are not seen.
+ * Finds the tables, views and functions that one statement names. A view is bound as its text would be in a subquery, except that its
+ * sources and their columns go by the names that they had when it was made, and columns added since are not seen. The text of a
+ * view or a function calls only the functions that it called then, whatever has been defined since and whoever uses it.
  */
 final class Relations {
     private static final String USER_SCHEMA = "public";
+    private static final List<String> SYSTEM_SCHEMAS = List.of("pg_catalog", "information_schema", "minitable");
 
     private record Origin(Source.Builder source, int position) {}
 
@@ -42,21 +46,20 @@ final class Relations {
 
     private boolean recording;
 
-    /** The view whose text is being bound. */
+    /** The view or function whose text is being bound. */
     private @Nullable ViewDescriptor inside;
+
+    private boolean isInDefault;
+    private @Nullable ViewDescriptor supposed;
 
     Relations(BindContext context) {
         this.context = context;
     }
 
     Output open(Name written, @Nullable BigDecimal samplePercent, List<String> sampleBy) {
-        Optional<Source> pinned = inside == null
-                ? Optional.empty()
-                : inside.getSourcesList().stream()
-                        .filter(source -> source.getWrittenName().equals(written.toString()))
-                        .findFirst();
-        Name name =
-                pinned.map(source -> new Name(USER_SCHEMA, source.getName())).orElse(written);
+        Optional<Source> pinned = sourceWritten(written.toString());
+        Name name = pinned.map(source -> new Name(USER_SCHEMA, source.getName()))
+                .orElseGet(() -> inside == null ? written : ofSystem(written));
         ViewDescriptor view = context.namespace().view(name).orElse(null);
         Table table = view == null ? context.namespace().table(name).orElseThrow(() -> Failures.noTable(name)) : null;
         if (samplePercent != null && !(table instanceof Table.Stored)) {
@@ -74,6 +77,14 @@ final class Relations {
         }
         if (recording && inside == null && !(table instanceof Table.Virtual)) {
             record(written, output);
+        } else if (recording
+                && inside == null
+                && table != null
+                && !context.namespace()
+                        .table(ofSystem(written))
+                        .map(Table::columns)
+                        .equals(Optional.of(table.columns()))) {
+            throw Errors.unsupported("a view that names \"" + written + "\" without its schema");
         }
         Output known = pinned.map(source -> asKnown(output, source)).orElse(output);
         if (pinned.isPresent()) {
@@ -93,20 +104,80 @@ final class Relations {
 
     private Output expand(ViewDescriptor view) {
         context.budget().expectText(view.getSql().length());
+        return within(
+                view,
+                () -> Output.of(new QueryBinder(context)
+                        .bind(Parser.parseQuery(view.getSql()), Scope.EMPTY)
+                        .renamed(
+                                view.getName(),
+                                view.getColumnsList().stream()
+                                        .map(ViewDescriptor.Column::getName)
+                                        .toList())
+                        .project(context)));
+    }
+
+    /** Binds the text of a view or a function. */
+    <T> T within(ViewDescriptor definition, Supplier<T> binding) {
         ViewDescriptor outer = inside;
-        inside = view;
+        inside = definition;
         try {
-            return Output.of(new QueryBinder(context)
-                    .bind(Parser.parseQuery(view.getSql()), Scope.EMPTY)
-                    .renamed(
-                            view.getName(),
-                            view.getColumnsList().stream()
-                                    .map(ViewDescriptor.Column::getName)
-                                    .toList())
-                    .project(context));
+            return binding.get();
         } finally {
             inside = outer;
         }
+    }
+
+    Scalar withinDefault(Supplier<Scalar> binding) {
+        isInDefault = true;
+        try {
+            return binding.get();
+        } finally {
+            isInDefault = false;
+        }
+    }
+
+    /** From now on, defaults may call this function, though it has not been made. */
+    void suppose(ViewDescriptor function) {
+        supposed = function;
+    }
+
+    /** What a call may mean here. Stored text finds users' functions whatever the session's search path is. */
+    List<Routine> routines(Name name) {
+        List<Routine> onPath = context.namespace().routines(name);
+        if ((inside == null && !isInDefault)
+                || (name.schema() != null && !name.schema().equals(USER_SCHEMA))) {
+            return onPath;
+        }
+        return Streams.concat(
+                        onPath.stream().filter(routine -> !(routine instanceof Routine.Defined)),
+                        context.namespace().routines(new Name(USER_SCHEMA, name.name())).stream()
+                                .filter(routine -> routine instanceof Routine.Defined(ViewDescriptor function)
+                                        && (inside == null
+                                                || sourceWritten(function.getName())
+                                                        .isPresent())),
+                        Optional.ofNullable(supposed).stream()
+                                .filter(function -> inside == null
+                                        && function.getFunction().getName().equals(name.name()))
+                                .map(Routine.Defined::new))
+                .toList();
+    }
+
+    private Optional<Source> sourceWritten(String written) {
+        return Optional.ofNullable(inside).stream()
+                .flatMap(definition -> definition.getSourcesList().stream())
+                .filter(source -> source.getWrittenName().equals(written))
+                .findFirst();
+    }
+
+    /** What a view means by a name that is not among its sources, which list no system table. */
+    private Name ofSystem(Name written) {
+        return written.schema() != null
+                ? written
+                : SYSTEM_SCHEMAS.stream()
+                        .map(schema -> new Name(schema, written.name()))
+                        .filter(name -> context.namespace().table(name).isPresent())
+                        .findFirst()
+                        .orElse(written);
     }
 
     private static Output asKnown(Output output, Source source) {
@@ -121,9 +192,10 @@ final class Relations {
         return new Output(output.relation(), columns);
     }
 
-    /** How a view's literals, such as {@code '2024-05-01'} or {@code 'now'}, are read while its text is being bound. */
-    Optional<Clock> viewClock() {
+    /** How literals, such as {@code '2024-05-01'} or {@code 'now'}, are read in the view or function that is being bound, if it says. */
+    Optional<Clock> storedClock() {
         return Optional.ofNullable(inside)
+                .filter(view -> !view.getTimeZone().isEmpty())
                 .map(view ->
                         Clock.fixed(Micros.toInstant(view.getCreatedMicros()), Regions.restored(view.getTimeZone())));
     }

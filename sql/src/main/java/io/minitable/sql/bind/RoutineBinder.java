@@ -35,7 +35,7 @@ final class RoutineBinder {
         return switch (routine) {
             case Computed _
             when arguments.stream().anyMatch(argument -> Scalars.contains(argument, Scalar.Variable.class::isInstance))
-                    && !context.namespace().routines(forEachRow).isEmpty() -> scalar(forEachRow, given);
+                    && !context.relations().routines(forEachRow).isEmpty() -> scalar(forEachRow, given);
             case Computed computed ->
                 context.describing()
                         ? BindContext.unknownYet(computed.result())
@@ -53,7 +53,7 @@ final class RoutineBinder {
     }
 
     boolean returnsRows(Name name) {
-        return context.namespace().routines(name).stream().anyMatch(ComputedRows.class::isInstance);
+        return context.relations().routines(name).stream().anyMatch(ComputedRows.class::isInstance);
     }
 
     Relation rows(Name name, List<Scalar> given) {
@@ -69,7 +69,7 @@ final class RoutineBinder {
     private Routine choose(Name name, List<Scalar> arguments) {
         List<PgType> kinds = Typing.kinds(arguments);
         return Overload.choose(
-                        context.namespace().routines(name), routine -> Overload.of(routine.parameters()), kinds, false)
+                        context.relations().routines(name), routine -> Overload.of(routine.parameters()), kinds, false)
                 .orElseThrow(() -> Builtins.undefined(name.toString(), kinds));
     }
 

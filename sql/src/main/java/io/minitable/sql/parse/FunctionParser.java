@@ -31,6 +31,7 @@ final class FunctionParser {
         tokens.refuse("a function that returns", "setof", "table", "trigger");
         TypeName result = TypeParser.parse(tokens);
         boolean isStrict = false;
+        boolean isQuoted = false;
         Supplier<String> body = () -> {
             throw new SqlState("42P13").error("no function body specified");
         };
@@ -40,13 +41,14 @@ final class FunctionParser {
             } else if (tokens.accept("as")) {
                 String text = tokens.expect(Kind.STRING);
                 body = () -> selectedIn(text);
+                isQuoted = true;
             } else if (tokens.accept("strict") || tokens.accept("returns", "null", "on", "null", "input")) {
                 isStrict = true;
             } else {
                 skipOption();
             }
         }
-        return new Statement.CreateFunction(function, replace, parameters, result, isStrict, body.get());
+        return new Statement.CreateFunction(function, replace, parameters, result, isStrict, isQuoted, body.get());
     }
 
     /** A call is replaced by the expression, so what a function promises the planner does not matter. */

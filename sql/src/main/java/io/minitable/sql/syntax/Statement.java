@@ -138,6 +138,7 @@ public sealed interface Statement
             List<FunctionParameter> parameters,
             TypeName result,
             boolean strict,
+            boolean quoted,
             String sql)
             implements Definition {}
 

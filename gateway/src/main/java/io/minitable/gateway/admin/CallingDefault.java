@@ -1,0 +1,40 @@
+package io.minitable.gateway.admin;
+
+import io.minitable.core.Column;
+import io.minitable.core.MinitableException;
+import io.minitable.protocol.ViewDescriptor;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.bind.Defaults;
+import io.minitable.sql.bind.Namespace;
+import java.util.List;
+import java.util.Optional;
+
+/** A column's default that calls users' functions. Only its text is stored, so no change to functions may give that another meaning. */
+record CallingDefault(Catalog.Table table, Column column, List<String> functions) {
+    static List<CallingDefault> all(Catalog catalog, Namespace namespace) {
+        return catalog.tables().stream()
+                .flatMap(table -> table.schema().columns().stream()
+                        .filter(column -> !column.dropped() && column.defaultSql() != null)
+                        .map(column -> new CallingDefault(table, column, calls(column, namespace, Optional.empty()))))
+                .filter(each -> !each.functions().isEmpty())
+                .toList();
+    }
+
+    boolean isChangedBy(ViewDescriptor newFunction, Namespace namespace) {
+        return !calls(column, namespace, Optional.of(newFunction)).equals(functions);
+    }
+
+    /** None if it cannot be bound, as when a call is ambiguous. */
+    private static List<String> calls(Column column, Namespace namespace, Optional<ViewDescriptor> supposed) {
+        try {
+            return Defaults.calls(column, namespace, supposed);
+        } catch (MinitableException _) {
+            return List.of();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "the default of column \"" + column.name() + "\" of table \"" + table.name() + "\"";
+    }
+}
