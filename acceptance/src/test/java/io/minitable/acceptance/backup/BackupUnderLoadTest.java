@@ -1,6 +1,7 @@
 package io.minitable.acceptance.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -260,6 +261,25 @@ class BackupUnderLoadTest {
         assertThat(assertThrows(ExecutionException.class, slow::get)).hasMessageContaining("already a backup");
         target.execute("CALL minitable.restore" + location);
         assertThat(target.query("SELECT * FROM docs")).containsExactly(List.of("1"));
+    }
+
+    @Test
+    void aChainInS3IsDroppedFromItsNewestEnd() throws Exception {
+        assumeTrue(Minio.isInstalled(), "run .ci/install-minio");
+        String full = "'" + Minio.BUCKET + "/nightly/chain/full'";
+        String next = "'" + Minio.BUCKET + "/nightly/chain/next'";
+        source.execute(
+                "CREATE TABLE docs (id int PRIMARY KEY)",
+                "INSERT INTO docs VALUES (1)",
+                "CALL minitable.backup(" + full + ")",
+                "CALL minitable.backup(" + next + ", incremental_from => " + full + ")");
+
+        assertThatThrownBy(() -> source.execute("CALL minitable.drop_backup(" + full + ")"))
+                .hasMessageContaining("is the base of");
+        source.execute("CALL minitable.drop_backup(" + next + ")", "CALL minitable.drop_backup(" + full + ")");
+
+        assertThatThrownBy(() -> source.execute("CALL minitable.verify_backup(" + full + ")"))
+                .hasMessageContaining("no finished backup");
     }
 
     @Test

@@ -9,11 +9,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Decides what a gateway's request about a job changes in the ledger. */
 final class JobRules {
     private static final int MAX_RUNNING = 32;
+    private static final long DROP_PATIENCE_MICROS = TimeUnit.SECONDS.toMicros(15);
 
     /** Of the jobs that have ended, beside the backups that schedules keep. */
     static final int MAX_HISTORY = 200;
@@ -29,6 +31,10 @@ final class JobRules {
         }
         BackupJob.Builder job = stored.map(before -> asked.toBuilder().setMarks(before.getMarks()))
                 .orElseGet(() -> admit(ledger, asked, now));
+        if (stored.filter(before -> before.getRun() != asked.getRun() && isStaleDrop(before, now))
+                .isPresent()) {
+            job.getMarksBuilder().setCancelled(true);
+        }
         BackupRecords.Builder change = BackupRecords.newBuilder();
         if (asked.getEnded()) {
             job.clearStagedTableIds().getMarksBuilder().setEndedAt(now);
@@ -39,6 +45,13 @@ final class JobRules {
             change.addAllRemovedJobIds(surplus(ledger));
         }
         return change.addJobs(job).build();
+    }
+
+    /** A schedule's drop rests on the verification just before it, which says nothing once the cluster has been down meanwhile. */
+    private static boolean isStaleDrop(BackupJob job, long now) {
+        return job.getKind() == BackupJob.Kind.DROP
+                && !job.getSchedule().isEmpty()
+                && now - job.getMarks().getStartedAt() > DROP_PATIENCE_MICROS;
     }
 
     private static BackupJob.Builder admit(BackupLedger ledger, BackupJob asked, long now) {
@@ -105,10 +118,13 @@ final class JobRules {
 
     static BackupRecords cancel(BackupLedger ledger, Predicate<BackupJob> which) {
         BackupRecords.Builder change = BackupRecords.newBuilder();
-        ledger.running().stream()
-                .filter(which)
-                .forEach(job -> change.addJobs(
-                        job.toBuilder().setMarks(job.getMarks().toBuilder().setCancelled(true))));
+        ledger.running().stream().filter(which).map(JobRules::cancelled).forEach(change::addJobs);
         return change.build();
+    }
+
+    static BackupJob cancelled(BackupJob job) {
+        return job.toBuilder()
+                .setMarks(job.getMarks().toBuilder().setCancelled(true))
+                .build();
     }
 }

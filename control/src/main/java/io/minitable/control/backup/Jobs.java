@@ -4,9 +4,12 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupSchedule;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 
 /** What the records of jobs and schedules mean. */
 public final class Jobs {
+    private static final long RETRY_MICROS = TimeUnit.MINUTES.toMicros(10);
+
     private Jobs() {}
 
     static boolean hasSucceeded(BackupJob job) {
@@ -45,6 +48,11 @@ public final class Jobs {
         long periods =
                 Math.floorDiv(schedule.getLastStartedAt() - schedule.getStartingAt(), schedule.getEveryMicros()) + 1;
         return schedule.getStartingAt() + Math.max(0, periods) * schedule.getEveryMicros();
+    }
+
+    /** When a job of the schedule that failed at this time may be tried again. */
+    static long retryAt(BackupSchedule schedule, long failedAt) {
+        return failedAt + Math.min(RETRY_MICROS, schedule.getEveryMicros());
     }
 
     public static String kindOf(BackupJob job) {

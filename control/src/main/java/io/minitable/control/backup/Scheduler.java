@@ -10,22 +10,11 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/**
- * Decides which jobs of one schedule are due at one moment. A schedule runs one backup at a time and, beside it, one step of expiry.
- *
- * <p>A backup expires once it is older than the schedule keeps them and no other backup starts from it, so a chain goes from
- * its newest end. It is dropped only after a later backup has passed a verification since. So the last good one always stays,
- * even if those after it have failed, rotted or been deleted by hand.
- */
+/** Decides which jobs of one schedule are due at one moment. A schedule runs one backup at a time and, beside it, one step of {@link Expiry}. */
 final class Scheduler {
-    private static final long RETRY_MICROS = TimeUnit.MINUTES.toMicros(10);
-
     private final BackupLedger ledger;
     private final BackupSchedule schedule;
     private final long now;
@@ -47,7 +36,7 @@ final class Scheduler {
         if (backup.isPresent()) {
             change.addSchedules(schedule.toBuilder().setLastStartedAt(now));
         }
-        Stream.concat(backup.stream(), dueExpiry().stream())
+        Stream.concat(backup.stream(), new Expiry(ledger, schedule, own, now).dueStep().stream())
                 .forEach(job -> change.addJobs(job.setId(ids.getAsLong())
                         .setRevision(1)
                         .setSchedule(schedule.getLocation())
@@ -62,8 +51,8 @@ final class Scheduler {
 
     private Optional<BackupJob.Builder> dueBackup() {
         Optional<BackupJob> last = own.stream().filter(Scheduler::isBackup).findFirst();
-        boolean isRetryDue = last.filter(
-                        job -> Jobs.hasFailed(job) && isLongAgo(job.getMarks().getEndedAt()))
+        boolean isRetryDue = last.filter(job -> Jobs.hasFailed(job)
+                        && now >= Jobs.retryAt(schedule, job.getMarks().getEndedAt()))
                 .isPresent();
         if (last.filter(job -> !job.getEnded()).isPresent() || (now < Jobs.nextBackupAt(schedule) && !isRetryDue)) {
             return Optional.empty();
@@ -84,61 +73,6 @@ final class Scheduler {
 
     private long chainAt(long micros) {
         return Math.floorDiv(micros - schedule.getStartingAt(), schedule.getFullEveryMicros());
-    }
-
-    private Optional<BackupJob.Builder> dueExpiry() {
-        Optional<BackupJob> lastStep =
-                own.stream().filter(job -> !isBackup(job)).findFirst();
-        if (schedule.getKeepMicros() == 0
-                || lastStep.filter(job -> !job.getEnded()).isPresent()) {
-            return Optional.empty();
-        }
-        Set<String> needed = neededLocations();
-        BackupJob newestGood = null;
-        long laterVerifiedAt = 0;
-        Optional<BackupJob.Builder> verification = Optional.empty();
-        for (BackupJob backup : own) {
-            long expiresAt = backup.getMarks().getEndedAt() + schedule.getKeepMicros();
-            if (newestGood != null
-                    && Jobs.hasFiles(backup)
-                    && expiresAt <= now
-                    && !needed.contains(backup.getLocation())
-                    && isLongAgo(backup.getMarks().getSparedAt())) {
-                if (laterVerifiedAt >= expiresAt) {
-                    return Optional.of(step(BackupJob.Kind.DROP, backup));
-                }
-                verification = Optional.of(step(BackupJob.Kind.VERIFY, newestGood));
-            }
-            if (Jobs.isGoodBackup(backup)) {
-                newestGood = newestGood == null ? backup : newestGood;
-                laterVerifiedAt = Math.max(laterVerifiedAt, backup.getMarks().getVerifiedAt());
-            }
-        }
-        return verification.filter(_ -> lastStep.filter(job -> job.getKind() == BackupJob.Kind.VERIFY
-                        && job.hasFailure()
-                        && !isLongAgo(job.getMarks().getEndedAt()))
-                .isEmpty());
-    }
-
-    /** Other increments are known by their claims among the files, since their owners may delete them by hand. */
-    private Set<String> neededLocations() {
-        return Stream.concat(
-                        own.stream().filter(Jobs::hasFiles).map(BackupJob::getBase),
-                        ledger.running().stream().flatMap(job -> Stream.of(job.getLocation(), job.getBase())))
-                .collect(Collectors.toSet());
-    }
-
-    private static BackupJob.Builder step(BackupJob.Kind kind, BackupJob backup) {
-        return BackupJob.newBuilder()
-                .setKind(kind)
-                .setLocation(backup.getLocation())
-                .setBackupId(backup.getBackupId())
-                .setIdentified(true);
-    }
-
-    /** Whether what failed then may be tried again. */
-    private boolean isLongAgo(long micros) {
-        return now - micros >= Math.min(RETRY_MICROS, schedule.getEveryMicros());
     }
 
     private Optional<BackupJob> lastGood() {

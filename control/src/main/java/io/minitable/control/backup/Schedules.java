@@ -35,7 +35,15 @@ final class Schedules {
         if (asked.getStartingAt() == 0) {
             schedule.setStartingAt(before.map(BackupSchedule::getStartingAt).orElse(now));
         }
-        return BackupRecords.newBuilder().addSchedules(schedule).build();
+        // What expiry has decided under one keep does not hold under another. The mark also keeps an ended step from
+        // being followed up.
+        BackupRecords.Builder change = BackupRecords.newBuilder().addSchedules(schedule);
+        if (before.filter(old -> old.getKeepMicros() == asked.getKeepMicros()).isEmpty()) {
+            ledger.latest(job -> Expiry.isStepOf(asked, job))
+                    .map(JobRules::cancelled)
+                    .ifPresent(change::addJobs);
+        }
+        return change.build();
     }
 
     private static void requireSensible(BackupSchedule schedule) {

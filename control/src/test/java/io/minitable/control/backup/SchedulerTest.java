@@ -48,10 +48,7 @@ class SchedulerTest {
 
     private void pass(long micros) {
         for (long end = now + micros; now < end; now += HOUR) {
-            BackupRecords.Builder due = BackupRecords.newBuilder();
-            new Scheduler(ledger, ledger.schedules().getFirst(), now).addDueJobs(due, () -> ++lastId);
-            ledger.apply(due.build());
-            due.getJobsList().forEach(job -> end(carryOut(job)));
+            startDueJobs().forEach(job -> end(carryOut(job)));
         }
     }
 
@@ -181,5 +178,103 @@ class SchedulerTest {
         assertThat(health().missing()).isZero();
         now += DAY;
         assertThat(health().missing()).isOne();
+    }
+
+    private BackupJob.Builder startByHand(BackupJob.Kind kind, String location) {
+        BackupJob job = BackupJob.newBuilder()
+                .setId(++lastId)
+                .setRevision(1)
+                .setKind(kind)
+                .setLocation(location)
+                .build();
+        ledger.apply(JobRules.save(ledger, job, now));
+        return ledger.job(job.getId()).orElseThrow().toBuilder();
+    }
+
+    private void keepFor(long micros) {
+        ledger.apply(
+                Schedules.set(ledger, DAILY.toBuilder().setKeepMicros(micros).build(), now));
+    }
+
+    /** Gives the backups that are still good. */
+    private List<String> rotAllButTheFirstChain() {
+        List<String> all = List.copyOf(stored.keySet());
+        rotten.addAll(all.subList(7, all.size()));
+        fails = job -> job.getKind() == BackupJob.Kind.BACKUP;
+        return all.subList(0, 7);
+    }
+
+    @Test
+    void aShorterKeepDoesNotGoByAnOperatorsOldVerification() {
+        keepFor(100 * DAY);
+        pass(20 * DAY);
+        end(startByHand(BackupJob.Kind.VERIFY, stored.lastKey()));
+        List<String> good = rotAllButTheFirstChain();
+
+        keepFor(10 * DAY);
+        pass(DAY);
+
+        assertThat(stored.keySet()).containsAll(good);
+    }
+
+    @Test
+    void aShorterKeepDoesNotGoByTheVerificationOfAnEarlierExpiry() {
+        keepFor(20 * DAY);
+        pass(26 * DAY + 12 * HOUR);
+        assertThat(shape()).isEqualTo("FiiiiiiFiiiiiiFiiiii");
+        List<String> good = rotAllButTheFirstChain();
+
+        keepFor(10 * DAY);
+        pass(DAY);
+
+        assertThat(stored.keySet()).containsAll(good);
+    }
+
+    @Test
+    void aBackupThatARestoreHeldBackNeedsAVerificationOfItsOwn() {
+        pass(7 * DAY);
+        BackupJob.Builder restore = startByHand(BackupJob.Kind.RESTORE, stored.lastKey());
+        pass(16 * DAY + 12 * HOUR);
+        assertThat(shape()).isEqualTo("FiiiiiiFiiiiiiFii");
+        List<String> good = rotAllButTheFirstChain();
+
+        end(restore);
+        pass(DAY);
+
+        assertThat(stored.keySet()).containsAll(good);
+    }
+
+    private List<BackupJob> startDueJobs() {
+        BackupRecords.Builder due = BackupRecords.newBuilder();
+        new Scheduler(ledger, ledger.schedules().getFirst(), now).addDueJobs(due, () -> ++lastId);
+        ledger.apply(due.build());
+        return due.getJobsList();
+    }
+
+    @Test
+    void aVerifiedBackupThatIsBeingDroppedVouchesForNone() {
+        pass(16 * DAY + HOUR);
+        BackupJob verification = ledger.jobs().getLast();
+        assertThat(verification.getKind()).isEqualTo(BackupJob.Kind.VERIFY);
+
+        startByHand(BackupJob.Kind.DROP, verification.getLocation());
+
+        assertThat(startDueJobs()).noneMatch(job -> job.getKind() == BackupJob.Kind.DROP);
+    }
+
+    @Test
+    void aDropThatNoGatewayTookInTimeIsCancelled() {
+        pass(16 * DAY + HOUR);
+        BackupJob drop = startDueJobs().getFirst();
+        assertThat(drop.getKind()).isEqualTo(BackupJob.Kind.DROP);
+        BackupJob taken = drop.toBuilder().setRevision(2).setRun(1).build();
+
+        assertThat(JobRules.save(ledger, taken, now).getJobs(0).getMarks().getCancelled())
+                .isFalse();
+        assertThat(JobRules.save(ledger, taken, now + HOUR)
+                        .getJobs(0)
+                        .getMarks()
+                        .getCancelled())
+                .isTrue();
     }
 }

@@ -22,6 +22,9 @@ interface Archive {
     /** The names of the files in a small folder, without the folder's. None if it does not exist. */
     List<String> list(String folder);
 
+    /** The names of the folders that are directly in the location. None if it does not exist. */
+    List<String> folders();
+
     /** Removes the location itself, if that is a folder with nothing in it. */
     default void removeIfEmpty() {}
 

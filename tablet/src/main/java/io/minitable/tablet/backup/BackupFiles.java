@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -90,14 +91,26 @@ record BackupFiles(Archive archive, String location, long id) {
     /** A manifest that is too damaged to name its backup is taken for that of the parts beside it. */
     private boolean isFinished() {
         try {
-            return findManifest().filter(manifest -> manifest.getId() == id).isPresent();
-        } catch (IOException failure) {
-            throw MinitableException.ofDisk("could not read a manifest", failure);
+            return hasManifest(manifest -> manifest.getId() == id);
         } catch (MinitableException failure) {
             if (!failure.is(SqlState.DATA_CORRUPTED)) {
                 throw failure;
             }
             return archive.exists(folder() + COMPLETE_PLAN);
+        }
+    }
+
+    /** Whether the location has a finished backup that uses parts of the one with this id. */
+    boolean namesAsBase(long baseId) {
+        return archive.exists(MANIFEST)
+                && hasManifest(manifest -> manifest.getBasesList().stream().anyMatch(base -> base.getId() == baseId));
+    }
+
+    private boolean hasManifest(Predicate<BackupManifest> which) {
+        try {
+            return findManifest().filter(which).isPresent();
+        } catch (IOException failure) {
+            throw MinitableException.ofDisk("could not read a manifest", failure);
         }
     }
 

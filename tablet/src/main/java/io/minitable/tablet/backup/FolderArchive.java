@@ -145,6 +145,13 @@ final class FolderArchive implements Archive {
     }
 
     @Override
+    public List<String> folders() {
+        return list("").stream()
+                .filter(name -> Files.isDirectory(folder.resolve(name)))
+                .toList();
+    }
+
+    @Override
     public void removeIfEmpty() {
         var _ = use("delete", "", whole -> {
             try {

@@ -14,15 +14,18 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.paginators.ListObjectsV2Iterable;
 
 /** The objects under a prefix of a bucket. */
 record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implements Archive {
@@ -155,14 +158,25 @@ record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implement
                 () -> keysIn(folder).map(key -> key.substring(prefixLength)).toList());
     }
 
-    /** It fetches a page at a time. */
+    @Override
+    public List<String> folders() {
+        String prefix = path.key("");
+        return use(
+                "list",
+                "",
+                () -> listing(prefix, "/").commonPrefixes().stream()
+                        .map(CommonPrefix::prefix)
+                        .map(key -> key.substring(prefix.length(), key.length() - 1))
+                        .toList());
+    }
+
     private Stream<String> keysIn(String folder) {
-        return client
-                .listObjectsV2Paginator(list -> list.bucket(path.bucket())
-                        .prefix(path.key(folder) + "/")
-                        .overrideConfiguration(timeFor(0)))
-                .contents()
-                .stream()
-                .map(S3Object::key);
+        return listing(path.key(folder) + "/", null).contents().stream().map(S3Object::key);
+    }
+
+    /** It fetches a page at a time. */
+    private ListObjectsV2Iterable listing(String prefix, @Nullable String delimiter) {
+        return client.listObjectsV2Paginator(list ->
+                list.bucket(path.bucket()).prefix(prefix).delimiter(delimiter).overrideConfiguration(timeFor(0)));
     }
 }

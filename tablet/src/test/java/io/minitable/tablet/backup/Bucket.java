@@ -49,6 +49,16 @@ final class Bucket {
             }
 
             @Override
+            public List<String> folders() {
+                return under(location).keySet().stream()
+                        .map(key -> key.substring(location.length() + 1))
+                        .filter(name -> name.contains("/"))
+                        .map(name -> name.substring(0, name.indexOf('/')))
+                        .distinct()
+                        .toList();
+            }
+
+            @Override
             public void createFolder(String name) {}
 
             @Override

@@ -21,6 +21,7 @@ import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -307,5 +308,57 @@ class ChainTest {
         assertFails(SqlState.DEPENDENT_OBJECTS_EXIST, chainAt("/full", List.of())::delete);
 
         assertHolds("/late", table);
+    }
+
+    /** The last backup hides all that the middle one added, and so needs only the first. */
+    private void backUpThreeAndRemoveTheMiddle(String last) throws IOException {
+        fill(KEYS);
+        backUp("/b/monday", null);
+        put(7);
+        backUp("/b/tuesday", "/b/monday");
+        put(7);
+        backUp(last, "/b/tuesday");
+        bucket.under("/b/tuesday").clear();
+    }
+
+    private void assertMondayStaysFor(String increment) throws IOException {
+        assertFails(SqlState.DEPENDENT_OBJECTS_EXIST, chainAt("/b/monday", List.of())::delete);
+        assertHolds(increment, table);
+
+        long id = chainAt(increment, List.of()).own().readManifest().getId();
+        new Chain(bucket::at, increment, id, List.of()).delete();
+        chainAt("/b/monday", List.of()).delete();
+        assertThat(bucket.objects).isEmpty();
+    }
+
+    @Test
+    void aBaseStaysForAnIncrementOfAnIncrementThatWasRemovedByHand() throws IOException {
+        backUpThreeAndRemoveTheMiddle("/elsewhere/wednesday");
+
+        assertMondayStaysFor("/elsewhere/wednesday");
+    }
+
+    @Test
+    void soItDoesInAChainThatClaimsOnlyItsNearestBases() throws IOException {
+        backUpThreeAndRemoveTheMiddle("/b/wednesday");
+        String claim = HexFormat.of()
+                .toHexDigits(chainAt("/b/wednesday", List.of()).own().id());
+        filesAt("/b/monday", claim).forEach(bucket.objects::remove);
+
+        assertMondayStaysFor("/b/wednesday");
+    }
+
+    @Test
+    void aBaseStaysForAnIncrementThatWasRenamedOrHasLostItsMarker() throws IOException {
+        for (String name : List.of("/c/renamed", "/c/tuesday")) {
+            fill(KEYS);
+            backUp("/b/monday", null);
+            backUp("/c/tuesday", "/b/monday");
+            filesAt("/c/tuesday", "/begun").forEach(bucket.objects::remove);
+            filesAt("/c/tuesday", "")
+                    .forEach(file -> bucket.objects.put(file.replace("/c/tuesday", name), bucket.objects.remove(file)));
+
+            assertMondayStaysFor(name);
+        }
     }
 }

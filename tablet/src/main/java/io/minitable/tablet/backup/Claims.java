@@ -1,0 +1,108 @@
+package io.minitable.tablet.backup;
+
+import com.google.protobuf.ByteString;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Tells whether an increment needs one backup's files. Every method blocks, and may be repeated.
+ *
+ * <p>An increment leaves a <em>claim</em> at each backup whose parts it may use: a file that says where the increment is. As this is
+ * kept with the files, it also protects an increment that another cluster took, or that the controllers have forgotten.
+ *
+ * <p>A claim that leads nowhere proves nothing. Its increment may have been renamed, or have had increments of its own, which
+ * before 0.5 claimed only their nearest base. So the manifests of the neighbouring locations then decide.
+ */
+record Claims(Function<String, Archive> archives, BackupFiles base) {
+    private static final int MAX_CLAIM_BYTES = 16 << 10;
+    private static final int MANIFESTS_AT_ONCE = 4;
+    private static final Pattern ID = Pattern.compile("[0-9a-f]{16}");
+
+    void add(BackupFiles increment) {
+        base.archive().createFolder(folder());
+        boolean _ = base.archive()
+                .create(
+                        folder() + "/" + HexFormat.of().toHexDigits(increment.id()),
+                        ByteString.copyFromUtf8(RelativeLocation.of(increment.location(), base.location())));
+    }
+
+    /** Fails with 2BP01 if an increment, running or finished, needs the base. */
+    void requireNone() {
+        List<BackupFiles> claimants = base.archive().list(folder()).stream()
+                .filter(ID.asMatchPredicate())
+                .flatMap(name -> claimant(name).stream())
+                .toList();
+        Optional<String> increment = claimants.stream()
+                .filter(BackupFiles::isBegun)
+                .map(BackupFiles::location)
+                .findFirst()
+                .or(() -> claimants.isEmpty() ? Optional.empty() : incrementNear(claimants));
+        if (increment.isPresent()) {
+            throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
+                    "the backup at \"%s\" is the base of the one at \"%s\"".formatted(base.location(), increment.get()),
+                    "Drop that one first.");
+        }
+    }
+
+    void delete() {
+        base.archive().deleteFolder(folder());
+    }
+
+    private Optional<BackupFiles> claimant(String name) {
+        return base.archive()
+                .read(folder() + "/" + name, MAX_CLAIM_BYTES)
+                .map(claim -> RelativeLocation.resolve(claim.toStringUtf8(), base.location()))
+                .map(location ->
+                        new BackupFiles(archives.apply(location), location, HexFormat.fromHexDigitsToLong(name)));
+    }
+
+    private Optional<String> incrementNear(List<BackupFiles> claimants) {
+        return Stream.concat(Stream.of(base), claimants.stream())
+                .map(backup -> RelativeLocation.resolve("..", backup.location()))
+                .distinct()
+                .flatMap(this::locationsIn)
+                .gather(Gatherers.mapConcurrent(
+                        MANIFESTS_AT_ONCE, location -> Optional.of(location).filter(this::buildsOnBase)))
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    /** None if the parent is above all places where backups may be. */
+    private Stream<String> locationsIn(String parent) {
+        try {
+            return archives.apply(parent).folders().stream().map(name -> RelativeLocation.resolve(name, parent));
+        } catch (MinitableException failure) {
+            if (!isNoLocation(failure)) {
+                throw failure;
+            }
+            return Stream.empty();
+        }
+    }
+
+    /** A backup with a damaged manifest cannot be restored, and so needs nothing. */
+    private boolean buildsOnBase(String location) {
+        try {
+            return new BackupFiles(archives.apply(location), location, 0).namesAsBase(base.id());
+        } catch (MinitableException failure) {
+            if (!isNoLocation(failure) && !failure.is(SqlState.DATA_CORRUPTED)) {
+                throw failure;
+            }
+            return false;
+        }
+    }
+
+    private static boolean isNoLocation(MinitableException failure) {
+        return failure.is(SqlState.INSUFFICIENT_PRIVILEGE) || failure.is(SqlState.INVALID_PARAMETER_VALUE);
+    }
+
+    private String folder() {
+        return "increments-" + HexFormat.of().toHexDigits(base.id());
+    }
+}
