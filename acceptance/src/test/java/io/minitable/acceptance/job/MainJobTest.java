@@ -45,6 +45,10 @@ class MainJobTest {
         }
     }
 
+    /**
+     * Every analyst has panels of one top-level domain, whose few keys must be read at the source. The last two count the HTML pages by
+     * language, which are too few at 1% and plenty at 10%. The others' filters leave a sample next to nothing.
+     */
     @Test
     void answersAtTheAutomaticRateAreExactOnSamplesAndSourceAlike(@TempDir Path history)
             throws IOException, SQLException {
@@ -54,13 +58,14 @@ class MainJobTest {
                 "--rows=30000",
                 "--rate=500",
                 "--tablets=3",
-                "--analysts=3",
+                "--analysts=7",
                 "--refresh-seconds=2",
                 "--cover=100%",
                 "--auto=50%");
         try (RecordedLoad load = new RecordedLoad(TestCluster.shared(), plan, history)) {
             await().atMost(TestCluster.PATIENCE)
-                    .until(() -> Stream.of("off", "10%")
+                    .untilAsserted(() -> assertThat(List.of("off", "10%"))
+                            .as("%s", load.measurements().counts())
                             .allMatch(origin -> load.measurements().counted(Measurements.CHOSEN + origin) >= 5));
 
             assertThat(load.assertPromisesKept().counted("estimates")).isGreaterThanOrEqualTo(10);
