@@ -34,6 +34,19 @@ class SearchPathTest {
     }
 
     @Test
+    void aNameInAnotherDatabaseIsRefused() throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE TABLE only_here AS SELECT 1 n");
+
+            sql.refuses("0A000", "DELETE FROM staging.public.only_here");
+            sql.refuses("0A000", "DROP TABLE IF EXISTS staging.public.only_here");
+            sql.refuses("0A000", "CREATE VIEW from_afar AS SELECT * FROM staging.public.only_here");
+
+            assertThat(sql.rows("SELECT * FROM minitable.public.only_here")).isEqualTo("1");
+        }
+    }
+
+    @Test
     void thePathOrdersTemporaryAndLastingTables() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
             sql.run("CREATE TABLE twins (n int)");

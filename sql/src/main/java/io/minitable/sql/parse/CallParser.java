@@ -35,7 +35,7 @@ final class CallParser {
     }
 
     Call call(List<String> nameParts) {
-        Name name = Tokens.name(nameParts);
+        Name name = tokens.name(nameParts);
         tokens.expect("(");
         Call call = switch (name.toString()) {
             case "extract" -> extract();

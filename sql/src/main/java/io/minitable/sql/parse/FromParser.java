@@ -72,7 +72,7 @@ final class FromParser {
             FromItem rows = new FunctionRows(call, tokens.accept("with", "ordinality"));
             return alias().apply(rows);
         }
-        Name name = Tokens.name(parts);
+        Name name = tokens.name(parts);
         UnaryOperator<FromItem> alias = alias();
         Expression percent = tokens.accept("tablesample") ? samplePercent() : null;
         List<String> by =

@@ -67,7 +67,7 @@ final class FunctionParser {
     }
 
     private static String selectedIn(String body) {
-        var inner = new Tokens(body);
+        var inner = new Tokens(body, false);
         try {
             if (inner.accept("select")) {
                 String expression = inner.textOf(new QueryParser(inner).expressions()::expression);

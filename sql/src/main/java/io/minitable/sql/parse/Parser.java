@@ -59,13 +59,13 @@ public final class Parser {
     private final DefinitionParser definitions;
     private final ControlParser controls;
 
-    private Parser(String text) {
+    private Parser(String text, boolean isStored) {
         if (text.length() > MAX_TEXT_CHARACTERS) {
             throw SqlState.LIMIT_EXCEEDED.error(
                     "statement is longer than " + MAX_TEXT_CHARACTERS + " characters",
                     "Load large amounts of data with COPY.");
         }
-        tokens = new Tokens(text);
+        tokens = new Tokens(text, isStored);
         queries = new QueryParser(tokens);
         writes = new WriteParser(tokens, queries);
         controls = new ControlParser(tokens, queries);
@@ -74,29 +74,29 @@ public final class Parser {
 
     /** The statements between the semicolons; none if the text is only spaces and comments. */
     public static List<Statement> parse(String text) {
-        return whole(text, Parser::statements);
+        return whole(text, false, Parser::statements);
     }
 
     public static Query parseQuery(String text) {
-        return fragment(text, parser -> parser.queries.query());
+        return fragment(text, true, parser -> parser.queries.query());
     }
 
     public static Expression parseExpression(String text) {
-        return fragment(text, parser -> parser.queries.expressions().expression());
+        return fragment(text, true, parser -> parser.queries.expressions().expression());
     }
 
     /** A possibly qualified and quoted name, as in {@code 'public."Docs"'::regclass}. */
     public static Name parseName(String text) {
-        return fragment(text, parser -> Tokens.name(parser.tokens.dottedAfter(parser.tokens.label())));
+        return fragment(text, false, parser -> parser.tokens.name(parser.tokens.dottedAfter(parser.tokens.label())));
     }
 
     /** Possibly quoted names with commas between them, as in {@code tenant, "Day"}. */
     public static List<String> parseColumnNames(String text) {
-        return fragment(text, parser -> parser.tokens.list(parser.tokens::label));
+        return fragment(text, false, parser -> parser.tokens.list(parser.tokens::label));
     }
 
     public static TypeName parseType(String text) {
-        return fragment(text, parser -> TypeParser.parse(parser.tokens));
+        return fragment(text, false, parser -> TypeParser.parse(parser.tokens));
     }
 
     /** The text, with the value of each of its quoted strings replaced. */
@@ -136,16 +136,16 @@ public final class Parser {
     }
 
     /** A position in this text would point at the wrong place in the client's statement. */
-    private static <T> T fragment(String text, Function<Parser, T> rule) {
+    private static <T> T fragment(String text, boolean isStored, Function<Parser, T> rule) {
         try {
-            return whole(text, rule);
+            return whole(text, isStored, rule);
         } catch (SyntaxError error) {
             throw Errors.syntax(error.getMessage());
         }
     }
 
-    private static <T> T whole(String text, Function<Parser, T> rule) {
-        Parser parser = new Parser(text);
+    private static <T> T whole(String text, boolean isStored, Function<Parser, T> rule) {
+        Parser parser = new Parser(text, isStored);
         T result = rule.apply(parser);
         if (!parser.tokens.at(Kind.END)) {
             throw parser.tokens.unexpected();

@@ -17,11 +17,13 @@ final class Tokens {
 
     private final String text;
     private final Lexer lexer;
+    private final boolean isStored;
     private final List<Token> ahead = new ArrayList<>();
     private final Nesting nesting = new Nesting();
     private int takenUntil;
 
-    Tokens(String text) {
+    Tokens(String text, boolean isStored) {
+        this.isStored = isStored;
         this.text = text;
         this.lexer = new Lexer(text);
     }
@@ -153,10 +155,12 @@ final class Tokens {
         return name(dottedAfter(identifier()));
     }
 
-    /** A cluster has one database, so a third part adds nothing. */
-    static Name name(List<String> parts) {
+    /** A cluster has one database, whose name may carry a rate. Stored text was checked when it was written. */
+    Name name(List<String> parts) {
         if (parts.size() > 3) {
             throw Errors.syntax("improper qualified name (too many dotted names)");
+        } else if (parts.size() == 3 && !isStored && !parts.getFirst().matches("minitable(@.+)?")) {
+            throw Errors.unsupported("a name in another database, \"" + String.join(".", parts) + "\",");
         }
         return new Name(parts.size() == 1 ? null : parts.get(parts.size() - 2), parts.getLast());
     }
