@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
+import io.minitable.acceptance.Program;
 import io.minitable.acceptance.TestCluster;
+import io.minitable.cli.load.ExportCommand;
 import io.minitable.cli.load.ImportCommand;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
@@ -292,6 +295,94 @@ class ImportTest {
 
         assertThat(output + cluster.query("SELECT page_title FROM " + table).toString())
                 .containsAnyOf("[[" + result + "]]", result + System.lineSeparator() + "hint");
+    }
+
+    private Path write(String name, String text) throws IOException {
+        Files.createDirectories(folder.resolve(name).getParent());
+        return Files.writeString(folder.resolve(name), text);
+    }
+
+    private void assertRefused(Path path, String cause) throws SQLException {
+        assertThat(run(path, "--skip-unknown-columns")).isNotZero();
+        assertThat(output.toString()).contains(cause);
+        assertThat(cluster.query("SELECT * FROM " + table)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_delta_log/0.json", ".hoodie/0", "_spark_metadata/0", "metadata/v1.metadata.json"})
+    void aPartOfATableWithALogIsRefused(String log) throws IOException, SQLException {
+        write("t/" + log, "{}");
+
+        assertRefused(write("t/data/status=1/f.csv", CSV), "Delta, Hudi or Iceberg");
+    }
+
+    @Test
+    void aFolderWhoseEscapesAreNotUtf8IsRefused() throws IOException, SQLException {
+        assertRefused(write("url=r%E9/f.csv", "score\n1\n"), "not UTF-8");
+    }
+
+    @Test
+    void emptyTextsAndAPartitionsNullsAreRowsAndOtherBlanksAreCounted() throws IOException, SQLException {
+        write("texts.csv", "url\n\"\"\n\n");
+        write("url=a/nulls.csv", "score,seen\n,\n\n");
+        write("gaps.csv", "url,score\n,\nb,1\n , \n");
+
+        assertThat(run(folder, "")).as("%s", output).isZero();
+        assertThat(cluster.query("SELECT url FROM " + table + " ORDER BY 1"))
+                .containsExactly(List.of(""), List.of("a"), List.of("b"));
+        assertThat(output.toString()).containsOnlyOnce("blank rows").contains("gaps.csv: blank rows are skipped: 2");
+    }
+
+    private Path patched(byte[] file, String text, String replacement) throws IOException {
+        return Files.writeString(
+                folder.resolve("patched.parquet"), new String(file, ISO_8859_1).replace(text, replacement), ISO_8859_1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'b' AS QQQ, 'a' AS url", "'a' AS url, {url: 1, QQQ: 2} AS page_title"})
+    void parquetNamesThatDifferOnlyByCaseAreRefused(String columns) throws IOException, SQLException {
+        assertRefused(patched(Files.readAllBytes(parquet("SELECT " + columns)), "QQQ", "URL"), "case");
+    }
+
+    @Test
+    void aParquetPageThatFailsItsChecksumIsRefused() throws IOException, SQLException {
+        cluster.execute("DROP TABLE " + table, "CREATE TABLE " + table + " (k int, v bigint)");
+        byte[] bytes = Resources.toByteArray(Resources.getResource("load/page-checksums.parquet"));
+        Path whole = Files.write(folder.resolve("whole.parquet"), bytes);
+        bytes[bytes.length / 2] ^= 1;
+
+        assertRefused(Files.write(folder.resolve("damaged.parquet"), bytes), "column v: a page fails its checksum");
+        assertThat(run(whole, "")).isZero();
+    }
+
+    @Test
+    void anExportThatWouldMislabelAColumnIsRefused() throws SQLException {
+        cluster.execute("ALTER TABLE " + table + " ADD \"Url\" text");
+
+        int status = Commands.of(new ExportCommand())
+                .setErr(new PrintWriter(output))
+                .execute(folder.resolve("out").toString(), "--table", table, "--port", "" + cluster.sqlPort());
+
+        assertThat(status).isNotZero();
+        assertThat(output.toString()).contains("but for case");
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void anImportThatIsStoppedSaysSo() throws Exception {
+        Path file = write(
+                "long.csv",
+                "url\n" + IntStream.range(0, 2_000_000).mapToObj(i -> i + "\n").collect(Collectors.joining()));
+        try (Program program = Program.minitable(
+                folder, "import", file.toString(), "--table", table, "--port", "" + cluster.sqlPort())) {
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> !cluster.query(
+                                    "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'COPY %" + table + "%'")
+                            .isEmpty());
+            program.process().destroy();
+
+            assertThat(program.awaitExit(143)).contains("Some rows may have been written");
+        }
     }
 
     private Path parquet(String select) {

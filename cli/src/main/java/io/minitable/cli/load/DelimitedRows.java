@@ -14,12 +14,13 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a CSV or TSV file. Rows with nothing in them are skipped. */
+/** The rows of a CSV or TSV file. Rows with nothing in them are skipped, as the gaps of a spreadsheet. */
 final class DelimitedRows implements RowSource {
     private static final Pattern TOTALS = Pattern.compile("(?is)\\s*((grand |sub)?totals?|sum)([:\\s].*)?");
 
     private final boolean keepTotalRow;
     private final boolean skipUnknownColumns;
+    private final boolean isPartition;
     private final TextFile text;
     private final Header header;
     private final List<Integer> positions;
@@ -29,12 +30,14 @@ final class DelimitedRows implements RowSource {
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
     private long line;
+    private long skippedRows;
     private @Nullable String totalsPlace;
 
     private DelimitedRows(Path file, FileOptions options, Header header, Target target, List<Integer> positions)
             throws IOException {
         this.keepTotalRow = options.keepTotalRow;
         this.skipUnknownColumns = options.skipUnknownColumns;
+        this.isPartition = !PartitionedRows.valuesIn(file, options, target).isEmpty();
         this.header = header;
         this.positions = positions;
         this.text = new TextFile(file, options, header.line());
@@ -58,9 +61,12 @@ final class DelimitedRows implements RowSource {
             quotedNulls.advance();
             Optional<String> first =
                     record.stream().filter(value -> !isBlank(value)).findFirst();
-            if (first.isPresent()) {
-                totalsPlace = !keepTotalRow && TOTALS.matcher(first.get()).matches() ? place() : null;
+            if (first.isPresent() || isData(record)) {
+                totalsPlace =
+                        !keepTotalRow && first.filter(TOTALS.asMatchPredicate()).isPresent() ? place() : null;
                 return row(record);
+            } else if (record.size() > 1 || record.get(0) != null) {
+                skippedRows++;
             }
         }
         if (totalsPlace != null) {
@@ -70,6 +76,11 @@ final class DelimitedRows implements RowSource {
                     "Remove it, or pass --keep-total-row if it is data.");
         }
         return null;
+    }
+
+    /** Takes a record of blanks. Only quotes give empty text, and a folder's value makes a row of NULLs say something. */
+    private boolean isData(CSVRecord record) {
+        return record.size() >= namedFields && (record.toList().contains("") || (isPartition && record.size() > 1));
     }
 
     private @Nullable CSVRecord nextRecord() throws IOException {
@@ -151,6 +162,11 @@ final class DelimitedRows implements RowSource {
     @Override
     public List<String> notes() {
         return header.notes();
+    }
+
+    @Override
+    public long skippedRows() {
+        return skippedRows;
     }
 
     @Override

@@ -60,6 +60,9 @@ final class Import {
                 }
             }
             send(copy, piece);
+            if (rows.skippedRows() > 0) {
+                notes.accept("blank rows are skipped: " + rows.skippedRows());
+            }
             progress.accept(1);
             return copy.endCopy();
         } catch (PSQLException refusal) {

@@ -98,10 +98,16 @@ public final class ImportCommand implements Callable<Integer> {
                     "To repeat an import, TRUNCATE the table first.");
         }
         Optional<ProgressBar> bar = progress.start("Importing", PROGRESS_STEPS);
+        var ifStopped = new Thread(() -> command.commandLine()
+                .getErr()
+                .printf("error: the import was stopped. Some rows may have been written.%n")
+                .flush());
+        Runtime.getRuntime().addShutdownHook(ifStopped);
         try {
             return new ImportQueue(files, target, options, new Display(bar, files.size())).run(connections);
         } finally {
             bar.ifPresent(ProgressBar::close);
+            Runtime.getRuntime().removeShutdownHook(ifStopped);
         }
     }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import java.util.Set;
 /** Finds the data files that some paths name. In a folder, Spark and Hive start the names of all else with _ or a dot. */
 final class InputFiles {
     /** These tables keep the files of deleted and replaced rows, and only their logs say which those are. */
-    private static final Set<String> TABLE_LOGS = Set.of("_delta_log", ".hoodie");
+    private static final Set<String> TABLE_LOGS = Set.of("_delta_log", ".hoodie", "_spark_metadata");
 
     private InputFiles() {}
 
@@ -36,6 +37,13 @@ final class InputFiles {
             files.forEach(
                     file -> byAbsolutePath.putIfAbsent(file.toAbsolutePath().normalize(), file));
         }
+        Set<Path> folders = new HashSet<>();
+        for (Path file : byAbsolutePath.values()) {
+            Path above = file.toRealPath().getParent();
+            for (; above != null && folders.add(above); above = above.getParent()) {
+                requireNoTableLog(above);
+            }
+        }
         return List.copyOf(byAbsolutePath.values());
     }
 
@@ -44,7 +52,6 @@ final class InputFiles {
         Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
-                requireNoTableLog(folder);
                 boolean isPartition =
                         nameOf(folder).contains("=") && !nameOf(folder).startsWith(".");
                 return folder.equals(root) || isPartition || !isHidden(folder)
@@ -54,7 +61,6 @@ final class InputFiles {
 
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-                requireNoTableLog(file);
                 if (!isHidden(file)) {
                     files.add(file);
                 }
@@ -64,10 +70,13 @@ final class InputFiles {
         return files.stream().sorted().toList();
     }
 
-    private static void requireNoTableLog(Path path) {
-        if (TABLE_LOGS.contains(nameOf(path)) || nameOf(path).endsWith(".metadata.json")) {
+    private static void requireNoTableLog(Path folder) {
+        String[] icebergLog = folder.resolve("metadata").toFile().list((_, name) -> name.endsWith(".metadata.json"));
+        if (TABLE_LOGS.stream().map(folder::resolve).anyMatch(Files::exists)
+                || (icebergLog != null && icebergLog.length > 0)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                    path + " belongs to a Delta, Hudi or Iceberg table, whose files may hold rows that it has deleted",
+                    folder
+                            + " is a Delta, Hudi or Iceberg table, or a Spark stream's, whose files may hold rows that it does not have",
                     "Write the table's rows to a folder of plain Parquet first.");
         }
     }

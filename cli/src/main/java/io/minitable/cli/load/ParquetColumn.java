@@ -2,14 +2,18 @@ package io.minitable.cli.load;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.Sql;
 import java.io.IOException;
 import java.sql.Types;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +22,16 @@ import org.jspecify.annotations.Nullable;
  * @param type as DuckDB names it
  * @param decimalDigits the most that any decimal in it has
  * @param isInt96 whether any timestamp in it is stored in that old form
+ * @param hasTwinFields whether DuckDB has renamed a field in it, which it does if two names differ only by case
  */
-record ParquetColumn(String name, String type, long decimalDigits, boolean isInt96, Value.Kind kind, boolean isNested) {
+record ParquetColumn(
+        String name,
+        String type,
+        long decimalDigits,
+        boolean isInt96,
+        boolean hasTwinFields,
+        Value.Kind kind,
+        boolean isNested) {
     /** DuckDB reads a wider decimal as a double. */
     private static final int MAX_DECIMAL_DIGITS = 38;
 
@@ -32,13 +44,19 @@ record ParquetColumn(String name, String type, long decimalDigits, boolean isInt
     static List<ParquetColumn> describe(EngineSession session, String file) {
         Iterator<@Nullable Object[]> schema = session.queryAll(
                         "SELECT CAST(coalesce(num_children, 0) AS BIGINT), CAST(coalesce(precision, 0) AS BIGINT)"
-                                + ", coalesce(type = 'INT96', false) FROM parquet_schema(" + file + ") OFFSET 1")
+                                + ", coalesce(type = 'INT96', false), name FROM parquet_schema(" + file + ") OFFSET 1")
                 .iterator();
+        Set<String> names = new HashSet<>();
         List<ParquetColumn> columns = new ArrayList<>();
         for (@Nullable Object[] described : session.queryAll("DESCRIBE FROM read_parquet(" + file + ")")) {
             String type = (String) requireNonNull(described[1]);
             boolean nested = NESTED.matcher(type).matches();
             List<@Nullable Object[]> fields = nextColumn(schema);
+            String name = (String) requireNonNull(fields.getFirst()[3]);
+            if (!names.add(Ascii.toLowerCase(name))) {
+                throw RowSource.badFile(
+                        "column " + name, "another column has its name, but for case", "Rename one of them.");
+            }
             columns.add(new ParquetColumn(
                     (String) requireNonNull(described[0]),
                     type,
@@ -47,6 +65,7 @@ record ParquetColumn(String name, String type, long decimalDigits, boolean isInt
                             .max()
                             .orElseThrow(),
                     fields.stream().anyMatch(field -> Boolean.TRUE.equals(field[2])),
+                    hasTwins(fields.iterator(), new HashSet<>()),
                     kindOf(withoutList(type)),
                     nested));
         }
@@ -61,6 +80,14 @@ record ParquetColumn(String name, String type, long decimalDigits, boolean isInt
             left += (Long) requireNonNull(fields.getLast()[0]);
         }
         return fields;
+    }
+
+    /** Takes the next field with those inside it, and the names of the fields beside it so far. */
+    private static boolean hasTwins(Iterator<@Nullable Object[]> fields, Set<String> beside) {
+        @Nullable Object[] field = fields.next();
+        Set<String> inside = new HashSet<>();
+        return !beside.add(Ascii.toLowerCase((String) requireNonNull(field[3])))
+                || LongStream.range(0, (Long) requireNonNull(field[0])).anyMatch(_ -> hasTwins(fields, inside));
     }
 
     boolean holdsTimes() {
@@ -81,6 +108,9 @@ record ParquetColumn(String name, String type, long decimalDigits, boolean isInt
         if (decimalDigits > MAX_DECIMAL_DIGITS) {
             throw unreadable("decimals of " + decimalDigits + " digits, and only " + MAX_DECIMAL_DIGITS
                     + " can be read exactly");
+        }
+        if (hasTwinFields) {
+            throw unreadable("fields whose names differ only by case");
         }
         if (!isNested) {
             return scalarTextSql(column, type, targetType);

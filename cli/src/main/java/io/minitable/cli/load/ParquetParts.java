@@ -2,12 +2,16 @@ package io.minitable.cli.load;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
+import io.minitable.core.SqlState;
 import io.minitable.engine.Engine;
 import io.minitable.engine.EngineSession;
 import io.minitable.engine.Sql;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +31,23 @@ final class ParquetParts implements AutoCloseable {
 
     /** A file ends with the row that takes its text past {@code partBytes}. */
     ParquetParts(Path folder, List<ExportedColumn> columns, long partBytes) {
+        requireDistinctNames(columns);
         this.columns = columns;
         this.partBytes = partBytes;
         this.engine = Engine.open(folder, MEMORY_BYTES, 2);
         this.session = engine.session();
+    }
+
+    /** DuckDB ignores case, and would rename a column, perhaps to the name of the next. */
+    private static void requireDistinctNames(List<ExportedColumn> columns) {
+        Set<String> names = new HashSet<>();
+        for (ExportedColumn column : columns) {
+            if (!names.add(Ascii.toLowerCase(column.name()))) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                        "column \"" + column.name() + "\" has the name of another, but for case",
+                        "Export a view that renames one of them.");
+            }
+        }
     }
 
     /** Takes the values as PostgreSQL spells them. */

@@ -47,6 +47,7 @@ final class ParquetRows implements RowSource {
         try {
             String input = Sql.text(link.toString());
             columns = ParquetColumn.describe(session, input);
+            PageChecksums.verify(file, session, input);
             calendar = HybridCalendar.of(session, input);
             positions =
                     target.positionsOf(columns.stream().map(ParquetColumn::name).toList(), options, "its schema");

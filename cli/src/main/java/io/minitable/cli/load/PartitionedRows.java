@@ -3,10 +3,12 @@ package io.minitable.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.sql.Types;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,13 +33,13 @@ record PartitionedRows(RowSource rows, Map<Integer, Value> ofFolders, Target tar
                 isRightAbove = false;
                 continue;
             }
-            String name = unescaped(folder.group(1));
             String place = "folder " + folder.group();
+            String name = unescaped(folder.group(1), place);
             int position = isRightAbove
                     ? target.positionsOf(List.of(name), options, place).getFirst()
                     : target.positionOf(name);
             if (position != Target.UNKNOWN) {
-                Value value = valueOf(unescaped(folder.group(2)), options, place);
+                Value value = valueOf(unescaped(folder.group(2), place), options, place);
                 if (!value.equals(values.computeIfAbsent(position, _ -> value))) {
                     throw RowSource.badFile(place, "a folder below it has another value", "Move the file.");
                 }
@@ -57,9 +59,16 @@ record PartitionedRows(RowSource rows, Map<Integer, Value> ofFolders, Target tar
     }
 
     /** A plus sign stands for itself, and so does a percent sign that starts no escape. */
-    private static String unescaped(String text) {
-        return ESCAPES.matcher(text)
-                .replaceAll(escapes -> Matcher.quoteReplacement(URLDecoder.decode(escapes.group(), UTF_8)));
+    private static String unescaped(String text, String place) {
+        return ESCAPES.matcher(text).replaceAll(escapes -> {
+            byte[] bytes = HexFormat.of().withPrefix("%").parseHex(escapes.group());
+            try {
+                return Matcher.quoteReplacement(
+                        UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+            } catch (CharacterCodingException _) {
+                throw RowSource.badFile(place, "its escapes are not UTF-8", "Rename it. A percent sign is %25.");
+            }
+        });
     }
 
     /** If the file has the column too, its value is the more exact: a folder may name only the day of a time. */
@@ -98,6 +107,11 @@ record PartitionedRows(RowSource rows, Map<Integer, Value> ofFolders, Target tar
     @Override
     public List<String> notes() {
         return rows.notes();
+    }
+
+    @Override
+    public long skippedRows() {
+        return rows.skippedRows();
     }
 
     @Override

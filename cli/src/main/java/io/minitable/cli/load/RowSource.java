@@ -27,6 +27,11 @@ interface RowSource extends Closeable {
         return List.of();
     }
 
+    /** How many rows so far had only blanks, apart from empty lines. */
+    default long skippedRows() {
+        return 0;
+    }
+
     static MinitableException badFile(String place, String cause, String hint) {
         return BAD_FILE.error(place + ": " + cause, hint);
     }
