@@ -25,10 +25,12 @@ import io.minitable.protocol.ListKeptDataResponse;
 import io.minitable.protocol.ListNodesResponse;
 import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.Maintenance;
+import io.minitable.protocol.MeantTable;
 import io.minitable.protocol.MergeKeys;
 import io.minitable.protocol.MoveTablet;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.OperationRequest;
+import io.minitable.protocol.PlannedTables;
 import io.minitable.protocol.RecoverTable;
 import io.minitable.protocol.Rename;
 import io.minitable.protocol.SampleOfTable;
@@ -47,7 +49,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 
 /**
  * Changes the catalog and runs operators' commands. Any thread may call.
@@ -57,25 +59,56 @@ import org.jspecify.annotations.Nullable;
  * 40003; any other error means that nothing was changed.
  */
 public final class ControlClient {
+    /** Before it, changes go by names alone. */
+    public static final ClusterVersion TABLES_BY_ID = new ClusterVersion(5);
+
+    private final Cluster cluster;
     private final ControllerChannel controllers;
     private final Requests requests;
-    private final @Nullable Issuer issuer;
+
+    /** What each change to the catalog carries beside the change itself. */
+    private final CatalogChange conditions;
+
+    private final LongConsumer tableIds;
 
     public ControlClient(Environment environment, Cluster cluster) {
+        this.cluster = cluster;
         this.controllers = new ControllerChannel(environment, cluster);
         this.requests = new Requests(environment, cluster, controllers);
-        this.issuer = null;
+        this.conditions = CatalogChange.getDefaultInstance();
+        this.tableIds = _ -> {};
     }
 
-    private ControlClient(ControlClient shared, Issuer issuer) {
+    private ControlClient(ControlClient shared, CatalogChange.Builder conditions, LongConsumer tableIds) {
+        this.cluster = shared.cluster;
         this.controllers = shared.controllers;
         this.requests = shared.requests;
-        this.issuer = issuer;
+        this.conditions = conditions.build();
+        this.tableIds = tableIds;
     }
 
     /** This client, for changes to the catalog that are to be made only while that user has the right. */
     public ControlClient onBehalfOf(Issuer user) {
-        return new ControlClient(this, user);
+        return new ControlClient(this, conditions.toBuilder().setIssuer(user), tableIds);
+    }
+
+    /** This client, for changes that are to fail with 40001 once the table has been renamed, altered, truncated or dropped. */
+    public ControlClient meaning(Catalog.Table table) {
+        MeantTable.Builder meant = MeantTable.newBuilder()
+                .setName(table.name())
+                .setId(table.id())
+                .setAlteredVersion(table.descriptor().getAlteredVersion());
+        return cluster.version().isAtLeast(TABLES_BY_ID)
+                ? new ControlClient(this, conditions.toBuilder().setMeantTable(meant), tableIds)
+                : this;
+    }
+
+    /**
+     * This client, but before a creation or a truncation completes, it tells the new table's id, since the name may have passed on by
+     * then. It tells 0 before {@link #TABLES_BY_ID}.
+     */
+    public ControlClient tellingIds(LongConsumer listener) {
+        return new ControlClient(this, conditions.toBuilder(), listener);
     }
 
     /** Completes, within seconds, once no command that was cancelled can still begin. One may yet be in the controllers' log. */
@@ -106,10 +139,26 @@ public final class ControlClient {
     /** Fails with 42P07 if the name is taken. The keys say where the first tablets and sample shards meet. */
     public CompletableFuture<String> createTable(
             String name, TableSchema schema, List<Key> tabletSplitKeys, List<Key> shardSplitKeys) {
+        return createTable(creation(name, schema, tabletSplitKeys, shardSplitKeys));
+    }
+
+    public CompletableFuture<String> createTable(CreateTable table) {
+        return change(CatalogChange.newBuilder().setCreateTable(table));
+    }
+
+    public static CreateTable creation(
+            String name, TableSchema schema, List<Key> tabletSplitKeys, List<Key> shardSplitKeys) {
         CreateTable.Builder table = CreateTable.newBuilder().setName(name).setSchema(Messages.of(schema));
         tabletSplitKeys.forEach(key -> table.addTabletSplitKeys(key.toByteString()));
         shardSplitKeys.forEach(key -> table.addShardSplitKeys(key.toByteString()));
-        return change(CatalogChange.newBuilder().setCreateTable(table));
+        return table.build();
+    }
+
+    /** Fails as making the tables would for want of servers or room. It changes nothing, and passes all before {@link #TABLES_BY_ID}. */
+    public CompletableFuture<String> checkRoom(PlannedTables tables) {
+        return cluster.version().isAtLeast(TABLES_BY_ID)
+                ? operate(OperationRequest.newBuilder().setCheckRoom(tables))
+                : CompletableFuture.completedFuture("");
     }
 
     /** Makes a table for a restore to fill, and has the cluster's clock reach the backup's timestamp. */
@@ -222,7 +271,7 @@ public final class ControlClient {
                         MergeKeys.Builder keys = MergeKeys.newBuilder()
                                 .setTableId(tableId)
                                 .setKeys(found.getRoutes(0).getKeys());
-                        requests.send(OperationRequest.newBuilder().setMergeTablets(keys), result);
+                        requests.send(OperationRequest.newBuilder().setMergeTablets(keys), result, tableIds);
                     } else {
                         result.completeExceptionally(failure);
                     }
@@ -314,15 +363,12 @@ public final class ControlClient {
     }
 
     private CompletableFuture<String> change(CatalogChange.Builder change) {
-        if (issuer != null) {
-            change.setIssuer(issuer);
-        }
-        return operate(OperationRequest.newBuilder().setChangeCatalog(change));
+        return operate(OperationRequest.newBuilder().setChangeCatalog(change.mergeFrom(conditions)));
     }
 
     CompletableFuture<String> operate(OperationRequest.Builder request) {
         CompletableFuture<String> result = new CompletableFuture<>();
-        requests.send(request, result);
+        requests.send(request, result, tableIds);
         return result;
     }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -55,8 +56,9 @@ final class Requests {
         this.controllers = controllers;
     }
 
-    void send(OperationRequest.Builder request, CompletableFuture<String> result) {
-        loop.execute(() -> new Exchange(request, result).start());
+    /** Before the result completes with success, {@code tableId} is given that field of the answer. */
+    void send(OperationRequest.Builder request, CompletableFuture<String> result, LongConsumer tableId) {
+        loop.execute(() -> new Exchange(request, result, tableId).start());
     }
 
     /** The version of the catalog that shows all such requests that were given up, once it is known. Any thread may ask. */
@@ -79,6 +81,7 @@ final class Requests {
     private final class Exchange {
         private final OperationRequest.Builder request;
         private final CompletableFuture<String> result;
+        private final LongConsumer tableId;
         private CompletableFuture<?> call = Futures.done();
         private long progressNanos = loop.nanoTime();
         private long permittedNanos;
@@ -86,9 +89,10 @@ final class Requests {
         private long appliedVersion;
         private boolean ended;
 
-        Exchange(OperationRequest.Builder request, CompletableFuture<String> result) {
+        Exchange(OperationRequest.Builder request, CompletableFuture<String> result, LongConsumer tableId) {
             this.request = request;
             this.result = result;
+            this.tableId = tableId;
         }
 
         void start() {
@@ -128,6 +132,7 @@ final class Requests {
         private void hear(OperationResponse response) {
             appliedVersion = appliedVersion == 0 ? response.getAppliedVersion() : appliedVersion;
             if (response.getDone()) {
+                tableId.accept(response.getTableId());
                 succeed(response.getDetail());
                 return;
             }

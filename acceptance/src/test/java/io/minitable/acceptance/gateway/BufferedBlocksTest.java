@@ -142,8 +142,8 @@ class BufferedBlocksTest {
 
         load("INSERT INTO %s VALUES (3, 30), (6000, 0)");
         other.run(named("INSERT INTO %s VALUES (3, 31)"));
-        loader.refuses("40003", "COMMIT");
-        assertThat(rows()).isEqualTo("1|15 2|20 3|31 6000|0");
+        loader.refuses("23505", "COMMIT");
+        assertThat(rows()).isEqualTo("1|15 2|20 3|31");
 
         load("INSERT INTO %s VALUES (4, 40)");
         other.run(named("TRUNCATE %s"));

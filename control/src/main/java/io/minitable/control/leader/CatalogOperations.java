@@ -13,6 +13,7 @@ import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
+import io.minitable.protocol.PlannedTables;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -126,6 +127,27 @@ final class CatalogOperations {
                 place(change.getCreateTable(), command).thenCompose(this::commit);
         placing.add(requestId);
         return created.whenComplete((_, _) -> placing.remove(requestId));
+    }
+
+    /** Meets the obstacles that {@link #begin} would, before the caller has erased the tables that these are to replace. */
+    CompletableFuture<Operation> checkRoom(long requestId, PlannedTables planned) {
+        if (planned.getReplacedIdsCount() > 0) {
+            requireInTouch(requestId);
+        }
+        if (planned.getCreatedCount() > 0) {
+            if (isStartingUp()) {
+                throw term.tryAgain();
+            }
+            planned.getCreatedList().forEach(table -> requireOutOfUse(requestId, table.getName()));
+            requireEnoughServers();
+            requireRoomForTablets(planned.getCreatedList().stream()
+                    .mapToInt(table ->
+                            SplitKeys.ranges(table.getTabletSplitKeysList()).size())
+                    .sum());
+            List<NodeRef> replicas = nodes.refs(placeShards(1, List.of()).getFirst());
+            term.state().requireRoomFor(planned, replicas);
+        }
+        return Operation.of(Operation::done);
     }
 
     /** One at a time, since two changes that each fit the present settings may not fit each other. */

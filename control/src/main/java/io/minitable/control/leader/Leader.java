@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.ControlClient;
 import io.minitable.control.clock.Timeline;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.state.NodeRegistry;
@@ -41,6 +42,7 @@ import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Versions;
 import java.time.Duration;
 import java.util.List;
@@ -352,13 +354,17 @@ public final class Leader {
     public CompletableFuture<OperationResponse> operate(OperationRequest request) {
         long endNanos = term.nowNanos() + OPERATION_HOLD.toNanos();
         return term.log().barrier().thenCompose(_ -> answer(request, endNanos)).thenApply(response -> {
-            boolean applied = term.state()
-                    .resultOf(request.getRequestId())
-                    .filter(result -> !result.hasFailure())
-                    .isPresent();
+            Optional<ControlResult> applied =
+                    term.state().resultOf(request.getRequestId()).filter(result -> !result.hasFailure());
+            Catalog catalog = term.state().catalog();
+            boolean tellsId =
+                    request.hasChangeCatalog() && catalog.clusterVersion().isAtLeast(ControlClient.TABLES_BY_ID);
             return response.toBuilder()
                     .setPermit(permits.give())
-                    .setAppliedVersion(applied ? term.state().catalog().version() : 0)
+                    .setAppliedVersion(applied.isPresent() ? catalog.version() : 0)
+                    .setTableId(applied.filter(_ -> tellsId)
+                            .map(ControlResult::getId)
+                            .orElse(0L))
                     .build();
         });
     }
@@ -434,6 +440,7 @@ public final class Leader {
         long requestId = request.getRequestId();
         return switch (request.getOperationCase()) {
             case CHANGE_CATALOG -> catalogOperations.begin(requestId, request.getChangeCatalog());
+            case CHECK_ROOM -> catalogOperations.checkRoom(requestId, request.getCheckRoom());
             case SPLIT_TABLET -> Operation.of(() -> placementOperations.split(request.getSplitTablet()));
             case MERGE_TABLETS -> Operation.of(() -> merges.merge(request));
             case MOVE_TABLET -> Operation.of(() -> placementOperations.move(request.getMoveTablet()));

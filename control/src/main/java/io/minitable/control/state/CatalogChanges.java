@@ -4,12 +4,15 @@ import io.minitable.core.Key;
 import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.Issuer;
 import io.minitable.protocol.KeySpan;
+import io.minitable.protocol.MeantTable;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Owner;
+import io.minitable.protocol.PlannedTables;
 import io.minitable.protocol.SampleOfTable;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
@@ -18,9 +21,14 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Views;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 
 /** Applies users' changes to the catalog, and gives each table generation its tablets. */
 final class CatalogChanges {
+    /** Covers what a table's entry gains when it is stored, such as its owner, and the catalog's notes of the change. */
+    private static final int SPARE_BYTES_A_TABLE = 256;
+
     private final CatalogStore store;
     private final TabletDirectory directory;
     private final ViewChanges views;
@@ -40,6 +48,9 @@ final class CatalogChanges {
         CatalogChange change = command.getChange();
         if (change.hasIssuer()) {
             roles.requireEntitled(change.getIssuer());
+        }
+        if (change.hasMeantTable()) {
+            requireUnchanged(change.getMeantTable());
         }
         ownerOf(change).ifPresent(user -> new Ownership(store.catalog(), user).require(change));
         switch (change.getChangeCase()) {
@@ -75,6 +86,32 @@ final class CatalogChanges {
         return 0;
     }
 
+    private void requireUnchanged(MeantTable meant) {
+        if (store.catalog().table(meant.getName()).stream()
+                .noneMatch(table -> table.id() == meant.getId()
+                        && table.descriptor().getAlteredVersion() == meant.getAlteredVersion())) {
+            throw SqlState.SERIALIZATION_FAILURE.error(
+                    "\"" + meant.getName() + "\" was renamed, altered, truncated or dropped meanwhile", "Try again.");
+        }
+    }
+
+    /** Fails unless the catalog can take the tables, with each shard on servers like these. */
+    void requireRoomFor(PlannedTables planned, List<NodeRef> replicas) {
+        CatalogState.Builder added = CatalogState.newBuilder();
+        for (CreateTable request : planned.getCreatedList()) {
+            added.addTables(describe(request, () -> Long.MAX_VALUE, _ -> replicas));
+        }
+        store.requireRoomFor(
+                added.build(),
+                planned.getReplacedIdsList().stream()
+                                .flatMap(id -> store.catalog().table(id).stream())
+                                .filter(old -> added.getTablesList().stream()
+                                        .anyMatch(table -> table.getName().equals(old.name())))
+                                .mapToInt(old -> old.descriptor().getSerializedSize())
+                                .sum()
+                        - SPARE_BYTES_A_TABLE * planned.getCreatedCount());
+    }
+
     private static Optional<Owner> ownerOf(CatalogChange change) {
         return Optional.of(change.getIssuer()).filter(Issuer::getAsOwner).map(Ownership::ownerFor);
     }
@@ -83,28 +120,39 @@ final class CatalogChanges {
         return store.catalog().requireTable(name).descriptor();
     }
 
-    private long create(CreateTable request, ControlCommand.ChangeCatalog placement) {
-        store.requireFreeName(request.getName());
+    private static TableDescriptor.Builder describe(
+            CreateTable request, LongSupplier ids, IntFunction<List<NodeRef>> replicasOfShard) {
         TableDescriptor.Builder table = TableDescriptor.newBuilder()
-                .setId(store.nextId())
+                .setId(ids.getAsLong())
                 .setName(request.getName())
                 .setRestoringAs(request.getRestoringAs())
                 .setSchema(request.getSchema());
+        List<KeySpan> shardRanges = SplitKeys.ranges(request.getShardSplitKeysList());
+        for (int shard = 0; shard < shardRanges.size(); shard++) {
+            table.addShardsBuilder()
+                    .setId(ids.getAsLong())
+                    .setKeys(shardRanges.get(shard))
+                    .setPinned(hasChosenSplits(request) && shard > 0)
+                    .addAllReplicas(replicasOfShard.apply(shard));
+        }
+        return table;
+    }
+
+    /** A restore's boundaries are those that the table had come to have. */
+    private static boolean hasChosenSplits(CreateTable request) {
+        return request.getRestoringAs().isEmpty();
+    }
+
+    private long create(CreateTable request, ControlCommand.ChangeCatalog placement) {
+        store.requireFreeName(request.getName());
+        TableDescriptor.Builder table = describe(
+                request, store::nextId, shard -> placement.getShards(shard).getNodesList());
         ownerOf(placement.getChange()).ifPresent(table::setOwner);
-        // A restore's boundaries are those that the table had come to have.
-        boolean chosen = request.getRestoringAs().isEmpty();
+        boolean chosen = hasChosenSplits(request);
         if (chosen && !Messages.schema(request.getSchema()).generatedColumns().isEmpty()) {
             // Tablets log the columns of an altered table, and so can refuse keys that do not fit while they have no
             // catalog.
             table.setAlteredVersion(store.nextVersion());
-        }
-        List<KeySpan> shardRanges = SplitKeys.ranges(request.getShardSplitKeysList());
-        for (int shard = 0; shard < shardRanges.size(); shard++) {
-            table.addShardsBuilder()
-                    .setId(store.nextId())
-                    .setKeys(shardRanges.get(shard))
-                    .setPinned(chosen && shard > 0)
-                    .addAllReplicas(placement.getShards(shard).getNodesList());
         }
         store.requireRoomFor(table.build());
 

@@ -13,8 +13,10 @@ import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
 import io.minitable.protocol.NodeDescription;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Outcome;
 import io.minitable.protocol.OutcomePiece;
+import io.minitable.protocol.PlannedTables;
 import io.minitable.protocol.PluginBytes;
 import io.minitable.protocol.StateChange;
 import io.minitable.protocol.TablePlacement;
@@ -111,6 +113,11 @@ public final class ControlState {
 
     public Catalog catalog() {
         return catalog.catalog();
+    }
+
+    /** Fails with 54000 unless the catalog can take the tables. */
+    public void requireRoomFor(PlannedTables planned, List<NodeRef> shardReplicas) {
+        changes.requireRoomFor(planned, shardReplicas);
     }
 
     /** As {@link Catalog#accountsFor}, but it also knows the gaps that the catalog no longer lists. */

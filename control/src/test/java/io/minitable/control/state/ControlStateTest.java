@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.ClockState;
 import io.minitable.protocol.ControlCommand;
@@ -17,6 +18,7 @@ import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
+import io.minitable.protocol.VersionState;
 import io.minitable.rpc.Messages;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +55,24 @@ class ControlStateTest {
 
         assertThat(tablets()).extracting(TabletDescriptor::getTabletId).containsExactly(whole.getTabletId(), childId);
         assertThat(tablets().getLast().getKeys()).isEqualTo(right(childId).getKeys());
+    }
+
+    @Test
+    void aChangeThatMeantAnEarlierTableOfTheNameIsRefused() throws Exception {
+        apply(ControlCommand.newBuilder()
+                .setRaiseClusterVersion(VersionState.newBuilder().setActive(5).setRequired(5)));
+        ControlCommand.ChangeCatalog.Builder truncate = ControlCommand.ChangeCatalog.newBuilder();
+        truncate.getChangeBuilder()
+                .setTruncateTable("docs")
+                .getMeantTableBuilder()
+                .setName("docs")
+                .setId(tableId);
+
+        ControlResult first = apply(ControlCommand.newBuilder().setChangeCatalog(truncate.setRequestId(2)));
+        ControlResult second = apply(ControlCommand.newBuilder().setChangeCatalog(truncate.setRequestId(3)));
+
+        assertThat(Messages.error(second.getFailure()).state()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        assertThat(state.catalog().requireTable("docs").id()).isEqualTo(first.getId());
     }
 
     @Test

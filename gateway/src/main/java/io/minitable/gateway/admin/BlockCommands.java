@@ -1,43 +1,36 @@
 package io.minitable.gateway.admin;
 
-import io.minitable.control.ControlClient;
 import io.minitable.core.SqlState;
-import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.TableDescriptor;
-import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.syntax.Errors;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.Optional;
 
 /** One CREATE TABLE, DROP TABLE or TRUNCATE in a buffered block. It is checked now, and goes to the controllers at the commit. */
 final class BlockCommands {
     private final StatementContext context;
-    private final ControlClient controllers;
     private final HeldDefinitions held;
     private final Catalog catalog;
 
     BlockCommands(StatementContext context) {
         this.context = context;
-        this.controllers = new Rights(context).controllers();
         this.held = context.held().definitions();
         this.catalog = context.confirmedCatalog();
         context.markWritten();
     }
 
-    void create(String name, TableSchema schema, boolean ifNotExists, Supplier<CompletableFuture<String>> creation) {
-        if (!isInUse(catalog, name)) {
+    void create(CreateTable creation, boolean ifNotExists) {
+        String name = creation.getName();
+        if (!catalog.hasRelation(name)) {
             TableDescriptor table = TableDescriptor.newBuilder()
                     .setName(name)
-                    .setSchema(Messages.of(schema))
+                    .setSchema(creation.getSchema())
                     .setOwner(context.session().asOwner())
                     .build();
-            held.putEmpty(
-                    catalog,
-                    table,
-                    commit -> commit.session().temporaries().add(name, () -> commit.awaitChange(creation.get())));
+            held.putEmpty(catalog, table, Optional.of(creation));
         } else {
             refuseOrSkip(context, name, ifNotExists);
         }
@@ -52,14 +45,11 @@ final class BlockCommands {
     }
 
     void truncate(String name) {
-        held.putEmpty(
-                catalog,
-                catalog.requireTable(name).descriptor(),
-                commit -> commit.awaitChange(controllers.truncateTable(name)));
+        held.putEmpty(catalog, catalog.requireTable(name).descriptor(), Optional.empty());
     }
 
     void drop(String name, boolean ifExists) {
-        if (ifExists && !isInUse(catalog, name)) {
+        if (ifExists && !catalog.hasRelation(name)) {
             context.session().notice("relation \"" + name + "\" does not exist, skipping");
             return;
         }
@@ -67,13 +57,6 @@ final class BlockCommands {
             throw Errors.unsupported(
                     "dropping a table that has views inside a transaction block", "Use autocommit, and CASCADE.");
         }
-        held.remove(catalog, name, commit -> {
-            commit.awaitChange(controllers.dropTable(name));
-            commit.session().temporaries().remove(name);
-        });
-    }
-
-    static boolean isInUse(Catalog catalog, String name) {
-        return catalog.table(name).isPresent() || catalog.views().named(name).isPresent();
+        held.remove(catalog, name);
     }
 }

@@ -10,6 +10,7 @@ import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.StatementContext;
+import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.TemporaryName;
@@ -29,8 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE, ALTER, DROP and TRUNCATE. */
@@ -120,22 +120,30 @@ public final class Definitions {
         create.options().stream()
                 .filter(Definitions::isSplits)
                 .forEach(option -> splits.put(option.name(), splitKeys(option, schema)));
-        create(name, schema, splits, create.ifNotExists());
+        long _ = create(name, schema, splits, create.ifNotExists());
     }
 
-    void create(String name, TableSchema schema, Map<String, List<Key>> splits, boolean ifNotExists) {
-        Supplier<CompletableFuture<String>> creation = () -> controllers.createTable(
+    /** Returns the new table's id, or 0 if it is only held, was skipped, or the controllers do not tell. */
+    long create(String name, TableSchema schema, Map<String, List<Key>> splits, boolean ifNotExists) {
+        CreateTable creation = ControlClient.creation(
                 name,
                 schema,
                 splits.getOrDefault(TABLET_SPLITS, List.of()),
                 splits.getOrDefault(SHARD_SPLITS, List.of()));
+        var id = new AtomicLong();
         if (context.isInBlock()) {
-            new BlockCommands(context).create(name, schema, ifNotExists, creation);
+            new BlockCommands(context).create(creation, ifNotExists);
         } else {
             context.session()
                     .temporaries()
-                    .add(name, () -> context.awaitChange(creation.get(), SqlState.DUPLICATE_TABLE, ifNotExists));
+                    .add(
+                            name,
+                            () -> context.awaitChange(
+                                    controllers.tellingIds(id::set).createTable(creation),
+                                    SqlState.DUPLICATE_TABLE,
+                                    ifNotExists));
         }
+        return id.get();
     }
 
     private TableSchema schemaOf(Statement.CreateTable create) {
@@ -173,7 +181,7 @@ public final class Definitions {
     }
 
     private void drop(Statement.DropTable drop) {
-        List<String> names = names(drop.tables(), !drop.ifExists());
+        List<String> names = tables(drop.tables(), !drop.ifExists());
         if (context.isInBlock()) {
             names.forEach(name -> new BlockCommands(context).drop(name, drop.ifExists()));
             return;
@@ -182,6 +190,8 @@ public final class Definitions {
         if (!drop.cascade()) {
             names.forEach(
                     name -> Views.requireUnread("table " + name, before.views().readersOf(name)));
+        } else if (names.size() > 1) {
+            before.views().withReaders(names).forEach(rights::requireOwned);
         }
         for (String name : names) {
             context.awaitChange(
@@ -194,7 +204,7 @@ public final class Definitions {
     }
 
     private void truncate(Statement.Truncate truncate) {
-        for (String name : names(truncate.tables(), true)) {
+        for (String name : tables(truncate.tables(), true)) {
             if (context.isInBlock()) {
                 new BlockCommands(context).truncate(name);
             } else {
@@ -203,15 +213,22 @@ public final class Definitions {
         }
     }
 
-    /** A mistake in the last name must not be found after the first table is gone. */
-    private List<String> names(List<Name> tables, boolean mustExist) {
-        List<String> names = tables.stream()
-                .flatMap(table -> context.tableInCatalog(table, !mustExist).stream())
+    private List<String> names(List<Name> relations, boolean mustExist) {
+        return relations.stream()
+                .flatMap(relation -> context.tableInCatalog(relation, !mustExist).stream())
                 .map(rights::requireOwned)
                 .distinct()
                 .toList();
-        if (mustExist && names.size() > 1) {
-            names.forEach(context.newestCatalog()::requireTable);
+    }
+
+    /** A mistake in the last name must not be found after the first table is gone. */
+    private List<String> tables(List<Name> tables, boolean mustExist) {
+        List<String> names = names(tables, mustExist);
+        if (names.size() > 1) {
+            Catalog catalog = context.newestCatalog();
+            names.stream()
+                    .filter(name -> mustExist || catalog.hasRelation(name))
+                    .forEach(catalog::requireTable);
         }
         return names;
     }
@@ -274,10 +291,7 @@ public final class Definitions {
 
     private void dropViews(Statement.DropView drop) {
         Catalog catalog = context.confirmedCatalog();
-        List<String> names = drop.views().stream()
-                .flatMap(view -> context.tableInCatalog(view, drop.ifExists()).stream())
-                .map(rights::requireOwned)
-                .distinct()
+        List<String> names = names(drop.views(), !drop.ifExists()).stream()
                 .filter(name -> !drop.ifExists() || !skipsMissing(catalog, name))
                 .toList();
         context.awaitChange(controllers.dropViews(names, drop.cascade()));

@@ -47,7 +47,7 @@ final class SavedQuery {
         rights.requireMayCreate(name);
         context.session().requireMayWrite(rights.used(), "CREATE TABLE AS");
         context.session().transaction().requireIsolationKept("CREATE TABLE AS", () -> false);
-        if (BlockCommands.isInUse(context.confirmedCatalog(), name)) {
+        if (context.confirmedCatalog().hasRelation(name)) {
             BlockCommands.refuseOrSkip(context, create.table().name(), create.ifNotExists());
             return "CREATE TABLE AS";
         }
@@ -78,8 +78,8 @@ final class SavedQuery {
     }
 
     private String save(String name, TableSchema schema, NewRows rows) {
-        new Definitions(context).create(name, schema, Map.of(), false);
-        long id = context.confirmedCatalog().requireTable(name).id();
+        long toldId = new Definitions(context).create(name, schema, Map.of(), false);
+        long id = toldId != 0 ? toldId : TableChange.idByName(context.confirmedCatalog(), name, schema);
         return create.withData()
                 ? "SELECT " + rows.writeTo(new Table.Stored(create.table().name(), id, schema))
                 : "CREATE TABLE AS";

@@ -101,6 +101,8 @@ final class Conversation {
         dispatcher.begin(StatementText.shown(sql, statements));
         if (statements.isEmpty()) {
             output.signal(Output.Signal.EMPTY_QUERY);
+        } else if (statements.size() > 1) {
+            session.transaction().expectMoreStatements();
         }
         for (int done = 0; done < statements.size(); ) {
             List<Statement> rest = statements.subList(done, statements.size());
@@ -247,6 +249,9 @@ final class Conversation {
         Prepared statement = portal.prepared();
         if (statement != null && !portal.hasStarted()) {
             memory.ensure(StatementMemory.toRun(statement, portal.parameterBytes()));
+        }
+        if (session.connection().peek(1).stream().noneMatch(next -> next.type() == Frame.SYNC)) {
+            session.transaction().expectMoreStatements();
         }
         execute(portal, maxRows, false);
     }

@@ -120,7 +120,10 @@ final class Portal implements AutoCloseable {
         if (closed) {
             throw new SqlState("34000").error("the cursor was closed before these rows were read");
         }
-        cancellation.check();
+        // A statement without rows has done all its work by now, and a cancel comes too late.
+        if (columns != null) {
+            cancellation.check();
+        }
         @Nullable Object[] row = requireNonNull(result).rows().next();
         current = row;
         if (row == null) {

@@ -171,5 +171,6 @@ final class Session implements Shortcut.Ending {
         state.settings().reportChanges(output::parameterStatus);
         isReady = true;
         output.ready(transaction.status().code());
+        transaction.noteAnswered();
     }
 }

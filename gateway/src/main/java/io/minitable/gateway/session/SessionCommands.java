@@ -2,6 +2,7 @@ package io.minitable.gateway.session;
 
 import static io.minitable.gateway.settings.SessionSettings.IN_TRANSACTION;
 
+import io.minitable.gateway.admin.BlockCommit;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.SessionSettings;
 import io.minitable.gateway.statement.Plan;
@@ -144,7 +145,7 @@ final class SessionCommands {
                 session.warn(Transaction.NO_TRANSACTION, "there is no transaction in progress");
             }
             if (commit) {
-                transaction.sendHeld(context);
+                transaction.sendHeld(block -> BlockCommit.run(block, context));
             }
             portals.endTransaction(commit);
             if (commit) {

@@ -1,5 +1,6 @@
 package io.minitable.gateway.settings;
 
+import com.google.common.collect.Maps;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
@@ -57,7 +58,7 @@ public final class SessionSettings {
     private Map<String, String> opening = Map.of();
     private long receipt;
     private long highestWatermark;
-    private boolean isIsolationFixed;
+    private boolean areModesFixed;
     private @Nullable Parsed parsed;
 
     /** Starts from the settings of the user's role. Unless that is an admin's, its limits cannot be lifted. */
@@ -134,11 +135,17 @@ public final class SessionSettings {
     private void store(Setting setting, @Nullable String value, boolean local) {
         String name = setting.name();
         String shown = value == null ? initialValue(setting) : value;
-        if (isIsolationFixed && name.equals(KnownSettings.ISOLATION) && !shown.equals(get(name))) {
+        if (areModesFixed && name.equals(KnownSettings.ISOLATION) && !shown.equals(get(name))) {
             throw IN_TRANSACTION.error("SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
+        }
+        if (areModesFixed && name.equals(KnownSettings.READ_ONLY) && shown.equals("off") && !shown.equals(get(name))) {
+            throw IN_TRANSACTION.error("transaction read-write mode must be set before any query or savepoint");
         }
         Map<String, String> session = new HashMap<>(current.session());
         Map<String, String> transaction = new HashMap<>(current.local());
+        if (areModesFixed && name.startsWith(KnownSettings.DEFAULT_PREFIX)) {
+            transaction.putAll(modes());
+        }
         transaction.remove(name);
         if (local || isTransactionMode(setting)) {
             transaction.put(name, shown);
@@ -155,6 +162,10 @@ public final class SessionSettings {
         restore(changed);
     }
 
+    private Map<String, String> modes() {
+        return Maps.toMap(MODES, this::get);
+    }
+
     /** Sets a check that is given the values after each {@link #set}, and may refuse them by throwing. */
     public void checkRoomWith(Consumer<Snapshot> check) {
         roomCheck = check;
@@ -165,13 +176,13 @@ public final class SessionSettings {
         MODES.forEach(mode -> set(mode, get(mode), true));
     }
 
-    /** Refuses another isolation level from now until {@link #freeIsolation}. */
-    public void fixIsolation() {
-        isIsolationFixed = true;
+    /** Refuses another isolation level, and an end to being read-only, from now until {@link #freeModes}. */
+    public void fixModes() {
+        areModesFixed = true;
     }
 
-    public void freeIsolation() {
-        isIsolationFixed = false;
+    public void freeModes() {
+        areModesFixed = false;
     }
 
     /** Keeps the present values as those with which the session was opened, until all are reset. */
@@ -185,7 +196,7 @@ public final class SessionSettings {
 
     public void resetAll() {
         opening = Map.of();
-        Map<String, String> modes = new HashMap<>(current.local());
+        Map<String, String> modes = new HashMap<>(areModesFixed ? modes() : current.local());
         modes.keySet().retainAll(MODES);
         restore(new Snapshot(Map.of(), modes));
     }

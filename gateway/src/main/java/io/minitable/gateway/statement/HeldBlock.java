@@ -1,24 +1,33 @@
 package io.minitable.gateway.statement;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import io.minitable.client.Write;
+import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a block has asked for under {@code minitable.transactions = buffered}. Nothing leaves the gateway before {@code COMMIT}, so a
- * rollback or a lost connection leaves no trace. The commit is not atomic: it carries out the definitions, and then writes table by table.
+ * rollback or a lost connection leaves no trace.
  *
  * <p>Tablets do not have the block's writes, so whatever would read them is refused.
+ *
+ * <p>The writes fall into <em>rounds</em>, which the commit sends one after another. A table's first statement has a round to itself. Only
+ * it and earlier ones can have read the table, so what they copied is stored before anything later overwrites the original. All the rows
+ * of a table that the block has made or emptied go in its first round, so that no other table's failure leaves it half filled.
  */
 public final class HeldBlock implements AutoCloseable {
     private static final int MAX_TABLES = 1_000;
@@ -26,12 +35,27 @@ public final class HeldBlock implements AutoCloseable {
     /** How much the block held at a savepoint. */
     record Mark(int definitions, Map<Long, Long> rowsByTableId) {}
 
-    private record Written(Catalog.Table table, HeldRows rows) {}
+    /**
+     * The writes to one table.
+     *
+     * @param table as the first of their statements was planned on it, under its name in the catalog
+     */
+    public record Written(Table.Stored table, HeldRows rows, long firstRound) {}
+
+    /** One table's writes of one round. */
+    public record Step(long round, long tableId) {}
 
     private final HeldDefinitions definitions = new HeldDefinitions();
 
-    /** The table that was written last comes last, since it may hold a loader's checkpoint. */
-    private final SequencedMap<Long, Written> byTableId = new LinkedHashMap<>();
+    private final Map<Long, Written> byTableId = new LinkedHashMap<>();
+
+    /** In a round, the table that was written last comes last, since it may hold a loader's checkpoint. */
+    private final SequencedSet<Step> steps = new LinkedHashSet<>();
+
+    private long round;
+
+    /** The statement that has the present round to itself. */
+    private @Nullable StatementContext opener;
 
     private Privilege needed = Privilege.ANALYST;
 
@@ -44,15 +68,44 @@ public final class HeldBlock implements AutoCloseable {
         return definitions;
     }
 
-    /** The writes to a table of the block's {@linkplain HeldDefinitions#applyTo catalog}, for one more to be added. */
-    public HeldRows rowsOf(Catalog.Table table, Supplier<HeldRows> empty) {
+    /** The kind of user that may commit it. */
+    public Privilege needed() {
+        return needed;
+    }
+
+    /** Holds a statement's writes to a table of the block's {@linkplain HeldDefinitions#applyTo catalog}, as {@link HeldRows#add} does. */
+    public List<CompletableFuture<WriteResult>> add(
+            StatementContext statement, Table.Stored table, List<Write> writes, Supplier<HeldRows> empty) {
         Written written = byTableId.get(table.id());
-        if (written == null && byTableId.size() == MAX_TABLES) {
-            throw SqlState.LIMIT_EXCEEDED.error("a block can write to at most " + MAX_TABLES + " tables");
+        if (written == null) {
+            if (byTableId.size() == MAX_TABLES) {
+                throw SqlState.LIMIT_EXCEEDED.error("a block can write to at most " + MAX_TABLES + " tables");
+            }
+            written = new Written(table, empty.get(), ++round);
+            byTableId.put(table.id(), written);
+            opener = statement;
+        } else if (opener != null && !opener.equals(statement)) {
+            round++;
+            opener = null;
         }
-        written = written == null ? new Written(table, empty.get()) : written;
-        byTableId.putLast(table.id(), written);
-        return written.rows();
+        var step = new Step(HeldDefinitions.isHeld(table.id()) ? written.firstRound() : round, table.id());
+        if (step.round() == round) {
+            steps.addLast(step);
+        }
+        return written.rows().add(statement, step.round(), writes);
+    }
+
+    /** By table id, the writes that are to be sent: none to a table that the block has gone on to drop or truncate. */
+    public Map<Long, Written> due() {
+        return new LinkedHashMap<>(Maps.filterValues(
+                byTableId,
+                written -> written.rows().count() > 0
+                        && !definitions.hasEnded(written.table().id())));
+    }
+
+    /** In the order in which they are to be sent. */
+    public List<Step> steps() {
+        return List.copyOf(steps);
     }
 
     /** Refuses a query of a table that the block has written to, made or emptied. */
@@ -100,55 +153,6 @@ public final class HeldBlock implements AutoCloseable {
         definitions.keepFirst(mark.definitions());
         byTableId.forEach(
                 (id, written) -> written.rows().keepFirst(mark.rowsByTableId().getOrDefault(id, 0L)));
-    }
-
-    /** The context must be outside any block. If a table has changed since the block used it, this fails before it has any effect. */
-    void commit(StatementContext context) {
-        Controllers controllers = context.services().controllers();
-        context.markUnrepeatable();
-        context.session().require(needed, "COMMIT");
-        Catalog before = definitions.count() > 0
-                ? context.confirmedCatalog()
-                : controllers.currentCatalog(context.cancellation());
-        definitions.requireSameTables(before);
-        List<Written> due = byTableId.values().stream()
-                .filter(written -> written.rows().count() > 0 && !definitions.hasEnded(written.table()))
-                .toList();
-        for (Written written : due) {
-            controllers.requireOutcomesIn(before, written.table().name(), context.cancellation());
-            var _ = present(written.table(), definitions.applyTo(before));
-        }
-        definitions.carryOut(context);
-        for (Written written : due) {
-            send(written, context);
-        }
-    }
-
-    /** The tablets may know of another gateway's TRUNCATE or DROP before this gateway's catalog does. */
-    private static void send(Written written, StatementContext context) {
-        Table.Stored table =
-                present(written.table(), context.services().cluster().catalog());
-        try {
-            written.rows().send(context, table);
-        } catch (MinitableException failure) {
-            throw failure.is(SqlState.UNDEFINED_TABLE) ? changedMeanwhile(table.name()) : failure;
-        }
-    }
-
-    /** A table that the block has made is found by its name, since it has only now got its id. */
-    private static Table.Stored present(Catalog.Table used, Catalog catalog) {
-        return catalog.table(used.name())
-                .filter(now -> now.id() == used.id() || HeldDefinitions.isHeld(used.id()))
-                .filter(now ->
-                        now.descriptor().getSchema().equals(used.descriptor().getSchema()))
-                .map(now -> new Table.Stored(now.name(), now.id(), now.schema()))
-                .orElseThrow(() -> changedMeanwhile(used.name()));
-    }
-
-    static MinitableException changedMeanwhile(String table) {
-        return SqlState.SERIALIZATION_FAILURE.error(
-                "\"" + table + "\" was created, altered, truncated or dropped while this block was open",
-                "Run the transaction again.");
     }
 
     @Override

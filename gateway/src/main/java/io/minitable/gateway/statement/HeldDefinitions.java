@@ -1,6 +1,7 @@
 package io.minitable.gateway.statement;
 
 import io.minitable.core.SqlState;
+import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
@@ -8,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +22,19 @@ public final class HeldDefinitions {
     private static final int FIRST_ORDINAL = 700_000_000;
 
     /**
-     * One statement's change to one table.
+     * A change to what one name means.
      *
      * @param formerId that of the table which had the name before, or 0
      * @param after empty if the table is dropped
+     * @param creation what makes that table, unless it is the former one, truncated
      */
-    private record Definition(
-            String name, long formerId, Optional<TableDescriptor> after, Consumer<StatementContext> action) {}
+    public record Definition(
+            String name, long formerId, Optional<TableDescriptor> after, Optional<CreateTable> creation) {
+        private Definition then(Definition next) {
+            return new Definition(
+                    name, formerId, next.after, next.after.flatMap(_ -> next.creation.or(() -> creation)));
+        }
+    }
 
     private record Applied(Catalog base, Catalog result) {}
 
@@ -41,24 +47,24 @@ public final class HeldDefinitions {
         return tableId < 0;
     }
 
-    /** Gives the name to an empty table like this one. The action makes it so in the cluster. */
-    public void putEmpty(Catalog seen, TableDescriptor like, Consumer<StatementContext> action) {
+    /** Gives the name to an empty table like this one. Without a creation, it truncates. */
+    public void putEmpty(Catalog seen, TableDescriptor like, Optional<CreateTable> creation) {
         TableDescriptor.Builder table = like.toBuilder().setId(--lastId);
         if (like.getOrdinal() == 0) {
             table.setOrdinal(FIRST_ORDINAL + definitions.size());
         }
-        add(seen, like.getName(), Optional.of(table.build()), action);
+        add(seen, like.getName(), Optional.of(table.build()), creation);
     }
 
-    public void remove(Catalog seen, String name, Consumer<StatementContext> action) {
-        add(seen, name, Optional.empty(), action);
+    public void remove(Catalog seen, String name) {
+        add(seen, name, Optional.empty(), Optional.empty());
     }
 
-    private void add(Catalog seen, String name, Optional<TableDescriptor> after, Consumer<StatementContext> action) {
+    private void add(Catalog seen, String name, Optional<TableDescriptor> after, Optional<CreateTable> creation) {
         if (definitions.size() == MAX_DEFINITIONS) {
             throw SqlState.LIMIT_EXCEEDED.error("a block can hold at most " + MAX_DEFINITIONS + " definitions");
         }
-        definitions.add(new Definition(name, idOf(name, seen), after, action));
+        definitions.add(new Definition(name, idOf(name, seen), after, creation));
         applied = null;
     }
 
@@ -87,8 +93,8 @@ public final class HeldDefinitions {
     }
 
     /** Whether the block has gone on to drop or truncate the table. */
-    boolean hasEnded(Catalog.Table table) {
-        return definitions.stream().anyMatch(each -> each.formerId() == table.id());
+    boolean hasEnded(long tableId) {
+        return definitions.stream().anyMatch(each -> each.formerId() == tableId);
     }
 
     boolean defines(String name) {
@@ -104,18 +110,12 @@ public final class HeldDefinitions {
         applied = null;
     }
 
-    /** Commands name their tables, so a DROP must not meet one that another session has put in its table's place. */
-    void requireSameTables(Catalog now) {
-        Map<String, Long> firstIds = new LinkedHashMap<>();
-        definitions.forEach(each -> firstIds.putIfAbsent(each.name(), each.formerId()));
-        firstIds.forEach((name, id) -> {
-            if (idOf(name, now) != id) {
-                throw HeldBlock.changedMeanwhile(name);
-            }
-        });
-    }
-
-    void carryOut(StatementContext context) {
-        definitions.forEach(each -> each.action().accept(context));
+    /** What all the statements come to, as one change for each name. A table that the block has made and dropped is left out. */
+    public List<Definition> net() {
+        Map<String, Definition> byName = new LinkedHashMap<>();
+        definitions.forEach(each -> byName.merge(each.name(), each, Definition::then));
+        return byName.values().stream()
+                .filter(each -> each.formerId() != 0 || each.after().isPresent())
+                .toList();
     }
 }

@@ -3,13 +3,14 @@ package io.minitable.gateway.statement;
 import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
+import io.minitable.sql.tree.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The writes to one table that a {@link HeldBlock} keeps, in the order of their statements. */
 public interface HeldRows extends AutoCloseable {
     /** Keeps those of the writes that would be applied now, and gives each the result that it would have, with a made-up timestamp. */
-    List<CompletableFuture<WriteResult>> add(StatementContext context, List<Write> writes);
+    List<CompletableFuture<WriteResult>> add(StatementContext context, long round, List<Write> writes);
 
     boolean has(Key key);
 
@@ -18,8 +19,19 @@ public interface HeldRows extends AutoCloseable {
     /** Drops all but so many. */
     void keepFirst(long count);
 
-    /** Sends them to the table, which has just been made if the block made it. Fails if one no longer has the result that it was given. */
-    void send(StatementContext context, io.minitable.sql.tree.Table.Stored table);
+    /**
+     * Makes one write of each key's, and fails if one would no longer have the result that it was given. It changes nothing in the
+     * table. After it the writes can only be sent.
+     *
+     * @return the bytes of their keys and values
+     */
+    long prepare(StatementContext context, Table.Stored table);
+
+    /** Sends a round's writes that leave a row. If another session has come between, it sends all the others, and then fails. */
+    void send(StatementContext context, Table.Stored table, long round);
+
+    /** The same for the writes of all rounds that remove a row. */
+    void sendRemovals(StatementContext context, Table.Stored table);
 
     @Override
     void close();

@@ -87,6 +87,13 @@ public record SessionState(
         }
     }
 
+    /** Whether writes to this table of the catalog count against the session's limit. */
+    public boolean isChargedFor(String table) {
+        return temporaries.nameOf(table).isPresent()
+                && privilege() == Privilege.ANALYST
+                && !role.get().getMayCreate();
+    }
+
     public Owner asOwner() {
         return Ownership.ownerFor(role.get());
     }

@@ -192,9 +192,7 @@ public final class StatementContext {
             io.minitable.client.Table table,
             List<Write> writes,
             Function<List<Write>, List<CompletableFuture<WriteResult>>> sender) {
-        if (TemporaryName.is(table.name())
-                && session.privilege() == Privilege.ANALYST
-                && !session.role().get().getMayCreate()) {
+        if (session.isChargedFor(table.name())) {
             session.temporaries().charge(writes);
         }
         return session.transaction().sentWrites().add(table, writes, sender.apply(writes));

@@ -122,14 +122,23 @@ public final class TemporaryTables {
                     .map(TemporaryName::name);
         }
 
+        /** Fails if the session cannot have tables of these names in the catalog beside its present ones. */
+        public void requireRoomFor(List<String> inCatalog) {
+            long added = inCatalog.stream()
+                    .flatMap(table -> nameOf(table).stream())
+                    .filter(name -> !has(name))
+                    .count();
+            if (names.size() + added > MAX_TABLES_A_SESSION) {
+                throw SqlState.LIMIT_EXCEEDED.error(
+                        "a session can have at most " + MAX_TABLES_A_SESSION + " temporary tables");
+            }
+        }
+
         /** Runs a command that makes a table of this name in the catalog, which may be one of the session's. */
         public void add(String inCatalog, Runnable command) {
             Optional<String> name = nameOf(inCatalog);
             if (name.isPresent()) {
-                if (names.size() >= MAX_TABLES_A_SESSION && !has(name.get())) {
-                    throw SqlState.LIMIT_EXCEEDED.error(
-                            "a session can have at most " + MAX_TABLES_A_SESSION + " temporary tables");
-                }
+                requireRoomFor(List.of(inCatalog));
                 openSessions.add(session);
                 version++;
             }
@@ -153,7 +162,12 @@ public final class TemporaryTables {
                     .mapToLong(write ->
                             (long) write.key().bytes().length + write.value().size())
                     .sum();
-            if (writtenBytes > MAX_BYTES_WITHOUT_RIGHTS) {
+            requireRoomForBytes(0);
+        }
+
+        /** Fails if the session cannot be charged so many more. */
+        public void requireRoomForBytes(long bytes) {
+            if (writtenBytes + bytes > MAX_BYTES_WITHOUT_RIGHTS) {
                 throw SqlState.LIMIT_EXCEEDED.error(
                         "this session has written over " + (MAX_BYTES_WITHOUT_RIGHTS >> 20) + " MB to temporary tables",
                         "An admin can lift the limit with GRANT CREATE ON SCHEMA public.");

@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
     public static final SqlState NO_TRANSACTION = new SqlState("25P01");
 
+    private static final Set<SqlState> INTERRUPTIONS = Set.of(SqlState.QUERY_CANCELED, new SqlState("57P01"));
     private static final int MAX_SAVEPOINTS = 1000;
 
     /** Settings up to this size are never refused for want of memory. */
@@ -64,6 +67,13 @@ public final class Transaction {
     private final Claim settingsMemory;
     private Status status = Status.NO_BLOCK;
     private boolean written;
+
+    /** Whether a transaction of the present query string or pipeline has committed writes. */
+    private boolean hasCommittedWrites;
+
+    /** Whether the present query string or pipeline may have more than one statement. */
+    private boolean hasSeveralStatements;
+
     private long warnedTableId;
     private @Nullable Instant start;
     private @Nullable WatermarkPin pin;
@@ -110,10 +120,10 @@ public final class Transaction {
         return pin;
     }
 
-    /** The same for the source. Outside a block each statement commits by itself, and so reads by itself. */
+    /** The same for the source. A statement that is alone in its transaction needs none. */
     @Nullable
     BlockSnapshot snapshot() {
-        return status != Status.NO_BLOCK && isRepeatable() ? snapshot : null;
+        return (status != Status.NO_BLOCK || hasSeveralStatements) && isRepeatable() ? snapshot : null;
     }
 
     /** The names for one attempt at a statement, given what they mean in this catalog. */
@@ -125,11 +135,9 @@ public final class Transaction {
         return definitions.check(current, catalog, settings.reads().sample() != null);
     }
 
-    /** Starts the query that was last given {@link #names}. After it a block's isolation level and definitions are fixed. */
+    /** Starts the query that was last given {@link #names}. After it the modes and the definitions are fixed. */
     <T> T read(Supplier<T> start) {
-        if (status != Status.NO_BLOCK) {
-            settings.fixIsolation();
-        }
+        settings.fixModes();
         boolean hasStarted = false;
         try {
             T result = start.get();
@@ -160,6 +168,8 @@ public final class Transaction {
         if (settings.get(KnownSettings.READ_ONLY).equals("on")) {
             throw new SqlState("25006").error("cannot execute " + command + " in a read-only transaction");
         }
+        // The write would not start from the rows that the transaction has read, and its later reads would not see it.
+        requireIsolationKept(command, () -> !snapshot.hasBegun());
     }
 
     private void requireHoldable(String command, boolean canBeHeld) {
@@ -182,12 +192,12 @@ public final class Transaction {
     }
 
     /** Sends what the block holds. That ends the block whatever comes of it, and an error then tells of what stays written. */
-    public void sendHeld(StatementContext context) {
+    public void sendHeld(Consumer<HeldBlock> sender) {
         if (!held.isEmpty()) {
             try (HeldBlock block = held) {
                 held = new HeldBlock();
                 status = Status.NO_BLOCK;
-                block.commit(context);
+                sender.accept(block);
             }
         }
     }
@@ -218,7 +228,7 @@ public final class Transaction {
     /** Inside a block the write is only held. */
     public void markWritten() {
         written |= status == Status.NO_BLOCK;
-        settings.fixIsolation();
+        settings.fixModes();
     }
 
     /** PostgreSQL takes the earlier statements of a query string or a pipeline into the block, which could then not be rolled back. */
@@ -235,8 +245,20 @@ public final class Transaction {
     }
 
     public void commit() {
+        hasCommittedWrites |= written;
         settings.commit();
         end();
+    }
+
+    /** Notes that another statement may follow this one before the client is told that the server is ready. */
+    public void expectMoreStatements() {
+        hasSeveralStatements = true;
+    }
+
+    /** Notes that the client has the whole answer to its query string or pipeline. */
+    public void noteAnswered() {
+        hasCommittedWrites = false;
+        hasSeveralStatements = false;
     }
 
     public void rollBack() {
@@ -250,7 +272,8 @@ public final class Transaction {
 
     /** Gives the transaction up after an error, and returns the error that the client should see. */
     public MinitableException fail(MinitableException cause) {
-        boolean keptWrites = written;
+        // A driver cannot tell which statement an interruption has hit, and would take the COMMIT before it for failed.
+        boolean keptWrites = written || (hasCommittedWrites && INTERRUPTIONS.contains(cause.state()));
         written = false;
         if (status == Status.NO_BLOCK) {
             rollBack();
@@ -275,7 +298,7 @@ public final class Transaction {
         boolean isNew = savepoints.isEmpty() || !savepoints.getLast().settings().equals(saved);
         long bytes = savedBytes() + (isNew ? saved.sizeBytes() : 0);
         holdSettings(bytes + saved.sizeBytes());
-        settings.fixIsolation();
+        settings.fixModes();
         savepoints.add(new Savepoint(name, saved, portalsOpened, bytes, held.mark()));
     }
 
@@ -324,7 +347,7 @@ public final class Transaction {
             held.close();
             held = new HeldBlock();
         }
-        settings.freeIsolation();
+        settings.freeModes();
         snapshot.close();
     }
 }

@@ -1,11 +1,15 @@
 package io.minitable.gateway.write;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
+import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.HeldRows;
 import io.minitable.gateway.statement.Services;
@@ -15,26 +19,47 @@ import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;
 import io.minitable.sql.tree.Table.Stored;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for a table's tablets while a block is open, so that its statements run as they do outside one, and give the same counts and
  * errors. Whether a write would be applied depends on whether its row exists, which the block's earlier writes or a read tell.
  *
- * <p>No lock keeps that true. The write is sent with its condition, and the commit fails if that no longer holds.
+ * <p>No lock keeps that true. The commit tests every condition before it writes, and sends each write with its condition.
+ *
+ * <p>The timestamp of a change that is held here is its {@linkplain io.minitable.gateway.statement.HeldBlock round}.
  */
 final class SpooledRows implements HeldRows {
     private static final WriteResult APPLIED = new WriteResult(Long.MAX_VALUE);
     private static final WriteResult MISSED = new WriteResult(0);
 
+    /** Stands for the round of the changes that remove a row. */
+    private static final long REMOVALS = -1;
+
+    /** The same for the keys that the block has inserted and deleted again, which are tested, and never sent. */
+    private static final long UNSENT = -2;
+
     private final Services services;
     private final Table table;
     private final ReadSize readSize = new ReadSize(64, Spool.BATCH_ROWS);
-    private Spool changes;
+    private NavigableMap<Long, Spool> byRound = new TreeMap<>();
+    private long count;
+
+    /** Whether no key has two changes, and no change removes a row. */
+    private boolean isPlain = true;
 
     /** Each key is marked if its last change leaves a row. */
     private SeenKeys keys;
@@ -42,7 +67,6 @@ final class SpooledRows implements HeldRows {
     private SpooledRows(Services services, Table table) {
         this.services = services;
         this.table = table;
-        this.changes = new Spool(services.spools(), services.memory());
         this.keys = new SeenKeys(services.memory(), services.spools());
     }
 
@@ -52,15 +76,16 @@ final class SpooledRows implements HeldRows {
         List<Write> writes = changes.stream().map(Change::write).toList();
         return context.isInBlock()
                 ? context.held()
-                        .rowsOf(
-                                context.definitionOf(table.id(), table.name()),
+                        .add(
+                                context,
+                                new Stored(table.name(), table.id(), table.schema()),
+                                writes,
                                 () -> new SpooledRows(context.services(), table))
-                        .add(context, writes)
                 : context.send(table, writes, table::writeAll);
     }
 
     @Override
-    public List<CompletableFuture<WriteResult>> add(StatementContext context, List<Write> writes) {
+    public List<CompletableFuture<WriteResult>> add(StatementContext context, long round, List<Write> writes) {
         Map<Key, Long> versions = readVersions(
                 context,
                 writes.stream()
@@ -72,7 +97,7 @@ final class SpooledRows implements HeldRows {
         for (Write write : writes) {
             boolean applies = !isConditional(write) || holds(context, write, versions.getOrDefault(write.key(), 0L));
             if (applies) {
-                keep(Change.of(write));
+                keep(Change.of(write).committedAt(round));
             }
             results.add(CompletableFuture.completedFuture(applies ? APPLIED : MISSED));
         }
@@ -80,35 +105,46 @@ final class SpooledRows implements HeldRows {
     }
 
     private static boolean isConditional(Write write) {
-        return write.kind() != Mutation.Kind.PUT && write.kind() != Mutation.Kind.UPSERT;
+        return Premise.of(write) != Premise.NONE;
     }
 
     /** The commit timestamps of those rows that exist. */
     private Map<Key, Long> readVersions(StatementContext context, List<Key> wanted) {
         Map<Key, Long> versions = new HashMap<>();
+        read(context, table, wanted, (key, found) -> found.ifPresent(row -> versions.put(key, row.commitTimestamp())));
+        return versions;
+    }
+
+    private void read(StatementContext context, Table source, List<Key> wanted, BiConsumer<Key, Optional<Row>> reader) {
         try (Claim claim = services.memory().claim(Use.OLD_ROWS)) {
             for (int done = 0; done < wanted.size(); ) {
-                List<Optional<Row>> rows =
-                        readSize.read(table, wanted.subList(done, wanted.size()), 0, claim, context.cancellation());
-                rows.forEach(found -> found.ifPresent(row -> versions.put(row.key(), row.commitTimestamp())));
-                done += rows.size();
+                for (Optional<Row> row :
+                        readSize.read(source, wanted.subList(done, wanted.size()), 0, claim, context.cancellation())) {
+                    reader.accept(wanted.get(done++), row);
+                }
             }
         }
-        return versions;
     }
 
     private boolean holds(StatementContext context, Write write, long storedVersion) {
         if (write.ifCommitTimestamp() != 0) {
             context.held().requireUnwritten(table.id(), List.of(write.key()));
-            return storedVersion == write.ifCommitTimestamp();
         }
-        boolean exists = keys.markOf(write.key()).orElse(storedVersion != 0);
-        return exists != (write.kind() == Mutation.Kind.INSERT);
+        return keys.markOf(write.key())
+                .map(Premise.of(write)::allows)
+                .orElseGet(() -> Premise.holds(write, storedVersion));
     }
 
     private void keep(Change change) {
-        changes.add(change);
-        keys.put(change.key(), change.write().kind() != Mutation.Kind.DELETE);
+        spoolOf(change.timestamp()).add(change);
+        count++;
+        boolean leavesRow = change.write().kind() != Mutation.Kind.DELETE;
+        isPlain &= leavesRow && !has(change.key());
+        keys.put(change.key(), leavesRow);
+    }
+
+    private Spool spoolOf(long round) {
+        return byRound.computeIfAbsent(round, _ -> new Spool(services.spools(), services.memory()));
     }
 
     @Override
@@ -118,34 +154,110 @@ final class SpooledRows implements HeldRows {
 
     @Override
     public long count() {
-        return changes.count();
+        return count;
     }
 
     @Override
-    public void keepFirst(long count) {
-        if (count == count()) {
+    public void keepFirst(long kept) {
+        if (kept == byRound.values().stream().mapToLong(Spool::count).sum()) {
             return;
         }
-        try (Spool all = changes) {
-            keys.close();
-            keys = new SeenKeys(services.memory(), services.spools());
-            changes = new Spool(services.spools(), services.memory());
-            while (count() < count && !all.isEmpty()) {
-                all.takeBatch().stream().limit(count - count()).forEach(this::keep);
+        keys.close();
+        keys = new SeenKeys(services.memory(), services.spools());
+        count = 0;
+        isPlain = true;
+        respool(all -> {
+            for (Spool round : all) {
+                while (count < kept && !round.isEmpty()) {
+                    round.takeBatch().stream().limit(kept - count).forEach(this::keep);
+                }
             }
+        });
+    }
+
+    /** Starts new spools, for the copier to fill from the old ones. */
+    private void respool(Consumer<Collection<Spool>> copier) {
+        Collection<Spool> old = byRound.values();
+        byRound = new TreeMap<>();
+        try {
+            copier.accept(old);
+        } finally {
+            old.forEach(Spool::close);
         }
     }
 
     @Override
-    public void send(StatementContext context, Stored stored) {
-        Sender.Revision refuse = (missed, _) -> {
-            throw overtaken(context, stored, missed.getFirst());
+    public long prepare(StatementContext context, Stored stored) {
+        keys.close();
+        if (!isPlain) {
+            respool(new NetChanges(
+                    context, stored.schema(), change -> spoolOf(turnOf(change)).add(change))::fold);
+        }
+        var bytes = new LongAdder();
+        for (Spool round : byRound.values()) {
+            try (Claim batches = services.memory().claim(Use.CHANGES)) {
+                context.cancellation().obtain(batches, round.heapBytes(1));
+                round.peekBatches(batch -> {
+                    check(context, stored, batch);
+                    batch.forEach(change -> bytes.add((long) change.key().bytes().length
+                            + change.write().value().size()));
+                });
+            }
+        }
+        return bytes.sum();
+    }
+
+    private static long turnOf(Change change) {
+        return switch (change.write().kind()) {
+            case DELETE, ERASE -> REMOVALS;
+            case CHECK -> UNSENT;
+            default -> change.timestamp();
         };
-        var _ = new Sender(context, context.source(stored), refuse, _ -> {}).sendAll(changes);
+    }
+
+    /** Fails as the tablets would, if the changes were sent now. */
+    private void check(StatementContext context, Stored stored, List<Change> changes) {
+        Map<Key, Change> byKey = new LinkedHashMap<>();
+        for (Change change : changes) {
+            ByteString cells = change.write().value();
+            if (isConditional(change.write())
+                    || (change.isPatch()
+                            && stored.schema().mostBytesBesides(cells) + cells.size() > RowValue.MAX_BYTES)) {
+                byKey.put(change.key(), change);
+            }
+        }
+        read(context, table.interruptedBy(context.cancellation()::check), List.copyOf(byKey.keySet()), (key, row) -> {
+            Change change = requireNonNull(byKey.get(key));
+            if (!Premise.holds(change.write(), row.map(Row::commitTimestamp).orElse(0L))) {
+                throw overtaken(context, stored, change);
+            }
+            row.ifPresent(found -> RowGrowth.check(found, change));
+        });
+    }
+
+    @Override
+    public void send(StatementContext context, Stored stored, long round) {
+        if (!byRound.containsKey(round)) {
+            return;
+        }
+        var firstMiss = new AtomicReference<@Nullable Change>();
+        try (Spool changes = spoolOf(round)) {
+            Sender.Revision note = (missed, _) -> firstMiss.compareAndSet(null, missed.getFirst());
+            var _ = new Sender(context, context.source(stored), note, _ -> {}).sendAll(changes);
+        }
+        Change missed = firstMiss.get();
+        if (missed != null) {
+            throw overtaken(context, stored, missed);
+        }
+    }
+
+    @Override
+    public void sendRemovals(StatementContext context, Stored stored) {
+        send(context, stored, REMOVALS);
     }
 
     private static MinitableException overtaken(StatementContext context, Stored stored, Change missed) {
-        return missed.write().kind() == Mutation.Kind.INSERT
+        return Premise.of(missed.write()) == Premise.NO_ROW
                 ? NewRows.duplicate(context, stored, missed.key())
                 : SqlState.SERIALIZATION_FAILURE.error(
                         "row (" + missed.key() + ") of \"" + stored.name()
@@ -156,6 +268,6 @@ final class SpooledRows implements HeldRows {
     @Override
     public void close() {
         keys.close();
-        changes.close();
+        byRound.values().forEach(Spool::close);
     }
 }

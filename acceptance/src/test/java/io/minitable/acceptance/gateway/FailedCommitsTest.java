@@ -1,0 +1,210 @@
+package io.minitable.acceptance.gateway;
+
+import static io.minitable.acceptance.gateway.Wire.BIND;
+import static io.minitable.acceptance.gateway.Wire.EXECUTE;
+import static io.minitable.acceptance.gateway.Wire.FLUSH;
+import static io.minitable.acceptance.gateway.Wire.parse;
+import static io.minitable.acceptance.gateway.Wire.query;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.minitable.acceptance.TestCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A buffered block's commit changes nothing if it could have seen its obstacle, and otherwise loses no row. Each test has a table
+ * {@code t@} with the rows 1 and 2, and an empty {@code u@}. The sign stands for a suffix of its own.
+ */
+class FailedCommitsTest {
+    private static final AtomicInteger TESTS = new AtomicInteger();
+    private static final String OLD_ROWS = "1|10 2|20";
+    private static final String RELOAD = "TRUNCATE t@; INSERT INTO t@ VALUES (1, 11), (2, 21)";
+
+    private final String suffix = "_failed_commit_" + TESTS.incrementAndGet();
+    private Wire loader;
+    private Sql other;
+
+    @BeforeEach
+    void connect() throws Exception {
+        loader = new Wire(TestCluster.shared());
+        other = Sql.connect(1);
+        beside("CREATE TABLE t@ (id integer PRIMARY KEY, n integer)");
+        beside("CREATE TABLE u@ (id integer PRIMARY KEY, n integer)");
+        beside("INSERT INTO t@ VALUES (1, 10), (2, 20)");
+    }
+
+    @AfterEach
+    void disconnect() throws Exception {
+        loader.close();
+        String tables = other.rows(named("SELECT tablename FROM pg_tables WHERE tablename LIKE '%@'"));
+        other.run("DROP TABLE " + tables.replace(' ', ',') + " CASCADE");
+        other.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '/', textBlock = """
+            23505 / INSERT INTO t@ VALUES (3, 0); UPDATE t@ SET n = 1 WHERE id = 3
+            23505 / INSERT INTO t@ VALUES (3, 0); DELETE FROM t@ WHERE id = 3
+            23505 / INSERT INTO t@ SELECT 3, n FROM t@ WHERE id = 2; DELETE FROM t@ WHERE id = 2
+            40001 / UPDATE t@ SET n = n + 1 WHERE id = 1; UPDATE t@ SET n = 0 WHERE id = 1
+            40001 / DELETE FROM t@; INSERT INTO t@ VALUES (1, 0), (2, 0)
+            23505 / INSERT INTO u@ SELECT * FROM t@; TRUNCATE t@
+            23505 / INSERT INTO u@ VALUES (1, 0); CREATE TABLE v@ AS SELECT * FROM t@; DROP TABLE t@
+            """)
+    void aBlockThatHasLostARaceWritesNothing(String error, String block) throws Exception {
+        begin(loader, block);
+        beside("INSERT INTO t@ VALUES (3, 99); UPDATE t@ SET n = 99 WHERE id = 1; INSERT INTO u@ VALUES (1, 99)");
+
+        assertThat(commit()).isEqualTo(error + " Z");
+        assertThat(rows("t@")).isEqualTo("1|99 2|20 3|99");
+        assertThat(rows("u@")).isEqualTo("1|99");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '/', textBlock = """
+            SELECT 1 / ALTER TABLE t@ ALTER n SET DEFAULT 3
+            DROP TABLE u@ / CREATE VIEW v@ AS SELECT * FROM u@
+            CREATE TABLE v@ (id integer) / CREATE VIEW v@ AS SELECT * FROM u@
+            """)
+    void aReloadBesideAChangedDefinitionKeepsTheOldRows(String rest, String rival) throws Exception {
+        begin(loader, RELOAD + "; " + rest);
+        beside(rival);
+
+        assertThat(commit()).isEqualTo("40001 Z");
+        assertThat(rows("t@")).isEqualTo(OLD_ROWS);
+    }
+
+    @Test
+    void aReloadThatIsOverALimitKeepsTheOldRows() throws Exception {
+        beside("CREATE TABLE wide@ (id integer PRIMARY KEY, a text, b text)");
+        beside("INSERT INTO wide@ VALUES (1, '" + "a".repeat(600_000) + "', '')");
+        for (String block : List.of(
+                RELOAD + repeated(33, "; CREATE TEMP TABLE x%d (id integer)"),
+                RELOAD + "; UPDATE wide@ SET b = '" + "b".repeat(600_000) + "' WHERE id = 1",
+                "DROP TABLE t@; CREATE TABLE t@ (id integer PRIMARY KEY) WITH (tablet_splits = '{0"
+                        + repeated(20_000, ",%d") + "}')")) {
+            begin(loader, block);
+
+            assertThat(commit()).isEqualTo("54000 Z");
+            assertThat(rows("t@")).isEqualTo(OLD_ROWS);
+        }
+    }
+
+    @Test
+    void aRowThatIsDeletedAndWrittenAgainKeepsNoOldValue() throws Exception {
+        beside("ALTER TABLE t@ ADD COLUMN note text DEFAULT 'new'; UPDATE t@ SET note = 'old'");
+        begin(loader, "DELETE FROM t@; INSERT INTO t@ VALUES (1, 11) ON CONFLICT (id) DO UPDATE SET n = excluded.n");
+
+        assertThat(commit()).isEqualTo("C Z");
+        assertThat(rows("t@")).isEqualTo("1|11|new");
+    }
+
+    @Test
+    void ofTwoReloadsThatCommitTogetherOneStays() throws Exception {
+        try (Wire second = new Wire(TestCluster.shared(), 1)) {
+            begin(loader, RELOAD);
+            begin(second, "TRUNCATE t@; INSERT INTO t@ VALUES (3, 30)");
+            second.send(query("COMMIT"));
+
+            assertThat(commit() + ", " + second.readThrough('Z') + ", " + rows("t@"))
+                    .isIn("C Z, 40001 Z, 1|11 2|21", "40001 Z, C Z, 3|30");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE t@", "TRUNCATE t@", RELOAD})
+    void aTableThatIsRenamedIntoPlaceDuringTheCommitIsLeftAlone(String last) throws Exception {
+        beside("INSERT INTO u@ VALUES (7, 70)");
+        begin(loader, repeated(8, "CREATE TABLE x%d@ (id integer); ") + last);
+        loader.send(query("COMMIT"));
+        awaitRows("SELECT count(*) FROM pg_tables WHERE tablename = 'x0@'", "1");
+        // The commit may drop the table under the first rename.
+        await().atMost(TestCluster.PATIENCE)
+                .pollDelay(Duration.ZERO)
+                .ignoreExceptionsInstanceOf(SQLException.class)
+                .untilAsserted(() -> beside("ALTER TABLE IF EXISTS t@ RENAME TO old@"));
+        beside("ALTER TABLE u@ RENAME TO t@");
+
+        assertThat(loader.readThrough('Z')).isIn("C Z", "40003 Z");
+        assertThat(rows("t@")).isEqualTo("7|70");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '/', textBlock = """
+            u@ / INSERT INTO u@ SELECT i, n FROM t@, generate_series(1, 50000) i WHERE id = 1; TRUNCATE t@
+            u@ / DELETE FROM t@; INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i
+            t@ / TRUNCATE t@; INSERT INTO t@ SELECT i, 0 FROM generate_series(1, 50000) i
+            """)
+    void aCancelThatComesOnceTheOldRowsAreGoneLeavesAllTheNew(String filled, String block) throws Exception {
+        begin(loader, block);
+        loader.send(query("COMMIT"));
+        awaitRows("SELECT count(*) FROM t@ WHERE id = 1 AND n = 10", "0");
+        other.run("SELECT pg_cancel_backend(" + loader.processId() + ")");
+
+        assertThat(loader.readThrough('Z')).isIn("C Z", "40003 Z");
+        assertThat(other.rows(named("SELECT count(*) FROM " + filled))).isEqualTo("50000");
+    }
+
+    @Test
+    void aSessionThatIsEndedBehindItsCommitSaysThatWritesStay() throws Exception {
+        begin(loader, "INSERT INTO u@ VALUES (1, 1)");
+        assertThat(loader.send(parse("COMMIT"), BIND, EXECUTE, FLUSH).readThrough('C'))
+                .isEqualTo("1 2 C");
+        other.run("SELECT pg_terminate_backend(" + loader.processId() + ")");
+
+        assertThat(loader.readToEnd()).isEqualTo("40003");
+    }
+
+    @Test
+    void aDropOfSeveralTablesChecksThemAllFirst() throws Exception {
+        beside("CREATE VIEW v@ AS SELECT * FROM u@");
+
+        other.refuses("42809", named("DROP TABLE IF EXISTS t@, v@"));
+        assertThat(rows("t@")).isEqualTo(OLD_ROWS);
+    }
+
+    private static String repeated(int times, String format) {
+        return IntStream.range(0, times).mapToObj(format::formatted).collect(Collectors.joining());
+    }
+
+    private String named(String sql) {
+        return sql.replace("@", suffix);
+    }
+
+    private void begin(Wire session, String block) throws IOException {
+        session.send(query("SET minitable.transactions = buffered")).readThrough('Z');
+        session.send(query(named("BEGIN; " + block)));
+        assertThat(session.readThrough('Z')).doesNotContainPattern("\\d");
+    }
+
+    private String commit() throws IOException {
+        return loader.send(query("COMMIT")).readThrough('Z');
+    }
+
+    private void beside(String sql) throws SQLException {
+        other.run(named(sql));
+    }
+
+    private String rows(String table) throws SQLException {
+        return other.rows(named("SELECT * FROM " + table + " ORDER BY id"));
+    }
+
+    private void awaitRows(String sql, String rows) {
+        await().atMost(TestCluster.PATIENCE)
+                .pollInterval(Duration.ofMillis(1))
+                .ignoreExceptionsInstanceOf(SQLException.class)
+                .until(() -> other.rows(named(sql)).equals(rows));
+    }
+}
