@@ -4,6 +4,7 @@ import io.minitable.node.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class CertsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
-        CertificateAuthority authority = CertificateAuthority.openOrCreate(dir);
+        CertificateAuthority authority = CertificateAuthority.openOrCreate(dir, Instant.now());
         authority.issueNodeCertificate(hosts == null ? authority.hosts() : hosts);
         System.out.printf("""
                 Wrote the certificates to %s, for the hosts %s.

@@ -9,6 +9,7 @@ import io.minitable.acceptance.SecureGateway;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
+import io.minitable.node.CertificateAuthority;
 import io.minitable.rpc.net.Credentials;
 import java.io.IOException;
 import java.net.URI;
@@ -22,6 +23,8 @@ import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -75,6 +78,45 @@ class CertificateReloadTest {
             assertThatThrownBy(() -> connect(old)).hasMessageContaining("SSL");
             assertThat(TestCluster.query(open, "SELECT 1")).containsExactly(List.of("1"));
         }
+    }
+
+    @Test
+    void aRenewalRenewsTheAuthorityAndTheMetricGoesByWhicheverEndsFirst() throws Exception {
+        Path old = folder.resolve("old");
+        Instant made = Instant.now().minus(Duration.ofDays(3_600));
+        CertificateAuthority.openOrCreate(old, made).issueNodeCertificate(List.of());
+        TestCluster.copyTree(old, folder.resolve("certs"));
+
+        gateway = SecureGateway.start(folder, "sesame");
+        awaitDaysLeft(old, 3_649);
+        assertServesHoldersOf(old);
+        install(old, "ca.crt");
+        awaitDaysLeft(old, 49);
+    }
+
+    private void awaitDaysLeft(Path trusted, long days) {
+        String metric = "minitable_certificate_expiry_timestamp_seconds ";
+        await().atMost(TestCluster.PATIENCE)
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(get(trusted, "/metrics").body().lines())
+                        .filteredOn(line -> line.startsWith(metric))
+                        .map(line -> Instant.ofEpochSecond((long) Double.parseDouble(line.substring(metric.length()))))
+                        .map(end -> Duration.between(Instant.now(), end).toDays())
+                        .containsExactly(days));
+    }
+
+    @Test
+    void aFolderWithTheKeyOfAFormerAuthorityRenewsNothing() throws Exception {
+        Path old = folder.resolve("old");
+        Path next = folder.resolve("next");
+        Program.minitable(folder, "certs", "--dir=" + old).awaitExit(0);
+        Program.minitable(folder, "certs", "--dir=" + next).awaitExit(0);
+        Files.copy(old.resolve("ca.key"), next.resolve("ca.key"), StandardCopyOption.REPLACE_EXISTING);
+        String good = Files.readString(next.resolve("node.crt"));
+
+        assertThat(Program.minitable(folder, "certs", "--dir=" + next).awaitExit(1))
+                .contains("cannot be renewed");
+        assertThat(next.resolve("node.crt")).hasContent(good);
     }
 
     private void install(Path from, String... names) throws IOException {

@@ -19,6 +19,9 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.function.BinaryOperator;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
@@ -30,7 +33,7 @@ import javax.net.ssl.SSLException;
  */
 record CertificateSet(
         Pems pems,
-        X509Certificate certificate,
+        Instant expiry,
         SslContext nodeServer,
         SslContext nodeClient,
         SslContext sqlServer,
@@ -60,7 +63,7 @@ record CertificateSet(
                 Credentials.SQL_PROTOCOL);
         return new CertificateSet(
                 pems,
-                (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(stream(pems.certificate)),
+                expiryOf(pems),
                 server(pems)
                         .trustManager(stream(pems.authority))
                         .clientAuth(ClientAuth.REQUIRE)
@@ -74,6 +77,17 @@ record CertificateSet(
                         .build(),
                 server(pems).applicationProtocolConfig(sqlProtocol).build(),
                 ((JdkSslContext) server(pems).sslProvider(SslProvider.JDK).build()).context());
+    }
+
+    /** Clients refuse a certificate once its authority's has expired. */
+    private static Instant expiryOf(Pems pems) throws CertificateException {
+        CertificateFactory factory = CertificateFactory.getInstance("X.509");
+        var own = (X509Certificate) factory.generateCertificate(stream(pems.certificate));
+        return factory.generateCertificates(stream(pems.authority)).stream()
+                .map(X509Certificate.class::cast)
+                .filter(authority -> authority.getSubjectX500Principal().equals(own.getIssuerX500Principal()))
+                .map(authority -> authority.getNotAfter().toInstant())
+                .reduce(own.getNotAfter().toInstant(), BinaryOperator.minBy(Comparator.naturalOrder()));
     }
 
     /**

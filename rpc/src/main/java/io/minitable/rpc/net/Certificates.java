@@ -8,7 +8,6 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.Properties;
 import javax.net.ssl.SSLContext;
@@ -42,9 +41,9 @@ public final class Certificates {
         Gauge.builder(
                         "minitable.certificate.expiry.timestamp.seconds",
                         () -> certificates
-                                .map(own -> (double) own.expiry().getEpochSecond())
+                                .map(own -> (double) own.current.expiry().getEpochSecond())
                                 .orElse(Double.NaN))
-                .description("When the certificate in use expires; NaN without one")
+                .description("When the certificate in use, or that of its authority, expires; NaN without one")
                 .register(meters);
     }
 
@@ -58,7 +57,8 @@ public final class Certificates {
                 current = next;
                 LOG.log(
                         Level.INFO,
-                        "New connections use the new certificates in " + directory + ", which last until " + expiry());
+                        "New connections use the new certificates in " + directory + ", which last until "
+                                + next.expiry());
             }
             refusal = "";
         } catch (IOException | CertificateException | RuntimeException bad) {
@@ -73,10 +73,6 @@ public final class Certificates {
 
     boolean hasRefused() {
         return !refusal.isEmpty();
-    }
-
-    private Instant expiry() {
-        return current.certificate().getNotAfter().toInstant();
     }
 
     SslContext forNodeServer() {
