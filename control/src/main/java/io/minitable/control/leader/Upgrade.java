@@ -3,6 +3,7 @@ package io.minitable.control.leader;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.Build;
 import io.minitable.core.ClusterVersion;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.NodeRecord;
@@ -51,7 +52,7 @@ final class Upgrade implements Operation {
         if (!nodes.hasHeardEveryone()) {
             return Operation.waiting("not every node has been heard yet");
         }
-        requireReady();
+        requireReady(state);
         if (!Versions.required(state).isAtLeast(target)) {
             propose(VersionState.newBuilder().setRequired(target.number()));
         } else if (isSavedEverywhere(state)) {
@@ -75,17 +76,25 @@ final class Upgrade implements Operation {
                 .allMatch(version -> version >= state.getChangedAt());
     }
 
-    private void requireReady() {
+    private void requireReady(VersionState state) {
         List<String> obstacles = term.state().nodes().all().stream()
                 .flatMap(record -> obstacle(record).stream())
                 .toList();
         if (!obstacles.isEmpty()) {
-            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                    "the cluster is not ready for version " + target + ": "
-                            + obstacles.stream().limit(MAX_NAMED).collect(Collectors.joining(", "))
-                            + (obstacles.size() > MAX_NAMED ? ", and more" : ""),
-                    "Start each of them with that version, or drain it. minitable.nodes shows what they run.");
+            throw refusal(state, target, obstacles);
         }
+    }
+
+    /** A node that has just stopped still counts as up, so an obstacle may show only after the first step. */
+    static MinitableException refusal(VersionState state, ClusterVersion target, List<String> obstacles) {
+        boolean hasBegun = Versions.required(state).isAtLeast(target);
+        return (hasBegun ? SqlState.OUTCOME_UNKNOWN : SqlState.NOT_IN_PREREQUISITE_STATE)
+                .error(
+                        (hasBegun ? "the upgrade has begun and no node can go back, but " : "")
+                                + "the cluster is not ready for version " + target + ": "
+                                + obstacles.stream().limit(MAX_NAMED).collect(Collectors.joining(", "))
+                                + (obstacles.size() > MAX_NAMED ? ", and more" : ""),
+                        "Start each of them with that version, or drain it. minitable.nodes shows what they run.");
     }
 
     /** A node that is down may have gone back to its old build since it was last heard. */
