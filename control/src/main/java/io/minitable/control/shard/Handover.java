@@ -7,6 +7,7 @@ import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ShardDescriptor;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -19,8 +20,12 @@ record Handover(Reports reports, List<BandDescriptor> readyBands, long watermark
 
     /** In each sample it must be current, and reach back over the retention or else as far as any replica of the old shard does. */
     boolean canTakeOver(ShardDescriptor shard, NodeRef replica, ShardDescriptor old) {
-        return IntStream.rangeClosed(1, readyBands.size())
-                .allMatch(count -> canTakeOver(shard, replica, old, readyBands.subList(0, count)));
+        return readyBands.stream()
+                .collect(Collectors.groupingBy(band -> band.getHashes().getBy()))
+                .values()
+                .stream()
+                .allMatch(ofSampling -> IntStream.rangeClosed(1, ofSampling.size())
+                        .allMatch(count -> canTakeOver(shard, replica, old, ofSampling.subList(0, count))));
     }
 
     private boolean canTakeOver(

@@ -4,6 +4,7 @@ import static io.minitable.lab.sim.SampleScene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Key;
+import io.minitable.core.Rate;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,28 @@ class HandoverHistoryTest {
         assertThat(scene.isReadable("30%", before)).isTrue();
         scene.runSeconds(40);
         assertThat(scene.shards()).hasSize(1);
+    }
+
+    @Test
+    void norDoesAFirstSampleOfRowsCostOneBySiteAny() {
+        SampleScene scene = new SampleScene(1, Map.of("sample.retention", "40s"), "30%");
+        scene.workload.addSiteColumns(TABLE);
+        scene.world.await(scene.cluster.control().createSample(TABLE, Rate.parse("50%"), "run"));
+        scene.runSeconds(5);
+        scene.world.await(scene.cluster.control().dropSample(TABLE, Rate.parse("30%")));
+        scene.world.await(scene.cluster.control().splitTablet(TABLE, MIDDLE));
+        scene.world.await(scene.cluster.samples().splitShard(TABLE, MIDDLE));
+        scene.runSeconds(2);
+        var bySite = scene.table().samples().getFirst();
+        long before = scene.watermark();
+        scene.runSeconds(2);
+
+        var _ = scene.cluster.samples().mergeShard(scene.table(), MIDDLE);
+        scene.runSeconds(3);
+        scene.createSample("100%");
+        scene.runSeconds(15);
+
+        assertThat(scene.isReadable(bySite, before)).isTrue();
     }
 
     @Test

@@ -132,7 +132,11 @@ final class SampleScene {
 
     /** Whether every serving replica answers at the timestamp. The answers are checked at the end. */
     boolean isReadable(String rate, long at) {
-        return world.await(analyst.read(table(), Sample.ofRows(Rate.parse(rate)), at));
+        return isReadable(Sample.ofRows(Rate.parse(rate)), at);
+    }
+
+    boolean isReadable(Sample sample, long at) {
+        return world.await(analyst.read(table(), sample, at));
     }
 
     TableSampleStatus status() {
