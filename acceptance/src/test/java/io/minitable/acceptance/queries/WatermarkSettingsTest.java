@@ -126,6 +126,9 @@ class WatermarkSettingsTest {
             assertThat(analyst.run("SELECT minitable_stale(), count(*) > 0 FROM ledger"))
                     .containsExactly(List.of("t", "t"));
             assertThat(analyst.notices().getFirst()).endsWith("stale=true");
+            analyst.run("SET client_min_messages = error");
+            analyst.run(COUNT);
+            assertThat(analyst.notices()).anyMatch(notice -> notice.endsWith("stale=true"));
         }
     }
 

@@ -305,7 +305,9 @@ public final class StatementContext {
 
     private void send(Notice notice) {
         if (notice.isWarning()) {
-            session.warn(new SqlState("01000"), notice.message());
+            // It may be the only sign that an answer is stale. Behind a pooler, client_min_messages may be another
+            // client's.
+            session.connection().output().warning(new SqlState("01000"), notice.message());
         } else {
             session.notice(notice.message());
         }
