@@ -165,7 +165,7 @@ final class ForgottenHistory {
         boolean mayDrop = reminder.mayDropColumnsOf(id);
         Optional<KeptTable> kept = store.catalog().keptTable(id);
         if (kept.isPresent()) {
-            store.keep(recalled(kept.get(), remembered, reminder, reconciler));
+            store.keep(recalled(withLatestName(kept.get(), remembered), remembered, reminder, reconciler));
         } else if (store.catalog().table(id).isPresent()) {
             forces.abandon(id, remembered.getAbandonedTabletIdsList());
             TableDescriptor present = store.catalog().table(id).orElseThrow().descriptor();
@@ -192,6 +192,18 @@ final class ForgottenHistory {
             store.keep(kept(
                     remembered, hasEnded ? ControlState.FORGOTTEN_END : "the controllers forgot that it was made"));
         }
+    }
+
+    /** Nodes remind the controllers in any order, and an operator chooses what to recover or discard by its name. */
+    private static KeptTable withLatestName(KeptTable kept, TableDescriptor remembered) {
+        KeptTable.Builder named = kept.toBuilder();
+        if (remembered.getAlteredVersion() > kept.getTable().getAlteredVersion()) {
+            named.getTableBuilder().setName(remembered.getName());
+            if (kept.hasAfterDrops()) {
+                named.getAfterDropsBuilder().setName(remembered.getName());
+            }
+        }
+        return named.build();
     }
 
     /** The table loses no column, but is also worked out without the dropped ones. Its tablets will show which is right. */
@@ -272,6 +284,7 @@ final class ForgottenHistory {
         abandoned.addAll(remembered.getAbandonedTabletIdsList());
         return SampleBands.fitted(present.toBuilder()
                 .setSchema(schema)
+                .setRestoringAs((isNewer ? remembered : present).getRestoringAs())
                 .setAlteredVersion(Math.max(present.getAlteredVersion(), remembered.getAlteredVersion()))
                 .clearAbandonedTabletIds()
                 .addAllAbandonedTabletIds(abandoned)

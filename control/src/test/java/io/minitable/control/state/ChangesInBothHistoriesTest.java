@@ -46,20 +46,45 @@ class ChangesInBothHistoriesTest {
     @BeforeEach
     void shareAPast() throws Exception {
         apply(lost, takeOver(1, 0));
-        ControlCommand.ChangeCatalog.Builder create = ControlCommand.ChangeCatalog.newBuilder();
-        create.getChangeBuilder()
-                .getCreateTableBuilder()
-                .setName("docs")
-                .setSchema(Messages.of(TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id")));
-        create.addTabletsBuilder();
-        create.addShardsBuilder();
-        apply(lost, ControlCommand.newBuilder().setChangeCatalog(create));
+        createTable("docs");
         change(lost, CatalogChange.newBuilder().setCreateSample(sample("1%")));
         createRole(lost, "ann", ADMIN);
         createRole(lost, "bob", ANALYST);
         createView(lost, "recent", "docs", "first");
         createView(lost, "old", "docs", "first");
         restored.restore(lost.save());
+    }
+
+    private void createTable(String name) throws InvalidProtocolBufferException {
+        ControlCommand.ChangeCatalog.Builder create = ControlCommand.ChangeCatalog.newBuilder();
+        create.getChangeBuilder()
+                .getCreateTableBuilder()
+                .setName(name)
+                .setSchema(Messages.of(TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id")));
+        create.addTabletsBuilder();
+        create.addShardsBuilder();
+        apply(lost, ControlCommand.newBuilder().setChangeCatalog(create));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aForgottenTableIsKeptUnderItsLatestName(boolean latestFirst) throws Exception {
+        createTable("staging");
+        CatalogState earlier = lost.catalog().state();
+        change(
+                lost,
+                CatalogChange.newBuilder()
+                        .setRename(Rename.newBuilder().setName("staging").setNewName("live")));
+        apply(restored, takeOver(2, 1L << 50));
+
+        List<CatalogState> catalogs = List.of(earlier, lost.catalog().state());
+        for (CatalogState remembered : latestFirst ? catalogs.reversed() : catalogs) {
+            recall(remembered);
+        }
+
+        assertThat(restored.catalog().state().getKeptTablesList())
+                .extracting(kept -> kept.getTable().getName())
+                .containsExactly("live");
     }
 
     @Test

@@ -49,6 +49,9 @@ class ForgottenRestoreTest {
 
         assertThat(scene.cluster.catalog().requireTable(NAME).descriptor().getSampleRatesList())
                 .containsExactly("10%");
+        assertThat(scene.cluster.catalog().requireTable(NAME).descriptor().getRestoringAs())
+                .as("the mark that keeps expiry and fences away")
+                .isEmpty();
         scene.workload.awaitFresh(NAME);
     }
 }
