@@ -169,14 +169,61 @@ class RestoreTest {
 
     /** Starts a restore in which one server finds a pipe in the place of a part, and waits until the result is closed. */
     private OutputStream stallRestore(Statement statement) throws Exception {
+        return stall(statement, restore());
+    }
+
+    private OutputStream stall(Statement statement, String restore) throws Exception {
         Path part = aPart();
         Path real = Files.move(part, backup.resolve("real"));
         Program.start(folder, Map.of(), "mkfifo", part.toString()).awaitExit(0);
-        running = inBackground(() -> statement.execute(restore()));
+        running = inBackground(() -> statement.execute(restore));
         OutputStream pipe =
                 inBackground(() -> Files.newOutputStream(part)).get(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS);
         Files.move(real, part, StandardCopyOption.ATOMIC_MOVE);
         return pipe;
+    }
+
+    @Test
+    void aBlockThatBeganDuringARestoreNeverReadsHalfItsTable() throws Exception {
+        cluster.execute("CREATE TABLE other (id int PRIMARY KEY)");
+        try (Connection connection = cluster.connect(1, "minitable");
+                Connection block = cluster.connect()) {
+            block.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            block.setAutoCommit(false);
+            try (OutputStream _ = stall(connection.createStatement(), restore("docs"))) {
+                TestCluster.query(block, "SELECT count(*) FROM other");
+                // Another gateway then goes on with the job, and finds the real part.
+                cluster.kill(cluster.node("gateway-2"));
+            }
+            cluster.restart();
+            awaitValue("done", "SELECT max(state) FROM minitable.backup_history WHERE location = '" + backup + "'");
+
+            assertThat(assertThrows(SQLException.class, () -> TestCluster.query(block, "SELECT count(*) FROM docs"))
+                            .getSQLState())
+                    .isEqualTo("40001");
+        }
+    }
+
+    @Test
+    void aWholeRestoreGivesUsersTheirTablesViewsAndFunctionsBack() throws Exception {
+        backup = folder.resolve("owned");
+        cluster.execute("CREATE ROLE ada", "GRANT CREATE ON SCHEMA public TO ada");
+        asAda("CREATE TABLE other (id int); CREATE VIEW hers AS SELECT 1; CREATE FUNCTION one() RETURNS int RETURN 1");
+        String drops = "DROP TABLE other; DROP VIEW hers; DROP FUNCTION one";
+        cluster.execute("CALL minitable.backup('" + backup + "')", drops, "DROP ROLE ada", restore());
+        try {
+            asAda(drops);
+            assertThat(tables()).isEmpty();
+        } finally {
+            cluster.execute("DROP ROLE ada", "DROP VIEW IF EXISTS hers", "DROP FUNCTION IF EXISTS one");
+        }
+    }
+
+    private static void asAda(String sql) throws SQLException {
+        try (Connection ada = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + cluster.sqlPort() + "/minitable", "ada", "")) {
+            ada.createStatement().execute(sql);
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.minitable.control.ControlClient;
+import io.minitable.control.state.Ownership;
 import io.minitable.control.state.Restores;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
@@ -18,6 +19,7 @@ import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.FinishRestore;
 import io.minitable.protocol.KeySpan;
+import io.minitable.protocol.Owner;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Futures;
@@ -28,8 +30,10 @@ import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Name;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -184,6 +188,19 @@ final class Restore implements Work {
                 rest.addRoles(Users.withNewId(role));
             }
         }
+        // What a saved role owned goes to the role that now has its name.
+        Map<String, Owner> byName = new HashMap<>();
+        Iterables.concat(catalog.state().getRolesList(), rest.getRolesList())
+                .forEach(role -> byName.put(role.getName(), Ownership.ownerFor(role)));
+        Map<Owner, Owner> heirs = new HashMap<>();
+        saved.getRolesList().stream()
+                .map(Ownership::ownerFor)
+                .forEach(owner -> heirs.put(owner, byName.getOrDefault(owner.getName(), owner)));
+        rest.getTablesBuilderList()
+                .forEach(table ->
+                        Optional.ofNullable(heirs.get(table.getOwner())).ifPresent(table::setOwner));
+        rest.getViewsBuilderList()
+                .forEach(view -> Optional.ofNullable(heirs.get(view.getOwner())).ifPresent(view::setOwner));
         return rest.build();
     }
 

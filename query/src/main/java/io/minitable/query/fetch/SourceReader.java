@@ -202,9 +202,10 @@ public final class SourceReader {
         }
     }
 
-    /** The tables that a query may scan whole. */
+    /** The tables that a query may scan whole. One that is being restored would be read half loaded, once it has its name. */
     private List<Table> modestTables(Cancellation cancellation) {
         return cluster.catalog().tables().stream()
+                .filter(table -> table.descriptor().getRestoringAs().isEmpty())
                 .map(client::table)
                 .filter(table ->
                         new Cuts(table, List.of(KeyRange.ALL), cancellation).tabletCount() <= guard.maxTablets())
