@@ -1,5 +1,7 @@
 # The automatic rate
 
+The trials, the lent measures and the headline below were replaced, since [figures passed unmeasured](bugs/auto-lent-precision.md).
+
 ## The problem
 
 Of 105 public queries at 1%, 43 were far off and 17 refused. The analyst had to guess a rate for each, and nothing said when the guess was too small.

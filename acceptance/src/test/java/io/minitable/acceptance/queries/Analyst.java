@@ -2,18 +2,15 @@ package io.minitable.acceptance.queries;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.Results;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
-import io.minitable.sql.estimate.Caveat;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -59,14 +56,6 @@ final class Analyst implements AutoCloseable {
             notices = Results.notices(statement);
             return rows;
         }
-    }
-
-    /** Asks again while the notice says to: bounds of sums are open until a tablet's new leader has scanned it. */
-    List<List<String>> runWithBounds(String sql) {
-        return await().atMost(TestCluster.PATIENCE)
-                .pollDelay(Duration.ZERO)
-                .pollInSameThread()
-                .until(() -> run(sql), _ -> !notices.toString().contains(Caveat.NO_TAIL.notice()));
     }
 
     long number(String sql) throws SQLException {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.core.Key;
+import io.minitable.core.Rate;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import java.sql.Connection;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.DoubleSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -227,23 +230,114 @@ class AutomaticRateTest {
     }
 
     @Test
-    void theLargestSampleAnswersIfItsHeadlineMeetsTheErrorAndNoColumnIsMostlyNoise() throws SQLException {
+    void theLargestSampleAnswersIfTheHeadlineOfEveryColumnMeetsTheError() throws SQLException {
         String twoFigures =
                 "SELECT kind, count(*), count(*) FILTER (WHERE weight < %d) FROM numbers GROUP BY 1 ORDER BY %s";
-        String lateCrowd = "SELECT least(weight, 30), count(*) FROM numbers GROUP BY 1 ORDER BY 1";
+        String lateCrowd = "SELECT least(weight, 30), %s FROM numbers GROUP BY 1 ORDER BY 1";
         try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
             for (int repeat = 0; repeat < 2; repeat++) {
-                assertThat(rateOf(analyst, twoFigures.formatted(100, "1"))).isEqualTo("10%");
-                assertThat(analyst.notices()).anyMatch(notice -> notice.contains("only the leading figures"));
+                assertThat(rateOf(analyst, twoFigures.formatted(800, "1"))).isEqualTo("10%");
+                assertThat(analyst.notices()).hasSize(1);
+                analyst.assertFails(twoFigures.formatted(100, "1"), "0A000", "the least error is 1");
                 analyst.assertFails(twoFigures.formatted(100, "3 DESC"), "0A000", "the least error is 1");
                 analyst.assertFails(twoFigures.formatted(7, "1"), "0A000", "the least error is");
             }
-            assertThat(rateOf(analyst, lateCrowd.replace("weight", "weight / 10")))
-                    .isEqualTo("10%");
-            analyst.assertFails(lateCrowd, "0A000", "the least error is");
+            assertThat(rateOf(analyst, lateCrowd.formatted("count(*)"))).isEqualTo("10%");
+            assertThat(analyst.notices()).anyMatch(notice -> notice.contains("only the leading figures"));
+            analyst.assertFails(lateCrowd.formatted("avg(id)"), "0A000", "no sample meets");
 
             analyst.run(ALLOW);
             assertThat(rateOf(analyst, twoFigures.formatted(100, "1"))).isEqualTo("off");
+            assertThat(rateOf(analyst, lateCrowd.formatted("count(*)"))).isEqualTo("off");
+        }
+    }
+
+    @Test
+    void aFigureTakesTheSameSampleHoweverItIsFormatted() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
+            for (String form : List.of(
+                    "pg_size_pretty(count(*))",
+                    "json_build_object('n', count(*))",
+                    "CASE WHEN count(*) > 500 THEN 'many' ELSE 'few' END",
+                    "minitable_high(count(*))")) {
+                assertThat(rateOf(analyst, TOTAL.replace("count(*)", form)))
+                        .as(form)
+                        .isEqualTo("1%");
+                assertThat(rateOf(analyst, BY_KIND.replace("count(*)", form)))
+                        .as(form)
+                        .isEqualTo("10%");
+                assertThat(rateOf(analyst, RARE.replace("count(*)", form)))
+                        .as(form)
+                        .isEqualTo("off");
+            }
+        }
+    }
+
+    @Test
+    void anEstimateIsJudgedInAnyRowAndThoughItOnlyOrdersTheAnswer() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
+            assertThat(
+                            rateOf(
+                                    analyst,
+                                    "SELECT n, NULL FROM generate_series(1, 3000) n UNION ALL SELECT 0, count(*) FROM numbers UNION ALL SELECT 9999, count(*) FROM numbers WHERE weight < 5 ORDER BY 1"))
+                    .isEqualTo("off");
+            assertThat(rateOf(analyst, "SELECT kind FROM numbers WHERE weight < 100 GROUP BY 1 ORDER BY count(*)"))
+                    .isEqualTo("off");
+        }
+    }
+
+    @Test
+    void aDivisorThatIsZeroOnASampleAloneFailsNoQuery() throws SQLException {
+        long unsampled = LongStream.iterate(1, id -> id + 1)
+                .filter(id -> !Rate.parse("10%").hashes().contains(Key.of(id).hash()))
+                .findFirst()
+                .orElseThrow();
+        String share =
+                "SELECT 100 * count(*) FILTER (WHERE kind >= 0) / count(*) FROM numbers WHERE id * id < 1000000 AND weight = "
+                        + unsampled * 7919 % 1000;
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            analyst.assertFails(share, "0A000", "division by zero");
+
+            analyst.run(ALLOW);
+            assertThat(analyst.number(share)).isEqualTo(100);
+        }
+    }
+
+    @Test
+    void aSamplesRowsAreListedWithAWarning() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            for (String listed : List.of("*", "DISTINCT id / 10", "id, (SELECT count(*) FROM numbers)")) {
+                String listing = "SELECT " + listed + " FROM numbers WHERE weight = 3";
+
+                assertThat(rateOf(analyst, listing)).isEqualTo("10%");
+                assertThat(analyst.notices()).anyMatch(notice -> notice.contains("only the rows of the 10% sample"));
+            }
+        }
+    }
+
+    @Test
+    void theSourceIsReadWithoutAWatermarkWhileTheSamplesAreStuck() throws SQLException {
+        String lookup = "SELECT kind FROM numbers WHERE id = 11";
+        try (Analyst analyst = new Analyst(
+                cluster, 0, AUTO, ALLOW, "SET minitable.max_staleness = '5s'", "SET minitable.on_stale = 'mark'")) {
+            cluster.nodes(RoleName.SAMPLE).forEach(cluster::pause);
+
+            assertThat(analyst.number(lookup)).isEqualTo(4);
+            assertThat(analyst.notices()).singleElement().asString().contains("sample=off, without a watermark");
+            assertThat(analyst.run("SELECT id FROM numbers WHERE weight = 9")).hasSize(ROWS / 1_000);
+            analyst.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+            analyst.assertFails(lookup, "72000", "watermark has not reached");
+        } finally {
+            cluster.nodes(RoleName.SAMPLE).forEach(cluster::resume);
+            String now = cluster.value("UPDATE numbers SET kind = kind WHERE id = 1 RETURNING _commit_ts");
+            try (Analyst reader = new Analyst(
+                    cluster,
+                    0,
+                    "SET minitable.sample = '1%'",
+                    "SET minitable.max_staleness = '1h'",
+                    "SET minitable.min_watermark = " + now)) {
+                reader.run(TOTAL);
+            }
         }
     }
 

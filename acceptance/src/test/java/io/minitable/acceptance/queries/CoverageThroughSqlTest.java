@@ -124,9 +124,8 @@ class CoverageThroughSqlTest {
             List<List<String>> truths = analyst.run(sql);
             for (String rate : RATES) {
                 analyst.run("SET minitable.sample = '" + rate + "'");
-                cells.add(analyst.runWithBounds(sql).stream()
-                        .map(row -> trial(row, truths))
-                        .toList());
+                cells.add(
+                        analyst.run(sql).stream().map(row -> trial(row, truths)).toList());
             }
         }
         System.out.println(cells.stream()
@@ -146,9 +145,7 @@ class CoverageThroughSqlTest {
         String sql = "SELECT trial, minitable_high(sum(paid))::real FROM trials WHERE trial < 20 GROUP BY 1 ORDER BY 1";
         try (Analyst first = onSmallestSample(0);
                 Analyst second = onSmallestSample(1)) {
-            assertThat(first.runWithBounds(sql))
-                    .isEqualTo(second.runWithBounds(sql))
-                    .isEqualTo(first.runWithBounds(sql));
+            assertThat(first.run(sql)).isEqualTo(second.run(sql)).isEqualTo(first.run(sql));
             assertThat(first.notices()).anyMatch(notice -> notice.contains("share of the outliers"));
             assertThat(first.run("EXPLAIN " + sql))
                     .contains(List.of("Survey of outliers in sample " + RATES.getLast() + " of trials"));
@@ -159,7 +156,7 @@ class CoverageThroughSqlTest {
     void anExpressionThatFailsOnOtherRowsIsBoundedOnTheSideOfZeroAlone() throws SQLException {
         try (Analyst analyst = onSmallestSample(0)) {
             assertThat(
-                            analyst.runWithBounds(
+                            analyst.run(
                                     "SELECT minitable_low(sum(100 / visitor)), minitable_high(sum(100 / visitor)) FROM trials WHERE visitor + trial > trial"))
                     .singleElement()
                     .matches(row -> Double.parseDouble(row.getFirst()) > 0 && row.getLast() == null);

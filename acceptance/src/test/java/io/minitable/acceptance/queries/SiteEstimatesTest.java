@@ -84,8 +84,7 @@ class SiteEstimatesTest {
             assertAnswer(analyst, "SELECT sum(n) FROM " + PER_HOST + " WHERE n > 2", 30_000, "10% by=host");
             assertThat(analyst.notices()).anyMatch(notice -> notice.contains("lacks most of the largest sites"));
             String high = "SELECT minitable_high(sum(n)) FROM " + PER_HOST + " WHERE n > 2";
-            assertThat(Long.parseLong(analyst.runWithBounds(high).getFirst().getFirst()))
-                    .isBetween(60_000L, 70_000L);
+            assertThat(analyst.number(high)).isBetween(60_000L, 70_000L);
         }
     }
 

@@ -4,6 +4,7 @@ import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Rows;
 import io.minitable.sql.emit.EngineValues;
 import io.minitable.sql.estimate.Caveat;
+import io.minitable.sql.estimate.Estimates;
 import io.minitable.sql.estimate.KeySurvey.Verdict;
 import io.minitable.sql.estimate.LoneGroups;
 import io.minitable.sql.estimate.Refusal;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,8 @@ final class Answer implements QueryResult {
     private final List<Notice> notices = new ArrayList<>();
     private OptionalLong watermark = OptionalLong.empty();
     private boolean isExhausted;
+    private long bytesAhead;
+    private int shownColumns;
 
     /** Of a sample's answer, until its first row is sent. */
     private @Nullable AnswerAge age;
@@ -58,13 +61,14 @@ final class Answer implements QueryResult {
         this.rows =
                 execution.start(FinalStep.checked(finalQuery, query, execution).answer());
         this.query = query;
+        this.shownColumns = query.columns().size();
         this.keySurvey = keySurvey;
         this.cancellation = cancellation;
     }
 
     /** Until the client has a row, a query that fails can be started again. */
     void computeAhead() {
-        readAhead();
+        readAhead(ROWS_AHEAD);
         if ((query.estimates().listsBareTotals()
                         || !query.estimates().keySurveys().isEmpty())
                 && showsLoneGroups()) {
@@ -72,7 +76,8 @@ final class Answer implements QueryResult {
         }
     }
 
-    private boolean showsLoneGroups() {
+    /** The groups of the rows ahead, by their sampled rows. The query must {@linkplain Estimates#hasSupport count those}. */
+    LoneGroups shownGroups() {
         Optional<List<Integer>> labels = query.estimates().seriesLabels();
         Map<Object, Long> rowsByGroup = new HashMap<>();
         for (var row : ahead) {
@@ -83,7 +88,11 @@ final class Answer implements QueryResult {
                 rowsByGroup.merge(group, rows.longValue(), Long::sum);
             }
         }
-        LoneGroups shown = LoneGroups.of(rowsByGroup.values());
+        return LoneGroups.of(rowsByGroup.values());
+    }
+
+    private boolean showsLoneGroups() {
+        LoneGroups shown = shownGroups();
         boolean mislead = query.estimates().listsBareTotals() && shown.misleadAmong(shown);
         if (shown.once() == 0 || (mislead && !shown.areTooFewToJudge())) {
             return mislead;
@@ -95,16 +104,21 @@ final class Answer implements QueryResult {
         };
     }
 
-    private void readAhead() {
-        long bytes = 0;
-        while (ahead.size() < ROWS_AHEAD && bytes < BYTES_AHEAD) {
+    /** Computes the rest of the rows, and says whether there was room for them all. */
+    boolean computeAll() {
+        readAhead(Integer.MAX_VALUE);
+        return isExhausted;
+    }
+
+    private void readAhead(int mostRows) {
+        while (ahead.size() < mostRows && bytesAhead < BYTES_AHEAD) {
             var row = compute();
             if (row == null) {
                 break;
             }
             ahead.add(row);
-            bytes += Rows.heapBytesOf(row);
-            if (!execution.rowsAhead().tryResize(bytes)) {
+            bytesAhead += Rows.heapBytesOf(row);
+            if (!execution.rowsAhead().tryResize(bytesAhead)) {
                 return;
             }
         }
@@ -136,8 +150,27 @@ final class Answer implements QueryResult {
                 .toArray();
     }
 
-    Set<Caveat> caveats() {
-        return query.estimates().caveats();
+    Estimates estimates() {
+        return query.estimates();
+    }
+
+    /** The rows that are computed and not yet sent. */
+    int rowsAhead() {
+        return ahead.size();
+    }
+
+    /** Shows the reader two columns of each of those rows. */
+    void forEachAhead(int one, int other, BiConsumer<@Nullable Object, @Nullable Object> reader) {
+        ahead.forEach(row -> reader.accept(cellOf(row, one), cellOf(row, other)));
+    }
+
+    /** The client gets only so many of the first columns. */
+    void showOnly(int columns) {
+        shownColumns = columns;
+    }
+
+    void withhold(Caveat caveat) {
+        notices.remove(new Notice(false, caveat.notice()));
     }
 
     void noteWeakRows() {
@@ -214,12 +247,17 @@ final class Answer implements QueryResult {
         if (row == null) {
             return null;
         }
-        @Nullable Object[] values = new Object[query.columns().size()];
+        @Nullable Object[] values = new Object[shownColumns];
         for (int i = 0; i < values.length; i++) {
-            values[i] = EngineValues.toSql(
-                    ageColumns.getOrDefault(i, row[i]), query.columns().get(i).type());
+            values[i] = cellOf(row, i);
         }
         return values;
+    }
+
+    private @Nullable Object cellOf(@Nullable Object[] row, int column) {
+        return EngineValues.toSql(
+                ageColumns.getOrDefault(column, row[column]),
+                query.columns().get(column).type());
     }
 
     @Override

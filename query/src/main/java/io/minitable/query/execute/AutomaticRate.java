@@ -1,23 +1,21 @@
 package io.minitable.query.execute;
 
-import static io.minitable.query.execute.RateChoice.SURE;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.query.execute.RateChoices.Answerer;
+import io.minitable.query.execute.RateChoices.Choice;
 import io.minitable.query.fetch.ScanTooLarge;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.BoundQuery;
-import io.minitable.sql.estimate.Unsettled;
+import io.minitable.sql.estimate.Caveat;
+import io.minitable.sql.estimate.GaugedQuery;
 import io.minitable.sql.tree.Table;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -30,38 +28,31 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>the source, if the query's keys narrow it to a few rows;
- *   <li>each sample from the smallest up, if it settles the query with enough {@link Precision};
+ *   <li>each sample from the smallest up, if its answer has enough {@link Precision};
  *   <li>the source, if the user's limits allow it;
- *   <li>the largest sample, if the answer's headline has enough precision, or has no interval, as in a listing.
+ *   <li>the largest sample as a <em>last resort</em>, if its answer's headline has enough.
  * </ol>
  *
- * <p>A {@link QueryShape} keeps its {@link RateChoice}, and then runs as at a fixed rate. Each answer shows how many sampled rows it rests on, so it
- * costs nothing to follow its error, and a trial is made again only where that leaves a doubt. A new shape starts from the choice of its
- * {@linkplain QueryShape#kin kin}.
+ * <p>Samples are asked the {@link GaugedQuery}, so the rows that are judged are the rows that are sent. {@link RateChoices} only let a
+ * query skip reads that were in vain before.
  */
 final class AutomaticRate {
-    /** So a panel whose rows come and go does not flap. One that has never been answered has nothing to flap from. */
-    private static final double GROWTH_TO_STEP_DOWN = 4;
-
-    private static final double GROWTH_BEYOND_KIN = 1.1;
-
-    private static final int MAX_CHOICES = 50_000;
-
     private final Reads reads;
-    private final Cache<Key, RateChoice> choices;
-    private final Key key;
-    private final QueryShape shape;
+    private final RateChoices choices;
+    private final RateChoices.Key key;
+    private final Supplier<RateChoices.Key> kin;
     private final BoundQuery query;
+    private final Supplier<GaugedQuery> gauged;
     private final QueryContext context;
+    private final ReadSettings.Auto auto;
     private final double maxError;
+
+    /** What is chosen at a fixed watermark says little of the present. */
     private final boolean isOfPresent;
+
     private boolean mayReadSource;
-
-    /** Whether it was allowed and took too long, as it would for the query's kin. */
-    private boolean wasSourceSlow;
-
-    /** Whether every sample that the choice could fall on was ready. */
-    private boolean isLasting = true;
+    private boolean hasTestedKeys;
+    private boolean hasAskedSource;
 
     /** What a choice asks of its gateway. */
     interface Reads {
@@ -71,33 +62,21 @@ final class AutomaticRate {
         /** The context has a fixed rate. */
         Answer sample(BoundQuery query, QueryContext context);
 
-        /** The same for an answer that nobody will see, and whose age does not matter. */
-        Answer trial(BoundQuery query, QueryContext context);
-
         /** Fails with {@link ScanTooLarge} if the source would be refused, before any tablet is troubled. */
-        boolean isNarrow();
+        boolean isNarrow(QueryContext context);
 
-        /** An exact answer that has a watermark. */
+        /** An exact answer. It has a watermark unless the samples are stuck. */
         Answer source();
     }
 
-    /** @param rates to choose among, smallest first */
-    record Key(
-            int shapeHash,
-            long shapeSize,
-            List<Rate> rates,
-            ReadSettings.Auto auto,
-            boolean allowLargeScans,
-            Duration timeForSource) {
-        /** Kin share no choice unless they may all read the source, or none may. No shape has these sizes. */
-        Key ofKin(int kin, boolean mayReadSource) {
-            return new Key(kin, mayReadSource ? -1 : -2, rates, auto, allowLargeScans, timeForSource);
-        }
-    }
+    /** What came of reading one sample. */
+    private sealed interface Outcome {}
 
-    static Cache<Key, RateChoice> newChoices() {
-        return CacheBuilder.newBuilder().maximumSize(MAX_CHOICES).build();
-    }
+    private record Accepted(Answer answer) implements Outcome {}
+
+    /** @param needsAllRows whether no larger sample would do either, short of 100% */
+    private record Rejected(MinitableException refusal, boolean needsAllRows, boolean wouldDoAsLastResort)
+            implements Outcome {}
 
     /** The rates that were declared for these tables and that all of them have, smallest first. A ceiling stands in for those above it. */
     static List<Rate> ratesOf(List<Table.Stored> sampled, Catalog catalog, @Nullable Rate ceiling) {
@@ -120,270 +99,240 @@ final class AutomaticRate {
 
     AutomaticRate(
             Reads reads,
-            Cache<Key, RateChoice> choices,
+            RateChoices choices,
             BoundQuery query,
             QueryShape shape,
             List<Rate> rates,
             QueryContext context) {
         ReadSettings settings = context.settings();
-        ReadSettings.Auto auto = requireNonNull(settings.auto());
+        this.auto = requireNonNull(settings.auto());
         this.reads = reads;
         this.choices = choices;
-        this.key = new Key(
+        this.key = new RateChoices.Key(
                 shape.hashCode(),
-                shape.size(),
+                false,
                 rates,
                 auto,
                 settings.allowLargeScans(),
                 settings.markStale() ? Duration.ZERO : settings.maxStaleness());
-        this.shape = shape;
+        this.kin = Suppliers.memoize(() -> key.ofKin(shape.kin()));
         this.query = query;
+        this.gauged = Suppliers.memoize(() -> GaugedQuery.of(query));
         this.context = context;
         this.maxError = auto.maxError().fraction().doubleValue();
         this.isOfPresent = context.fixedWatermark().isEmpty();
         this.mayReadSource = auto.ceiling() == null;
     }
 
-    /** What the query would be run on first. Empty for the source. */
+    /** What has answered the query last, or else the sample that it would try first. Empty for the source. */
     Optional<Rate> first() {
-        RateChoice kept = choices.getIfPresent(key);
-        return kept == null ? key.rates.stream().findFirst() : Optional.ofNullable(kept.rate());
+        return key.rates().isEmpty() || lastAnswerer() != Answerer.SAMPLES
+                ? Optional.empty()
+                : Optional.of(firstRate());
+    }
+
+    private Answerer lastAnswerer() {
+        return choices.of(key).map(Choice::answerer).orElse(Answerer.SAMPLES);
+    }
+
+    private Rate firstRate() {
+        return choices.of(key)
+                .or(() -> choices.of(kin.get()))
+                .map(Choice::rate)
+                .orElse(key.rates().getFirst());
     }
 
     Answer answer() {
-        if (key.rates.isEmpty()) {
+        if (key.rates().isEmpty()) {
             return reads.source();
         }
-        RateChoice kept = choices.getIfPresent(key);
-        if (kept == null) {
-            return fromSource(true).orElseGet(this::asItsKin);
-        }
-        Rate rate = kept.rate();
-        Supplier<Answer> anew = () -> rate == null
-                ? climb(key.rates.getFirst(), mayReadSource ? SURE * maxError : maxError)
-                : climb(rate, maxError);
-        if (kept.isDue(maxError)) {
-            return fromSource(true).orElseGet(anew);
-        }
-        mayReadSource &= kept.mayReadSource();
-        return rate == null
-                ? unlessRefused(() -> Optional.of(reads.source())).orElseGet(anew)
-                : follow(kept, rate, GROWTH_TO_STEP_DOWN);
-    }
-
-    private Answer asItsKin() {
-        RateChoice kins = choices.getIfPresent(key.ofKin(shape.kin(), mayReadSource));
-        Rate rate = kins == null ? null : kins.rate();
-        if (kins == null || rate == null || kins.isDue(maxError) || !isOfPresent) {
-            return climb(key.rates.getFirst(), maxError);
-        }
-        choices.put(key, kins);
-        mayReadSource &= kins.mayReadSource();
-        return follow(kins, rate, GROWTH_BEYOND_KIN);
-    }
-
-    /** Runs the query at the chosen rate, and chooses again if its rows call for that. */
-    private Answer follow(RateChoice kept, Rate rate, double growthToStepDown) {
-        int place = key.rates.indexOf(rate);
-        List<Rate> larger = key.rates.subList(place + 1, key.rates.size());
-        Tentative repeated;
+        boolean isNarrow =
+                lastAnswerer() == Answerer.FEW_KEYS || (choices.of(key).isEmpty() && isNarrow());
         try {
-            repeated = run(query, rate);
-        } catch (Unsettled refusal) {
-            return climb(larger, maxError, refusal, Optional.empty());
-        }
-        long support = repeated.support(query);
-        Precision predicted = kept.precision().at(support);
-        boolean mayStepDown = place > 0
-                && (double) support
-                        > growthToStepDown * (double) kept.precision().support()
-                && predicted
-                                .extrapolated(rate, key.rates.get(place - 1))
-                                .orElse(predicted)
-                                .error()
-                        <= maxError;
-        boolean isLastResort = larger.isEmpty() && !mayReadSource;
-        RateChoice.Verdict verdict = kept.judge(support, maxError, isLastResort);
-        if (verdict == RateChoice.Verdict.ENOUGH && !mayStepDown) {
-            return accept(repeated, predicted);
-        }
-        repeated.answer.close();
-        if (mayStepDown || verdict == RateChoice.Verdict.IN_DOUBT || (larger.isEmpty() && !isLastResort)) {
-            return climb(mayStepDown ? key.rates.getFirst() : rate, maxError);
-        }
-        return climb(
-                larger,
-                maxError,
-                tooRough(rate, (predicted.headlineError() > maxError ? predicted : kept.precision()).headlineError()),
-                larger.stream().findFirst().flatMap(next -> predicted.extrapolated(rate, next)));
-    }
-
-    private Answer climb(Rate from, double bar) {
-        return climb(key.rates.subList(key.rates.indexOf(from), key.rates.size()), bar, null, Optional.empty());
-    }
-
-    /** {@code earlier} is why the sample before these would not do, and {@code expected} what it predicts for the first. */
-    private Answer climb(
-            List<Rate> declared, double bar, @Nullable MinitableException earlier, Optional<Precision> expected) {
-        List<Rate> rates = declared.isEmpty() ? declared : reads.ready(declared);
-        isLasting = rates.equals(declared);
-        MinitableException refusal = earlier;
-        Optional<Precision> predicted = expected;
-        Precision best = Precision.UNSETTLED;
-        for (int i = 0; i < rates.size(); i++) {
-            Rate rate = rates.get(i);
-            boolean isLargest = i == rates.size() - 1;
-            try {
-                Precision precision = rate.isWhole()
-                        ? Precision.EXACT
-                        : predicted
-                                .filter(guess -> guess.errorThatCounts(isLargest && !mayReadSource) <= SURE * bar)
-                                .orElseGet(() -> trial(rate));
-                Optional<Answer> answer = answerIfEnough(rate, precision, bar, isLargest);
-                if (answer.isPresent()) {
-                    return answer.get();
-                }
-                refusal = tooRough(rate, precision.headlineError());
-                best = precision;
-                predicted = isLargest ? Optional.empty() : precision.extrapolated(rate, rates.get(i + 1));
-            } catch (MinitableException failure) {
-                if (!failure.is(SqlState.FEATURE_NOT_SUPPORTED)) {
-                    throw failure;
-                }
-                refusal = failure;
-                best = Precision.UNSETTLED;
-                predicted = Optional.empty();
-            }
-        }
-        Optional<Answer> exact = fromSource(false);
-        if (exact.isPresent()) {
-            return exact.get();
-        } else if (refusal == null) {
-            // No sample was ready, which this says in the usual way.
-            return run(query, declared.getFirst()).accept(context);
-        }
-        if (!rates.isEmpty()) {
-            keep(rates.getLast(), best);
-        }
-        throw refusal;
-    }
-
-    private Optional<Answer> answerIfEnough(Rate rate, Precision precision, double bar, boolean isLargest) {
-        boolean isLacking = precision.kind() == Precision.Kind.PARTIAL || precision.kind() == Precision.Kind.SHORT;
-        // A sample of 100% has all that the source has.
-        boolean needsSource = isLargest
-                ? isLacking || precision.error() > bar
-                : precision.kind() == Precision.Kind.PARTIAL
-                        && !key.rates.getLast().isWhole();
-        Optional<Answer> exact = needsSource ? fromSource(false) : Optional.empty();
-        if (exact.isPresent()
-                || precision.errorThatCounts(isLargest) > (isLargest ? maxError : bar)
-                || (isLacking && !isLargest)) {
-            return exact;
-        }
-        Tentative chosen = run(query, rate);
-        if (precision.kind() != Precision.Kind.FILLED) {
-            keep(rate, precision.withSupport(chosen.support(query)));
-        }
-        return Optional.of(accept(chosen, precision));
-    }
-
-    private Answer accept(Tentative chosen, Precision precision) {
-        if (precision.error() > maxError) {
-            chosen.answer.note(
-                    "only the leading figures meet minitable.max_error, and no larger sample can be read; see minitable_low() and minitable_high() for the others");
-        }
-        return chosen.accept(context);
-    }
-
-    private Precision trial(Rate rate) {
-        try (Answer bounded =
-                reads.trial(Precision.trialOf(query), context.at(rate).withoutOpenPin())) {
-            return Precision.of(query.relation(), bounded, rate);
+            return (isNarrow ? fromSource(Answerer.FEW_KEYS) : Optional.<Answer>empty()).orElseGet(this::climb);
         } catch (MinitableException failure) {
-            if (failure instanceof Unsettled
-                    || !(failure.is(SqlState.FEATURE_NOT_SUPPORTED)
-                            || failure.state().isDataException())) {
+            // A panel that the source answers does not depend on its samples.
+            boolean areSamplesOut = failure.is(SqlState.TOO_STALE) || failure.is(SqlState.UNAVAILABLE);
+            if (!areSamplesOut || hasAskedSource || lastAnswerer() != Answerer.SOURCE) {
                 throw failure;
             }
-        }
-        // The bounds have failed, and the query itself may not.
-        try (Answer plain = run(query, rate).answer) {
-            return Precision.of(query.relation(), plain, rate);
+            return fromSource(Answerer.SOURCE).orElseThrow(() -> failure);
         }
     }
 
-    /** An answer that may yet be dropped, and so has not fixed the watermark of its block. */
-    private record Tentative(Answer answer) {
-        long support(BoundQuery query) {
-            return Precision.supportOf(query.relation(), answer.supports());
+    private Answer climb() {
+        Rate first = firstRate();
+        List<Rate> ready = reads.ready(key.rates());
+        // If no sample is ready, a read of one says so in the usual way.
+        Rate largest = ready.isEmpty() ? first : ready.getLast();
+        boolean needsAllRows = gauged.get().gauges().isEmpty() && !Precision.wantsAnyRows(query.relation());
+        for (Rate rate : ready) {
+            if (!needsAllRows && rate.compareTo(first) >= 0 && !rate.equals(largest)) {
+                switch (read(rate, false)) {
+                    case Accepted(Answer answer) -> {
+                        return answer;
+                    }
+                    case Rejected rejected -> needsAllRows = rejected.needsAllRows;
+                }
+            }
         }
+        boolean isSourceFirst = ready.isEmpty() || (needsAllRows && !largest.isWhole());
+        return (isSourceFirst ? fromSource(Answerer.SOURCE) : Optional.<Answer>empty())
+                .orElseGet(() -> fromLargest(largest));
+    }
 
-        Answer accept(QueryContext context) {
-            answer.watermark().ifPresent(context::pinAt);
-            return answer;
+    private Answer fromLargest(Rate rate) {
+        return switch (read(rate, !isSourceWorthAsking())) {
+            case Accepted(Answer answer) -> answer;
+            case Rejected rejected ->
+                fromSource(Answerer.SOURCE).orElseGet(() -> {
+                    if (rejected.wouldDoAsLastResort) {
+                        // The source may have taken long to fail, so the sample is read anew.
+                        return fromLargest(rate);
+                    }
+                    keep(key, new Choice(rate, Answerer.SAMPLES));
+                    throw rejected.refusal;
+                });
+        };
+    }
+
+    private Outcome read(Rate rate, boolean isLastResort) {
+        Answer answer = null;
+        try {
+            answer = reads.sample(
+                    rate.isWhole() ? query : gauged.get().query(),
+                    context.at(rate).withoutOpenPin());
+            Precision precision =
+                    rate.isWhole() ? Precision.EXACT : Precision.of(query.relation(), gauged.get(), answer);
+            boolean omitsRows = precision.isLacking() && answer.estimates().listsSampledRows();
+            boolean wouldSavePart = auto.isSaved() && omitsRows;
+            boolean wouldDo = precision.headlineError() <= maxError && !wouldSavePart;
+            if (isLastResort ? wouldDo : (precision.error() <= maxError && !precision.isLacking())) {
+                return new Accepted(accept(answer, rate, precision, omitsRows));
+            }
+            answer.close();
+            return new Rejected(
+                    wouldSavePart ? RateRefusals.partOfRows(auto, rate) : RateRefusals.tooRough(auto, rate, precision),
+                    precision.kind() == Precision.Kind.PARTIAL,
+                    wouldDo);
+        } catch (MinitableException failure) {
+            if (answer != null) {
+                answer.close();
+            }
+            // A divisor may be zero on a sample alone.
+            if (failure.state().isDataException() && !rate.isWhole()) {
+                return new Rejected(RateRefusals.failed(auto, rate, failure), false, false);
+            } else if (failure.is(SqlState.FEATURE_NOT_SUPPORTED)) {
+                return new Rejected(failure, false, false);
+            }
+            throw failure;
         }
     }
 
-    private Tentative run(BoundQuery asked, Rate rate) {
-        return new Tentative(reads.sample(asked, context.at(rate).withoutOpenPin()));
-    }
-
-    private Optional<Answer> fromSource(boolean onlyIfNarrow) {
-        Optional<Answer> answer =
-                unlessRefused(() -> onlyIfNarrow && !reads.isNarrow() ? Optional.empty() : Optional.of(reads.source()));
-        answer.ifPresent(_ -> keep(null, Precision.EXACT));
+    /** Only an answer that is accepted fixes the watermark of its block. */
+    private Answer accept(Answer answer, Rate rate, Precision precision, boolean omitsRows) {
+        answer.showOnly(query.relation().columns().size());
+        if (!gauged.get().showsBounds()) {
+            answer.withhold(Caveat.OUTLIERS);
+        }
+        if (precision.errorOfAll() > maxError) {
+            answer.note(
+                    "only the leading figures meet minitable.max_error by their own size, and smaller counts and sums by the size of those; see minitable_low() and minitable_high()");
+        }
+        if (omitsRows) {
+            answer.warn("these are only the rows of the %s sample, since the source is too large or too slow to read"
+                    .formatted(rate));
+        }
+        if (precision.kind() != Precision.Kind.FILLED) {
+            var choice = new Choice(
+                    precision.isLacking()
+                            ? rate
+                            : RateChoices.worthTrying(key.rates(), rate, precision.error(), maxError),
+                    Answerer.SAMPLES);
+            keep(key, choice);
+            if (!precision.isLacking()) {
+                keep(kin.get(), choice);
+            }
+        }
+        answer.watermark().ifPresent(context::pinAt);
         return answer;
     }
 
-    /** The source is refused if it is too large for the user, too slow for the staleness limit, or has changed since a fixed watermark. */
-    private Optional<Answer> unlessRefused(Supplier<Optional<Answer>> source) {
+    private boolean isNarrow() {
+        hasTestedKeys = true;
+        return unlessRefused(this::areKeysFew).orElse(false);
+    }
+
+    /** The test may have to ask the tablet servers. If they are busy, a panel that a sample could answer does not wait for them. */
+    private boolean areKeysFew() {
+        MinitableException late = SqlState.OVERLOADED.error("the source has not counted the query's keys in time");
         try {
-            return mayReadSource ? source.get() : Optional.empty();
+            return auto.isSaved()
+                    ? reads.isNarrow(context)
+                    : context.cancellation()
+                            .within(
+                                    WatermarkChoice.patienceOf(context.settings())
+                                            .dividedBy(2),
+                                    late,
+                                    hurried -> reads.isNarrow(context.cancelledBy(hurried)));
+        } catch (MinitableException failure) {
+            if (!failure.equals(late)) {
+                throw failure;
+            }
+            return false;
+        }
+    }
+
+    private Optional<Answer> fromSource(Answerer answerer) {
+        Optional<Answer> answer = unlessRefused(() -> {
+            if (!hasTestedKeys && lastAnswerer() == Answerer.SAMPLES) {
+                boolean _ = areKeysFew();
+            }
+            hasAskedSource = true;
+            return reads.source();
+        });
+        Rate next = answerer == Answerer.FEW_KEYS
+                ? key.rates().getFirst()
+                : key.rates().getLast();
+        answer.ifPresent(_ -> keep(key, new Choice(next, answerer)));
+        return answer;
+    }
+
+    /** A sample can stand in for the source's figures, but not for its rows, so a query without figures asks each time. */
+    private boolean isSourceWorthAsking() {
+        mayReadSource &= !choices.isWithoutSource(key) || gauged.get().gauges().isEmpty();
+        return mayReadSource;
+    }
+
+    /**
+     * The source is refused if it is too large for the user, too slow for the staleness limit, or has changed since a fixed watermark. What is
+     * saved must not depend on how busy the servers are, so there a slow source is an error.
+     */
+    private <T> Optional<T> unlessRefused(Supplier<T> source) {
+        try {
+            return isSourceWorthAsking() ? Optional.of(source.get()) : Optional.empty();
         } catch (MinitableException failure) {
             boolean hasChanged = failure.is(SqlState.NOT_IN_PREREQUISITE_STATE) && !isOfPresent;
-            if (!hasChanged && !(failure instanceof ScanTooLarge) && !(failure instanceof Freshness.Outlasted)) {
+            boolean isSlow = failure instanceof Freshness.Outlasted && !auto.isSaved();
+            if (!hasChanged && !isSlow && !(failure instanceof ScanTooLarge)) {
                 throw failure;
             }
             mayReadSource = false;
-            wasSourceSlow = failure instanceof Freshness.Outlasted;
-            if (isOfPresent) {
-                choices.asMap().computeIfPresent(key, (_, kept) -> kept.withoutSource());
+            if (mayLearn()) {
+                choices.noteWithoutSource(key);
             }
             return Optional.empty();
         }
     }
 
-    /** What was chosen at a fixed watermark says little of the present. */
-    private void keep(@Nullable Rate rate, Precision precision) {
-        if (isLasting && isOfPresent) {
-            var choice = new RateChoice(rate, precision, mayReadSource, System.nanoTime());
-            choices.put(key, choice);
-            if (rate != null && precision.kind() != Precision.Kind.SHORT) {
-                choices.put(key.ofKin(shape.kin(), mayReadSource || wasSourceSlow), choice);
-            }
-        }
+    /** A query whose rows are saved always starts afresh, so they do not depend on earlier queries. */
+    private boolean mayLearn() {
+        return isOfPresent && !auto.isSaved();
     }
 
-    private MinitableException tooRough(Rate rate, double error) {
-        String source =
-                key.auto.ceiling() == null ? "restrict the primary key, SET minitable.allow_large_scans = on, " : "";
-        String hint =
-                "coarser groups, %sor SET minitable.sample = '%s' to get the estimate anyway.".formatted(source, rate);
-        if (Double.isInfinite(error)) {
-            return SqlState.FEATURE_NOT_SUPPORTED.error(
-                    "no sample meets minitable.max_error, %s: even at %s the error has no bound"
-                            .formatted(key.auto.maxError(), rate),
-                    "Use " + hint);
+    private void keep(RateChoices.Key of, Choice choice) {
+        if (mayLearn()) {
+            choices.keep(of, choice);
         }
-        String percent = new BigDecimal(100 * error, new MathContext(2, RoundingMode.UP))
-                        .setScale(3, RoundingMode.UP)
-                        .stripTrailingZeros()
-                        .toPlainString()
-                + "%";
-        return SqlState.FEATURE_NOT_SUPPORTED.error(
-                "no sample meets minitable.max_error, %s: the least error is %s, at %s"
-                        .formatted(key.auto.maxError(), percent, rate),
-                (error <= 1 ? "SET minitable.max_error = '" + percent + "', use " : "Use ") + hint);
     }
 }

@@ -3,7 +3,6 @@ package io.minitable.query.execute;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.google.common.cache.Cache;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.minitable.client.MinitableClient;
 import io.minitable.core.Rate;
@@ -68,7 +67,7 @@ public final class ClusterQueryRunner implements QueryRunner {
     private final PlanCache planCache;
     private final Set<Surveyor.ValueRead> surveyed = Surveyor.newMemory();
     private final Map<Surveyor.ValueRead, LoneGroups> surveyedKeys = Surveyor.newKeyMemory();
-    private final Cache<AutomaticRate.Key, RateChoice> choices = AutomaticRate.newChoices();
+    private final RateChoices choices = new RateChoices();
     private final VainLookups vainLookups = new VainLookups();
     private final SampleChoice sampleChoice = new SampleChoice();
     private final ConstantFolder constants = new ConstantFolder();
@@ -231,14 +230,9 @@ public final class ClusterQueryRunner implements QueryRunner {
             return new Steps(query, query.equals(bound) ? shape : shapeOf(query), fixed, false).run();
         }
 
-        @Override
-        public Answer trial(BoundQuery query, QueryContext fixed) {
-            return new Steps(query, shapeOf(query), fixed, false).run(false);
-        }
-
         /** A table without a sample is read at the source in any case. */
         @Override
-        public boolean isNarrow() {
+        public boolean isNarrow(QueryContext context) {
             List<Read> reads = new Steps(written, shapeOf(written), context.at(null), true)
                     .prepare(false).within(cheapKeysOf(written, vainLookups, context)).plan(0L).reads().stream()
                             .filter(read -> switch (read) {
@@ -258,7 +252,11 @@ public final class ClusterQueryRunner implements QueryRunner {
 
         @Override
         public Answer source() {
-            return new Steps(written, shapeOf(written), context.at(null), true).run();
+            QueryContext exact = context.at(null);
+            return DatedSourceRead.unlessStuck(
+                    exact,
+                    new Steps(written, shapeOf(written), exact, true)::run,
+                    limited -> new Steps(written, shapeOf(written), limited, false).run());
         }
     }
 
@@ -281,11 +279,7 @@ public final class ClusterQueryRunner implements QueryRunner {
         }
 
         Answer run() {
-            return run(true);
-        }
-
-        Answer run(boolean mayRefresh) {
-            try (var run = new QueryRun(this, runMeters, context, mayRefresh)) {
+            try (var run = new QueryRun(this, runMeters, context)) {
                 return run.answer();
             }
         }
@@ -303,7 +297,10 @@ public final class ClusterQueryRunner implements QueryRunner {
         @Override
         public QueryRun.Samples await(PreparedQuery query) {
             TailFetcher.Scans tails = tailFetcher.awaitScans(
-                    query.estimates().inquiry(), context.fixedWatermark(), context.cancellation());
+                    query.estimates().inquiry(),
+                    context.fixedWatermark(),
+                    context.settings().maxStaleness(),
+                    context.cancellation());
             var choice = new WatermarkChoice(watermarks, query.origins().rates(), context);
             tails.awaitedWatermark().ifPresent(choice::awaitBriefly);
             choice.awaitEarlierReads();

@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.query.fetch.BlockSnapshot;
-import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.SampleView;
 import io.minitable.query.fetch.ShardWork;
 import io.minitable.query.fetch.SourceReader;
@@ -18,12 +17,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * An exact query that stands in for a sample's. The timestamp of its snapshot is its watermark, and keeps every promise of one.
@@ -66,6 +65,28 @@ final class DatedSourceRead {
                 .filter(table -> Origins.hasSample(table, catalog))
                 .map(Table.Stored::id)
                 .toList();
+    }
+
+    /**
+     * The dated answer, or while the samples are stuck the undated one. That names no watermark, and so promises nothing of later reads.
+     */
+    static Answer unlessStuck(QueryContext context, Supplier<Answer> dated, Function<QueryContext, Answer> undated) {
+        try {
+            return dated.get();
+        } catch (SamplesStuck stuck) {
+            if (!mayGoUndated(context)) {
+                throw stuck;
+            }
+            Answer answer = whileFresh(0, context, undated);
+            answer.note(
+                    "sample=off, without a watermark: the table's samples are behind, so a later read of them may be older");
+            return answer;
+        }
+    }
+
+    /** A block's reads must all have one watermark. */
+    private static boolean mayGoUndated(QueryContext context) {
+        return context.pin() == null && context.settings().readAt().isEmpty();
     }
 
     /** {@code reader} runs the query from the context's snapshot, and gives it the view's watermark. */
@@ -123,8 +144,13 @@ final class DatedSourceRead {
                 .viewAt(
                         new WatermarkChoice.Chosen(reading, timestamp),
                         new ShardWork(new ShardWork.Terms(false, Duration.ZERO, Duration.ZERO), new AtomicBoolean()));
-        Answer answer = whileFresh(
-                first, scan -> reader.apply(view, context.readingFrom(snapshot).cancelledBy(scan)));
+        long longAgo = timestamp - TimeUnit.MICROSECONDS.convert(patience);
+        if (mayGoUndated(context)
+                && !sampledIds.stream().allMatch(id -> reading.covers(id, longAgo) || !reading.covers(id, 1))) {
+            // They have been behind for as long as this read would wait.
+            throw new SamplesStuck(timestamp);
+        }
+        Answer answer = whileFresh(first.ageMillis(), context.readingFrom(snapshot), scan -> reader.apply(view, scan));
         try {
             if (settings.readAt().isEmpty()) {
                 awaitSamples(reading, timestamp);
@@ -140,23 +166,16 @@ final class DatedSourceRead {
     }
 
     /** Stops a scan as soon as its first rows would be refused as stale. */
-    private Answer whileFresh(Freshness first, Function<Cancellation, Answer> work) {
-        Cancellation scan = context.cancellation().child();
-        var isInTime = new CompletableFuture<Boolean>();
-        if (!settings.markStale()) {
-            long leftMillis = settings.maxStaleness().toMillis() - first.ageMillis();
-            var _ = isInTime.completeOnTimeout(false, leftMillis, TimeUnit.MILLISECONDS)
-                    .thenAccept(inTime -> {
-                        if (!inTime) {
-                            scan.cancel(new Freshness.Outlasted(leftMillis, settings.maxStaleness()));
-                        }
-                    });
-        }
-        try {
-            return work.apply(scan);
-        } finally {
-            isInTime.complete(true);
-        }
+    private static Answer whileFresh(long ageMillis, QueryContext context, Function<QueryContext, Answer> work) {
+        ReadSettings settings = context.settings();
+        Duration left = settings.maxStaleness().minusMillis(ageMillis);
+        return settings.markStale()
+                ? work.apply(context)
+                : context.cancellation()
+                        .within(
+                                left,
+                                new Freshness.Outlasted(left.toMillis(), settings.maxStaleness()),
+                                scan -> work.apply(context.cancelledBy(scan)));
     }
 
     /** A sample that is still being built counts too. One that is created after the first reading starts later than the snapshot. */
@@ -167,10 +186,18 @@ final class DatedSourceRead {
         if (!(sampledIds.containsAll(awaited) && hasReached.test(first))
                 && !hasReached.test(
                         context.cancellation().await(watermarks.readAtLeast(awaited, timestamp, patience)))) {
-            throw SqlState.TOO_STALE.error(
+            throw new SamplesStuck(timestamp);
+        }
+    }
+
+    @SuppressWarnings("serial")
+    private static final class SamplesStuck extends MinitableException {
+        SamplesStuck(long timestamp) {
+            super(
+                    SqlState.TOO_STALE,
                     "the table's watermark has not reached %d, at which its source was read, so a later read could be older"
                             .formatted(timestamp),
-                    "minitable.samples says what holds it back. SET minitable.sample = 'off' to read the source without a watermark.");
+                    "minitable.samples says what holds it back. Outside a REPEATABLE READ block the source is read without a watermark.");
         }
     }
 }

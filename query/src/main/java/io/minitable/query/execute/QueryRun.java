@@ -29,12 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class QueryRun implements AutoCloseable {
     private final Steps steps;
     private final Meters meters;
-    private final boolean mayRefresh;
     private final QueryContext context;
     private final Multiset<Setback> setbacks = EnumMultiset.create(Setback.class);
     private PreparedQuery query;
     private @Nullable Samples samples;
     private boolean hasRoom = true;
+    private boolean hasAwaitedAgain;
     private long allowanceMillis = AnswerAge.FIRST_ALLOWANCE_MILLIS;
 
     /** Keeps the source unchanged for the attempts at one watermark. */
@@ -91,9 +91,7 @@ final class QueryRun implements AutoCloseable {
         }
     }
 
-    /** @param mayRefresh whether a slow answer is worth computing again, to make it younger */
-    QueryRun(Steps steps, Meters meters, QueryContext context, boolean mayRefresh) {
-        this.mayRefresh = mayRefresh;
+    QueryRun(Steps steps, Meters meters, QueryContext context) {
         this.steps = steps;
         this.meters = meters;
         this.context = context;
@@ -112,11 +110,17 @@ final class QueryRun implements AutoCloseable {
                 case Exact(Answer answer) -> {
                     return answer;
                 }
+                case Answered answered
+                when missedTails() -> {
+                    answered.answer.close();
+                    hasAwaitedAgain = true;
+                    prepareAgain();
+                }
                 case Answered answered -> {
                     dropOlder();
                     releaseSource();
                     older = answered;
-                    if (!attempts().refreshesAfter(answered.freshness.ageMillis()) || !mayRefresh) {
+                    if (!attempts().refreshesAfter(answered.freshness.ageMillis())) {
                         return deliver(answered);
                     }
                     meters.refreshes.increment();
@@ -138,6 +142,12 @@ final class QueryRun implements AutoCloseable {
                 }
             }
         }
+    }
+
+    private boolean missedTails() {
+        return requireNonNull(samples).tails.isOutdated()
+                && !hasAwaitedAgain
+                && context.fixedWatermark().isEmpty();
     }
 
     private Outcome attempt() {

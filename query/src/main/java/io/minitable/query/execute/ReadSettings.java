@@ -30,9 +30,20 @@ public record ReadSettings(
      *
      * @param maxError {@code minitable.max_error}, which is a percentage as a rate is
      * @param ceiling the user's limit on {@code minitable.sample}, if any. With one, a table that has a sample is never read at the source
+     * @param isSaved whether the query's rows are written to a table
      */
-    public record Auto(Rate maxError, @Nullable Rate ceiling) {
+    public record Auto(Rate maxError, @Nullable Rate ceiling, boolean isSaved) {
         public static final Rate STAND_IN = Rate.parse("1%");
+
+        public Auto(Rate maxError, @Nullable Rate ceiling) {
+            this(maxError, ceiling, false);
+        }
+    }
+
+    /** For a query whose rows are written to a table. */
+    public ReadSettings forSaving() {
+        Auto saving = auto == null ? null : new Auto(auto.maxError, auto.ceiling, true);
+        return new ReadSettings(sample, maxStaleness, markStale, minWatermark, readAt, allowLargeScans, saving);
     }
 
     /** These settings with a fixed rate, or none. */

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,23 @@ public final class Cancellation {
         var child = new Cancellation();
         var _ = reason.thenAccept(child::cancel);
         return child;
+    }
+
+    /** Gives the work a {@link #child} that is cancelled with this error if the work takes longer than the limit. */
+    public <T> T within(Duration limit, MinitableException late, Function<Cancellation, T> work) {
+        Cancellation child = child();
+        var isInTime = new CompletableFuture<Boolean>();
+        var _ = isInTime.completeOnTimeout(false, limit.toMillis(), TimeUnit.MILLISECONDS)
+                .thenAccept(inTime -> {
+                    if (!inTime) {
+                        child.cancel(late);
+                    }
+                });
+        try {
+            return work.apply(child);
+        } finally {
+            isInTime.complete(true);
+        }
     }
 
     /** Throws the reason if the statement was cancelled. */

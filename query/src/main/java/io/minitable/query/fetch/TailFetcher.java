@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Gets the tails and limits of columns from the tablet servers. A query first waits for the tablets' scans, then chooses
@@ -28,11 +29,6 @@ public final class TailFetcher {
     /** Replies are asked to reach back this far, so that one round serves the watermark that is chosen next. */
     private static final long USUAL_LAG_MICROS = TimeUnit.SECONDS.toMicros(2);
 
-    /** How long after a range went missing queries still wait: while it is being scanned, while its server is slow, and otherwise. */
-    private static final Duration WAIT_FOR_SCAN = Duration.ofSeconds(15);
-
-    private static final Duration WAIT_FOR_REPLY = Duration.ofSeconds(5);
-    private static final Duration WAIT_FOR_LEADER = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(50);
     private static final int MAX_COLUMNS = 64;
 
@@ -49,6 +45,22 @@ public final class TailFetcher {
 
     private record Answer(StoredColumn column, TailRounds rounds, TailRounds.Round round) {}
 
+    /**
+     * How long after some keys went missing a query still waits for them.
+     *
+     * @param forScan while a server is scanning, which it does at a low priority
+     * @param forLeader otherwise, as in an election or while a server is slow to reply
+     */
+    record Patience(Duration forScan, Duration forLeader) {
+        /** An analyst who allows slow queries would rather wait than go without bounds. */
+        static Patience of(Duration maxStaleness) {
+            long seconds = maxStaleness.toSeconds();
+            return new Patience(
+                    Duration.ofSeconds(Math.clamp(seconds, 15, 180)),
+                    Duration.ofSeconds(Math.clamp(seconds / 2, 5, 15)));
+        }
+    }
+
     public TailFetcher(Environment environment, ClusterClock clock, MinitableClient client) {
         this.environment = environment;
         this.clock = clock;
@@ -56,8 +68,12 @@ public final class TailFetcher {
     }
 
     /** Blocks until the tablets of the columns that the query asks about are scanned, or for as long as is worth it. */
-    public Scans awaitScans(Inquiry inquiry, OptionalLong fixedWatermark, Cancellation cancellation) {
-        var scans = new Scans(fixedWatermark.orElse(clock.lowerBoundMicros() - USUAL_LAG_MICROS), cancellation);
+    public Scans awaitScans(
+            Inquiry inquiry, OptionalLong fixedWatermark, Duration maxStaleness, Cancellation cancellation) {
+        var scans = new Scans(
+                fixedWatermark.orElse(clock.lowerBoundMicros() - USUAL_LAG_MICROS),
+                Patience.of(maxStaleness),
+                cancellation);
         inquiry.limitedColumns().forEach(column -> scans.await(column, rounds(column, false)));
         inquiry.columns().forEach(column -> scans.await(column, rounds(column, true)));
         return scans;
@@ -79,34 +95,40 @@ public final class TailFetcher {
     public static final class Scans {
         private final long askedNanos = System.nanoTime();
         private final long wantedSince;
+        private final Patience patience;
         private final Cancellation cancellation;
         private final List<Answer> answers = new ArrayList<>();
+        private boolean isOutdated;
 
-        Scans(long wantedSince, Cancellation cancellation) {
+        Scans(long wantedSince, Patience patience, Cancellation cancellation) {
+            this.patience = patience;
             this.wantedSince = wantedSince;
             this.cancellation = cancellation;
         }
 
-        /** A bound can do without its tail, so it waits only for a table's first scan. Without limits a query is refused. */
+        /** Without its tail a bound is open, and without limits a query is refused. So it waits for any scan, also that of a tablet's new leader. */
         void await(StoredColumn column, TailRounds rounds) {
-            long leaderDueNanos = askedNanos;
+            answers.add(
+                    new Answer(column, rounds, roundWith(TailRounds.Round::isWhole, rounds, wantedSince, askedNanos)));
+        }
+
+        /** The first round that passes the test, or else the last before the patience that began at this time has run out. */
+        private TailRounds.Round roundWith(
+                Predicate<TailRounds.Round> test, TailRounds rounds, long since, long startNanos) {
+            long leaderDueNanos = startNanos;
             while (true) {
-                TailRounds.Round round = rounds.recent(wantedSince, cancellation);
-                if (round.isScanning() && !(rounds.wantsRows() && round.wasEverWhole())) {
-                    leaderDueNanos = System.nanoTime() + WAIT_FOR_LEADER.toNanos();
+                TailRounds.Round round = rounds.recent(since, cancellation);
+                if (round.isScanning()) {
+                    leaderDueNanos = System.nanoTime() + patience.forLeader().toNanos();
                 }
                 // When a tablet gets another leader in mid-scan, for a moment no server says that it is scanning.
-                boolean isWorthIt = System.nanoTime() - leaderDueNanos < 0;
-                if (round.isWhole() || hasWaited(round, askedNanos, isWorthIt ? WAIT_FOR_SCAN : patienceAfter(round))) {
-                    answers.add(new Answer(column, rounds, round));
-                    return;
+                boolean isBeingScanned = round.isScanning() || System.nanoTime() - leaderDueNanos < 0;
+                if (test.test(round)
+                        || hasWaited(round, startNanos, isBeingScanned ? patience.forScan() : patience.forLeader())) {
+                    return round;
                 }
                 cancellation.pause(POLL);
             }
-        }
-
-        private static Duration patienceAfter(TailRounds.Round round) {
-            return round.wasSlow() ? WAIT_FOR_REPLY : WAIT_FOR_LEADER;
         }
 
         private static boolean hasWaited(TailRounds.Round round, long sinceNanos, Duration patience) {
@@ -123,7 +145,12 @@ public final class TailFetcher {
                     .max();
         }
 
-        /** May block briefly. A column is left out unless every key range has a reply that holds at the watermark. */
+        /** Whether {@link #at} has left out a column that a later watermark would have, since a tablet was scanned anew meanwhile. */
+        public boolean isOutdated() {
+            return isOutdated;
+        }
+
+        /** May block. A column is left out unless every key range has a reply that holds at the watermark. */
         public Findings at(long watermark) {
             Map<StoredColumn, ColumnTail> tails = new HashMap<>();
             Map<StoredColumn, ColumnLimits> limits = new HashMap<>();
@@ -140,18 +167,17 @@ public final class TailFetcher {
             return Findings.ofSource(tails, limits);
         }
 
+        /** A tablet may have got another leader since the query last asked. No wait helps a watermark from before that leader's scan. */
         private Optional<TailPieces> covering(Answer answer, long watermark, long startNanos) {
-            TailRounds.Round round = answer.round;
-            for (int asked = 0; !round.pieces().holdsAt(watermark); asked++) {
-                boolean isBeforeScan = round.wantedSince() <= watermark
-                        && watermark < round.pieces().since();
-                if (isBeforeScan || hasWaited(round, startNanos, patienceAfter(round))) {
-                    return Optional.empty();
-                }
-                cancellation.pause(asked == 0 ? Duration.ZERO : POLL);
-                round = answer.rounds.recent(watermark, cancellation);
-            }
-            return Optional.of(round.pieces());
+            Predicate<TailRounds.Round> settles = round -> round.pieces().holdsAt(watermark)
+                    || (round.wantedSince() <= watermark
+                            && watermark < round.pieces().since());
+            TailRounds.Round last = settles.test(answer.round) || !answer.round.isWhole()
+                    ? answer.round
+                    : roundWith(settles, answer.rounds, watermark, startNanos);
+            isOutdated |= last.pieces().since()
+                    > Math.max(watermark, answer.round.pieces().since());
+            return Optional.of(last.pieces()).filter(pieces -> pieces.holdsAt(watermark));
         }
     }
 }

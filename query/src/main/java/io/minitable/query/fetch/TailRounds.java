@@ -62,7 +62,6 @@ final class TailRounds {
      * @param leaders the replies of the servers that lead any tablet, by address
      * @param gaps the keys that none of those has
      * @param missingSinceNanos since when rounds have had gaps, if this one has
-     * @param wasSlow whether it took so long that a gap may only be a busy server's late reply
      */
     record Round(
             TailPieces pieces,
@@ -70,14 +69,9 @@ final class TailRounds {
             List<KeyRange> gaps,
             long wantedSince,
             long startedNanos,
-            long missingSinceNanos,
-            boolean wasSlow) {
+            long missingSinceNanos) {
         boolean isWhole() {
             return gaps.isEmpty();
-        }
-
-        boolean wasEverWhole() {
-            return pieces.gaps().isEmpty();
         }
 
         boolean isScanning() {
@@ -103,7 +97,7 @@ final class TailRounds {
         long longAgo = System.nanoTime() - Duration.ofDays(1).toNanos();
         var nothing = new TailPieces(schema, position, List.of(), null);
         this.latest = CompletableFuture.completedFuture(
-                new Round(nothing, Map.of(), nothing.gaps(), Long.MAX_VALUE, longAgo, longAgo, false));
+                new Round(nothing, Map.of(), nothing.gaps(), Long.MAX_VALUE, longAgo, longAgo));
     }
 
     boolean wantsRows() {
@@ -154,13 +148,7 @@ final class TailRounds {
         }
         boolean isSameGap = !last.isWhole() && startedNanos - last.startedNanos < SAME_GAP.toNanos();
         return new Round(
-                pieces,
-                leaders,
-                gaps,
-                wantedSince,
-                startedNanos,
-                isSameGap ? last.missingSinceNanos : startedNanos,
-                System.nanoTime() - startedNanos >= TIMEOUT.toNanos());
+                pieces, leaders, gaps, wantedSince, startedNanos, isSameGap ? last.missingSinceNanos : startedNanos);
     }
 
     /** The last round's leaders, and those that the controllers name in time for its gaps. */

@@ -15,6 +15,7 @@ import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.sql.estimate.StoredColumn;
 import io.minitable.sql.tree.Table;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,12 +24,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TailRoundsTest {
     private static final TableSchema SCHEMA = TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id");
     private static final StoredColumn COLUMN = new StoredColumn(new Table.Stored("t", 1, SCHEMA), 0);
+    private static final TailFetcher.Patience PATIENCE = TailFetcher.Patience.of(Duration.ofSeconds(10));
     private static final List<KeyRange> HALVES = KeyRange.ALL.splitAt(Key.of(10L));
 
     private final Map<KeyRange, Integer> leaders = new HashMap<>(Map.of(HALVES.getFirst(), 1, HALVES.getLast(), 2));
@@ -91,7 +97,7 @@ class TailRoundsTest {
     @Test
     void aServerThatWasTooSlowOnceIsAskedAgainBeforeBoundsGoWithoutTheirTail() {
         lateOnce.add("server-2");
-        var scans = new TailFetcher.Scans(0, new Cancellation());
+        var scans = new TailFetcher.Scans(0, PATIENCE, new Cancellation());
 
         scans.await(COLUMN, rounds);
 
@@ -116,10 +122,45 @@ class TailRoundsTest {
                 this::locate,
                 COLUMN,
                 true);
-        var scans = new TailFetcher.Scans(0, new Cancellation());
+        var scans = new TailFetcher.Scans(0, PATIENCE, new Cancellation());
 
         scans.await(COLUMN, changing);
 
         assertThat(scans.at(0).tails()).containsKey(COLUMN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQueryWaitsForTheScanOfANewLeaderThoughTheTailWasKnownBefore(boolean hasAskedAlready) {
+        long watermark = 7;
+        var repliesUntilScanned = new AtomicInteger();
+        var through = new AtomicLong();
+        var changing = new TailRounds(
+                (server, request) -> server.equals("server-2") && repliesUntilScanned.getAndDecrement() > 0
+                        ? completedFuture(TailsReply.newBuilder()
+                                .setVersion(request.getKnownVersion() + 1)
+                                .setIsScanning(true)
+                                .build())
+                        : ask(server, request)
+                                .thenApply(reply -> reply.toBuilder()
+                                        .setThrough(through.get())
+                                        .build()),
+                this::locate,
+                COLUMN,
+                true);
+        var scans = new TailFetcher.Scans(
+                watermark + 1, new TailFetcher.Patience(Duration.ofHours(1), Duration.ZERO), new Cancellation());
+        assertThat(changing.recent(watermark + 2, new Cancellation()).isWhole()).isTrue();
+
+        if (hasAskedAlready) {
+            scans.await(COLUMN, changing);
+        }
+        repliesUntilScanned.set(5);
+        through.set(watermark);
+        if (!hasAskedAlready) {
+            scans.await(COLUMN, changing);
+        }
+
+        assertThat(scans.at(watermark).tails()).containsKey(COLUMN);
     }
 }

@@ -18,13 +18,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Writes the bound of an expression as a {@link Propagation} of its {@link Terms}. What it cannot follow is open. */
 final class BoundArithmetic {
     /** Of an expression's parts, once its columns are replaced by their definitions. */
     private static final int MAX_PARTS = 300;
 
-    private static final Set<String> ROUNDING = Set.of("round", "trunc", "floor", "ceil", "ceiling");
+    static final Set<String> ROUNDING = Set.of("round", "trunc", "floor", "ceil", "ceiling");
 
     private final Terms terms;
     private final Rate rate;
@@ -64,7 +65,8 @@ final class BoundArithmetic {
             case Call call
             when keepsOrder(call) ->
                 call.map(argument -> argument.equals(call.arguments().getFirst()) ? boundOf(side, argument) : argument);
-            case Call call when call.name().equals("case") && isGuard(call) -> ofBranches(side, call);
+            case Call call
+            when call.name().equals("case") && isGuard(call, terms::isEstimate) -> ofBranches(side, call);
             case Call call
             when Numbers.isNumber(call.type()) -> {
                 var program = new Program();
@@ -96,10 +98,10 @@ final class BoundArithmetic {
     }
 
     /** Whether its conditions are exact, or only tell zero or NULL from the rest, as before a division. */
-    private boolean isGuard(Call choice) {
+    static boolean isGuard(Call choice, Predicate<Scalar> isEstimate) {
         List<Scalar> arguments = choice.arguments();
         for (int i = 0; i + 1 < arguments.size(); i += 2) {
-            if (terms.isEstimate(arguments.get(i)) && !testsForNothing(arguments.get(i))) {
+            if (isEstimate.test(arguments.get(i)) && !testsForNothing(arguments.get(i))) {
                 return false;
             }
         }
@@ -180,7 +182,7 @@ final class BoundArithmetic {
                 case "coalesce", "nullif" -> add(first);
                 case "abs" -> add(absolute(call, whole(first)));
                 case "least", "greatest" -> add(extreme(call));
-                case "case" -> add(isGuard(call) ? whole(call) : unknown());
+                case "case" -> add(isGuard(call, terms::isEstimate) ? whole(call) : unknown());
                 case String _
                 when keepsOrder(call) && (isUnary || last instanceof Constant) -> {
                     add(first);

@@ -60,7 +60,7 @@ public final class BoundExpressions {
         return new Call(side == Side.LOW ? "minitable_low" : "minitable_high", List.of(value), value.type());
     }
 
-    private static Optional<Side> sideOf(Scalar scalar) {
+    static Optional<Side> sideOf(Scalar scalar) {
         return scalar instanceof Call call ? Optional.ofNullable(SIDES.get(call.name())) : Optional.empty();
     }
 

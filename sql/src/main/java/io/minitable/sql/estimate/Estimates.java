@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A query that is ready to run on samples.
@@ -27,6 +28,8 @@ import java.util.stream.Collectors;
  * @param relation after the query's own columns it may have the sampled rows of each row's group, and then the fewest that one of the row's figures {@linkplain Support rests on}
  * @param hasSupport whether it has the first of those
  * @param mayLackRows whether the source may give rows that the sample does not
+ * @param listsSampledRows whether it lists rows, sites or distinct values of a sample, and so only a part of the source's
+ * @param estimatedColumns the positions of the columns that have a sampling error, unlike keys, ranks and the sample's own extremes
  * @param listsBareTotals whether it lists groups with scaled totals and no bounds, which {@link LoneGroups} must not mostly be, and no probe sees to that
  * @param seriesLabels the columns that tell its series apart, if its groups are spans of time
  * @param keySurveys what may be asked of the tables if it lists a few lone groups with such totals
@@ -40,6 +43,8 @@ public record Estimates(
         Relation relation,
         boolean hasSupport,
         boolean mayLackRows,
+        boolean listsSampledRows,
+        Set<Integer> estimatedColumns,
         boolean listsBareTotals,
         Optional<List<Integer>> seriesLabels,
         List<KeySurvey> keySurveys,
@@ -69,6 +74,8 @@ public record Estimates(
         return List.of(
                 hasSupport,
                 mayLackRows,
+                listsSampledRows,
+                estimatedColumns,
                 listsBareTotals,
                 seriesLabels,
                 keySurveys,
@@ -109,6 +116,8 @@ public record Estimates(
                 new FollowTails(inquiry, variables).apply(relation),
                 result.support() != null,
                 result.shape() != Shape.COMPLETE,
+                result.shape().isRows() || (result.shape() != Shape.COMPLETE && passesRows(query, isSampled)),
+                estimatedColumns(result, query.columns()),
                 scaling.hasBareTotals(result) && !LoneGroups.areProbed(result),
                 LoneGroups.seriesLabels(result, query.columns().size(), scaling),
                 scaling.groupingOf(result)
@@ -120,6 +129,25 @@ public record Estimates(
                 inquiry,
                 split,
                 scaling.sampledTogether());
+    }
+
+    /** Whether sampled rows come out without having been aggregated. */
+    private static boolean passesRows(Relation rows, Predicate<Scan> isSampled) {
+        return switch (rows) {
+            case Scan scan -> isSampled.test(scan);
+            case Relation.Aggregation groups when !groups.aggregates().isEmpty() -> false;
+            default -> rows.inputs().stream().anyMatch(input -> passesRows(input, isSampled));
+        };
+    }
+
+    private static Set<Integer> estimatedColumns(Lineage result, List<Variable> columns) {
+        return IntStream.range(0, columns.size())
+                .filter(i -> {
+                    Kind kind = result.meaningOf(columns.get(i)).kind();
+                    return kind.isEstimate() && !kind.isPlace() && !kind.isExtreme();
+                })
+                .boxed()
+                .collect(Collectors.toSet());
     }
 
     /**

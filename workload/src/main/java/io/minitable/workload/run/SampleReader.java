@@ -162,11 +162,14 @@ final class SampleReader implements AutoCloseable {
         }
     }
 
-    private static Matcher findNotice(SQLWarning first, @Nullable Rate rate) {
+    private static Matcher findNotice(SQLWarning first, @Nullable Rate rate) throws SQLException {
         for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
             Matcher notice = NOTICE.matcher(String.valueOf(warning.getMessage()));
             if (notice.find() && (rate == null || notice.group(1).equals(Plan.percent(rate)))) {
                 return notice;
+            } else if (rate == null && String.valueOf(warning.getMessage()).contains("without a watermark")) {
+                // Nothing can check such an answer, so it counts as the miss that a sample's would have been.
+                throw new SQLException(warning.getMessage(), "72000");
             }
         }
         throw new IllegalStateException("a read at " + settingOf(rate) + " came without its watermark");
