@@ -105,8 +105,11 @@ final class SideDrafts {
         List<Binding> columns = new ArrayList<>();
         List<Variable> others = new ArrayList<>(side.columns());
         List<Scalar> conditions = new ArrayList<>();
+        // A variant that lacks a key is given a row of NULLs under it. The query must see only the NULLs, so it gets
+        // its own copy of a column that is also a key.
+        boolean hidesKeys = kind == JoinKind.LEFT && readsSample && !variants.isEmpty();
         for (Scalar partner : on.partners()) {
-            Binding key = partner instanceof Variable column && others.remove(column)
+            Binding key = !hidesKeys && partner instanceof Variable column && others.remove(column)
                     ? new Binding(column, column)
                     : variables.bind("key", partner);
             conditions.add(on.keys().get(columns.size()).test(key.variable()));
