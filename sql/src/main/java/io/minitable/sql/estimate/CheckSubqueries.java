@@ -172,7 +172,7 @@ record CheckSubqueries(ScalarReader reader) {
         return reader.nested().scaling();
     }
 
-    private Scalar rewritten(Subquery subquery, Lineage inner) {
+    private Subquery rewritten(Subquery subquery, Lineage inner) {
         Lineage rows = inner.withoutSupport();
         return subquery.withRelation(scaling().remember(rows).relation())
                 .map(operand -> reader.read(operand).scalar());
@@ -259,7 +259,7 @@ record CheckSubqueries(ScalarReader reader) {
         boolean isList = subquery.kind() == SubqueryKind.ANY;
         if (isOnKey(subquery, inner)) {
             scaling().noteTogether(input, inner);
-            return rewritten(subquery, inner);
+            return onKey(subquery, inner);
         }
         if (inner.shape() == Shape.COMPLETE || inner.shape() == Shape.LEADING_GROUPS) {
             return rewritten(subquery, inner);
@@ -267,6 +267,9 @@ record CheckSubqueries(ScalarReader reader) {
         if (RowPath.isMembership(subquery) && !isCorrelated && input.shape() != Shape.COMPLETE) {
             Lineage values = inner.shape() == Shape.ROWS ? reader.nested().distinct(inner) : inner;
             if (values.shape() == Shape.GROUPS) {
+                if (scaling().nullsInLists().matterTo(subquery) && !NullsInLists.lacksNulls(subquery)) {
+                    throw Refusal.NULL_IN_LIST.error();
+                }
                 return rewritten(subquery, ThinGroups.picked(values, Probe.Test.FILLED));
             }
         }
@@ -274,6 +277,20 @@ record CheckSubqueries(ScalarReader reader) {
             throw Refusal.JOIN.error();
         }
         return scaling().witnessed(rewritten(subquery, inner), true);
+    }
+
+    /** The sample has all the rows of a list that can equal one of its own. It may lack those that compare as NULL. */
+    private Scalar onKey(Subquery list, Lineage inner) {
+        Lineage input = reader.input();
+        Subquery test = rewritten(list, inner);
+        if (!scaling().nullsInLists().matterTo(list)
+                || input.key().isEquatedWith(inner.key(), NullsInLists.twoValuedEqualities(list, input.relation()))) {
+            return test;
+        }
+        if (list.operands().size() > 1 || !NullsInLists.lacksNulls(list)) {
+            throw Refusal.NULL_IN_LIST.error();
+        }
+        return NullsInLists.unlessEmpty(test, scaling());
     }
 
     private boolean isOnKey(Subquery subquery, Lineage inner) {

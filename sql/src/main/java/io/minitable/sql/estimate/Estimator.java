@@ -42,6 +42,7 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
     }
 
     Lineage visit(Relation relation) {
+        scaling.nullsInLists().note(relation);
         Lineage rows = rewrite(relation);
         scaling.kinds().limits().note(relation);
         scaling.kinds().distrustTheRest(rows);

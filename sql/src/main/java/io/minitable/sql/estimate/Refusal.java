@@ -78,6 +78,9 @@ public enum Refusal {
     ANTI_JOIN(
             "a sample cannot tell that a row has no match in a sampled table",
             "Most matching rows are outside the sample. Join the sampled table to the other one instead"),
+    NULL_IN_LIST(
+            "a sample cannot tell whether the subquery of a NOT IN has a NULL, which would make it true for no row",
+            "Use NOT EXISTS, add IS NOT NULL to the subquery"),
     RECURSION("a sample cannot be read in a recursive query", "Read only small tables there"),
     KEY_OUTSIDE_SAMPLE("a key is outside the sample, which cannot tell whether its row exists", "Look up sampled keys"),
     GROUPS_OUTSIDE_SAMPLE(

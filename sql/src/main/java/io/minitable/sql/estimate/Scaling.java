@@ -47,6 +47,7 @@ final class Scaling {
     private final Set<Scalar> estimatedPicks = new HashSet<>();
     private final Set<Variable> uniform = new HashSet<>();
 
+    private final NullsInLists nullsInLists = new NullsInLists();
     private final Kinds kinds;
     private final Borrowed borrowed;
     private boolean addsTotals;
@@ -65,6 +66,10 @@ final class Scaling {
 
     Kinds kinds() {
         return kinds;
+    }
+
+    NullsInLists nullsInLists() {
+        return nullsInLists;
     }
 
     Borrowed borrowed() {

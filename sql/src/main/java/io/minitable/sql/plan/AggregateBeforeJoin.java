@@ -4,6 +4,7 @@ import io.minitable.sql.estimate.Probe;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Nulls;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
@@ -182,15 +183,9 @@ final class AggregateBeforeJoin {
         if (!isOfRows(scalar)) {
             return grids.coarsened(scalar).map(this::overGroups);
         }
-        return isNullIfPadded(scalar) ? keys.add(scalar) : unlessPadded(keys.add(scalar), scalar);
-    }
-
-    /** {@code x IS NULL} and {@code coalesce(x, 0)} are not, though an outer join makes their keys NULL. */
-    private static boolean isNullIfPadded(Scalar value) {
-        boolean isStrict = value instanceof Scalar.Cast
-                || (value instanceof Scalar.Call call && call.function().isStrict());
-        return value instanceof Variable
-                || (isStrict && value.children().stream().anyMatch(AggregateBeforeJoin::isNullIfPadded));
+        return Nulls.isNullWith(scalar, Variable.class::isInstance)
+                ? keys.add(scalar)
+                : unlessPadded(keys.add(scalar), scalar);
     }
 
     /** A group's column, or where an outer join has found no group, what the expression is for a row of NULLs. */
