@@ -1,5 +1,8 @@
 package io.minitable.sql.estimate;
 
+import static io.minitable.sql.estimate.Edges.isFixed;
+import static io.minitable.sql.estimate.Edges.varyingPart;
+
 import com.google.common.collect.Sets;
 import io.minitable.sql.compute.FieldBodies;
 import io.minitable.sql.function.FinalFunction;
@@ -24,7 +27,6 @@ import io.minitable.sql.tree.Scalar.SubqueryKind;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Interval;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -43,16 +45,17 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
     private static final Set<String> UNITS =
             Set.of("second", "minute", "hour", "day", "week", "month", "quarter", "year");
 
-    /** Functions that never fall as their one varying argument rises, or never rise. */
-    private static final Set<String> MONOTONE = Set.of("date_trunc", "to local", "to instant", "floor", "+", "-", "*");
+    /** A double holds every whole number below this, and a floating numeric is compared by all its digits. */
+    private static final double EXACT_IN_DOUBLES = 1e14;
 
     /** Each key doubles the work of counting in a small table. A cap that ignores some is only looser. */
     private static final int MAX_KEYS = 3;
 
-    Scalar apply(Scalar estimate, Scalar counted) {
+    /** A cap is ignored where the sample has {@code seen} more values than it allows. */
+    Scalar apply(Scalar estimate, Scalar counted, Scalar seen) {
         Scalar capped = estimate;
         for (Scalar cap : capsOf(path.inline(counted)).toList()) {
-            capped = FinalFunction.AT_MOST.call(estimate.type(), capped, Numbers.stored(cap, SqlType.BIGINT));
+            capped = FinalFunction.AT_MOST.call(estimate.type(), capped, Numbers.stored(cap, SqlType.BIGINT), seen);
         }
         return capped;
     }
@@ -66,8 +69,23 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
                 .flatMap(Optional::stream)
                 .toList();
         return own.isEmpty()
-                ? varyingPart(value).filter(_ -> isStrict(value)).stream().flatMap(this::capsOf)
+                ? varyingPart(value).filter(part -> isStrict(value) && hasOneForm(part.type())).stream()
+                        .flatMap(this::capsOf)
                 : own.stream();
+    }
+
+    /** Whether no function can tell equal values apart. A text tells 0 from -0, and a month from 30 days. */
+    private static boolean hasOneForm(SqlType type) {
+        return Numbers.isExact(type)
+                || Stream.of(
+                                PgType.BOOL,
+                                PgType.TEXT,
+                                PgType.VARCHAR,
+                                PgType.UUID,
+                                PgType.DATE,
+                                PgType.TIMESTAMP,
+                                PgType.TIMESTAMPTZ)
+                        .anyMatch(type::is);
     }
 
     private static Optional<Scalar> ofType(Scalar value) {
@@ -77,16 +95,6 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
     private static boolean isStrict(Scalar value) {
         return value instanceof Cast
                 || (value instanceof Call call && call.function().isStrict());
-    }
-
-    private static Optional<Scalar> varyingPart(Scalar value) {
-        List<Scalar> parts =
-                value.children().stream().filter(part -> !isFixed(part)).toList();
-        return parts.size() == 1 ? Optional.of(parts.getFirst()) : Optional.empty();
-    }
-
-    private static boolean isFixed(Scalar value) {
-        return Trees.isMovable(value) && Trees.variables(value).isEmpty();
     }
 
     private Optional<Scalar> inSmallTable(Scalar value) {
@@ -150,18 +158,23 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
     }
 
     private Optional<Scalar> inRange(Scalar value) {
+        var edges = new Edges(path.conditions());
         return stepsOf(value)
-                .flatMap(steps ->
-                        edge(value, ">").flatMap(low -> edge(value, "<").map(high -> steps.apply(low, high))))
-                .map(steps -> FinalFunction.STORED_OR_NULL.call(
-                        SqlType.BIGINT, Reals.plus(Reals.call("abs", steps), Reals.ONE)));
+                .flatMap(steps -> edges.of(value, Side.LOW)
+                        .flatMap(low -> edges.of(value, Side.HIGH).map(high -> steps.apply(low, high))))
+                .map(steps -> FinalFunction.STORED_OR_NULL.call(SqlType.BIGINT, Reals.plus(steps, Reals.ONE)));
+    }
+
+    /** NULL if the double might be another whole number. */
+    private static Scalar asExactDouble(Scalar number) {
+        return Numbers.onlyIf(Reals.compare(Reals.call("abs", number), "<", EXACT_IN_DOUBLES), Reals.of(number));
     }
 
     /** The number of steps from one value to another, if there is nothing between the steps. */
     private static Optional<BinaryOperator<Scalar>> stepsOf(Scalar value) {
         if (value.type().isInteger()
                 || (value instanceof Call call && call.name().equals("floor"))) {
-            return Optional.of(Reals::minus);
+            return Optional.of((low, high) -> Reals.minus(asExactDouble(high), asExactDouble(low)));
         }
         String unit = value instanceof Call call
                         && call.name().equals("date_trunc")
@@ -192,58 +205,5 @@ record DistinctCap(RowPath path, List<Binding> keys, Variables variables) {
                 : Reals.plus(
                         Reals.times(field.apply("year"), Numbers.real(unit.equals("month") ? 12 : 4)),
                         field.apply(unit));
-    }
-
-    /** What the value is at the first or last point that the conditions allow. */
-    private Optional<Scalar> edge(Scalar value, String direction) {
-        for (Scalar condition : path.conditions()) {
-            if (condition instanceof Call call && call.arguments().size() == 2) {
-                boolean isFirst = !isFixed(call.arguments().getFirst());
-                String operator =
-                        isFirst ? call.name() : Conditions.mirrored(call.name()).orElse("");
-                if (Set.of(direction, direction + "=").contains(operator)
-                        && varyingPart(call)
-                                .map(Conditions::unwidened)
-                                .equals(Optional.of(Conditions.unwidened(value)))) {
-                    return Optional.of(inside(call.arguments().get(isFirst ? 1 : 0), operator));
-                }
-            }
-        }
-        return varyingPart(value)
-                .filter(_ -> isMonotone(value))
-                .flatMap(part -> edge(part, direction)
-                        .filter(edge -> edge.type().equals(part.type()))
-                        .map(edge -> value.map(child -> child.equals(part) ? edge : child)));
-    }
-
-    private static Scalar inside(Scalar edge, String operator) {
-        SqlType type = edge.type();
-        Scalar step = type.isInteger() || type.is(PgType.DATE)
-                ? Scalars.integer(1)
-                : type.is(PgType.TIMESTAMP) || type.is(PgType.TIMESTAMPTZ)
-                        ? new Constant(new Interval(0, 0, 1), SqlType.INTERVAL)
-                        : null;
-        return step == null || operator.endsWith("=")
-                ? edge
-                : Numbers.stored(Scalars.call(operator.equals(">") ? "+" : "-", edge, step), type);
-    }
-
-    private static boolean isMonotone(Scalar value) {
-        return switch (value) {
-            case Cast cast -> isOnALine(cast.type()) && isOnALine(cast.value().type());
-            case Call call ->
-                isOnALine(call.type())
-                        && (MONOTONE.contains(call.name())
-                                || (call.name().equals("/")
-                                        && isFixed(call.arguments().getLast()))
-                                || (call.name().equals("extract")
-                                        && call.arguments().getFirst().equals(Constant.text("epoch"))));
-            default -> false;
-        };
-    }
-
-    private static boolean isOnALine(SqlType type) {
-        return Numbers.isNumber(type)
-                || Stream.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ).anyMatch(type::is);
     }
 }

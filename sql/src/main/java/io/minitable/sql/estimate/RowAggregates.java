@@ -243,7 +243,6 @@ final class RowAggregates {
 
     private Read distinctCount(Aggregate count) {
         boolean isEstimate = count.side() == Side.ESTIMATE;
-        var cap = new DistinctCap(path, keys, scaling.variables());
         Scalar counted = count.arguments().getFirst();
         // Distinct keys are sampled like rows, however often a join repeats them.
         boolean neverRepeats = input.shape() == Shape.ROWS
@@ -259,21 +258,22 @@ final class RowAggregates {
                     count.side(),
                     count.type());
             return new Read(
-                    cap.apply(
+                    capped(
                             isEstimate
                                     ? scaling.scale("count", aggregates.add(ofKeys))
                                     : repeatSites() && !input.key().isNamedBy(counted)
                                             ? new Constant(null, count.type())
                                             : bounds().count(ofKeys),
-                            counted),
+                            counted,
+                            aggregates.add(ofKeys.withSide(Side.ESTIMATE))),
                     isEstimate ? new Meaning(Kind.TOTAL, scaling.oneRow()) : Meaning.STATISTIC);
         }
         if (isEstimate) {
             scaling.note(Caveat.DISTINCT);
         }
         Aggregate once = input.key().isUnique() ? count : withoutCopies(count);
-        Function<Side, Scalar> value = side -> cap.apply(bounds().distinct(once.withSide(side)), counted);
         Scalar seen = aggregates.add(once.withSide(Side.ESTIMATE));
+        Function<Side, Scalar> value = side -> capped(bounds().distinct(once.withSide(side)), counted, seen);
         var meaning = new Meaning(Kind.STATISTIC, isEstimate ? scaling.oneRow() : null);
         Optional<Long> fewValues = count.side() == Side.HIGH ? Optional.empty() : fewValuesOf(count);
         if (fewValues.isPresent()) {
@@ -298,6 +298,13 @@ final class RowAggregates {
                         ? Extrapolation.required(estimate, isBounded)
                         : Extrapolation.marked(estimate, isBounded),
                 meaning);
+    }
+
+    /** A count of all the rows is not extrapolated, and so has nothing to cap. */
+    private Scalar capped(Scalar estimate, Scalar counted, Scalar seen) {
+        return scaling.rate().isWhole()
+                ? estimate
+                : new DistinctCap(path, keys, scaling.variables()).apply(estimate, counted, seen);
     }
 
     private Optional<Long> fewValuesOf(Aggregate count) {

@@ -2,6 +2,7 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Nulls;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -52,7 +54,8 @@ record RowPath(Map<Variable, Scalar> definitions, List<Scalar> conditions, List<
                 addConditions(filter.condition(), scaling);
             }
             case Join join -> {
-                join.inputs().forEach(input -> collect(input, scaling));
+                collectSide(join.left(), join.kind().keepsRight(), scaling);
+                collectSide(join.right(), join.kind().keepsLeft(), scaling);
                 if (join.kind() == JoinKind.INNER) {
                     addConditions(join.condition(), scaling);
                 } else if (join.kind() == JoinKind.LEFT) {
@@ -61,6 +64,23 @@ record RowPath(Map<Variable, Scalar> definitions, List<Scalar> conditions, List<
             }
             case Unnest _, Windowing _, Sort _ -> collect(relation.inputs().getFirst(), scaling);
             default -> {}
+        }
+    }
+
+    /** A row that an outer join has padded passed none of that side's conditions, and has NULL whatever a column's definition says. */
+    private void collectSide(Relation side, boolean isPadded, Scaling scaling) {
+        int sure = conditions.size();
+        Set<Variable> defined = Set.copyOf(definitions.keySet());
+        collect(side, scaling);
+        if (isPadded) {
+            conditions.subList(sure, conditions.size()).clear();
+            Set<Variable> outer = Trees.variables(
+                    Trees.outerVariables(side).stream().map(this::inline).toList());
+            definitions
+                    .entrySet()
+                    .removeIf(column -> !defined.contains(column.getKey())
+                            && !Nulls.isNullWith(
+                                    column.getValue(), part -> part instanceof Variable && !outer.contains(part)));
         }
     }
 
@@ -110,12 +130,10 @@ record RowPath(Map<Variable, Scalar> definitions, List<Scalar> conditions, List<
     boolean followsFrom(Scalar value, List<Binding> keys) {
         List<Scalar> fixed = new ArrayList<>();
         keys.forEach(key -> fixed.addAll(equalTo(key.value())));
-        if (leftJoins.isEmpty()) {
-            conditions.stream()
-                    .map(RowPath::equated)
-                    .filter(pair -> pair.stream().anyMatch(Scalar.Constant.class::isInstance))
-                    .forEach(pair -> pair.forEach(operand -> fixed.add(Conditions.unwidened(operand))));
-        }
+        conditions.stream()
+                .map(RowPath::equated)
+                .filter(pair -> pair.stream().anyMatch(Scalar.Constant.class::isInstance))
+                .forEach(pair -> pair.forEach(operand -> fixed.add(Conditions.unwidened(operand))));
         for (Lineage side : sides) {
             if (!side.readsSample() && Trees.outerVariables(side.relation()).isEmpty() && hasOneRowFor(side, fixed)) {
                 side.relation().columns().forEach(column -> fixed.addAll(equalTo(column)));

@@ -48,11 +48,14 @@ public enum FinalFunction {
             _ -> null),
     /** Whether two keys are of one group. DuckDB joins by hashing on this spelling. */
     SAME(false, call -> call.fill("{0} IS NOT DISTINCT FROM {1}"), _ -> null),
-    /** A count, or a limit if that is known and lower. */
+    /** A count, or a limit if that is known and lower. A limit below the third argument is disproved, and ignored. */
     AT_MOST(
             false,
-            call -> call.fill("CASE WHEN {0} IS NOT NULL THEN least({0}, CAST({1} AS BIGINT)) END"),
-            _ -> row -> row.isNull(0) || row.isNull(1) ? row.orNull(0) : (Long) Math.min(row.whole(0), row.whole(1))),
+            call -> call.fill(
+                    "CASE WHEN {0} IS NOT NULL THEN least({0}, nullif(greatest(CAST({1} AS BIGINT), {2} - 1), {2} - 1)) END"),
+            _ -> row -> row.isNull(0) || row.isNull(1) || (!row.isNull(2) && row.whole(1) < row.whole(2))
+                    ? row.orNull(0)
+                    : (Long) Math.min(row.whole(0), row.whole(1))),
     /** A sum of doubles. It fails as an overflow if that is not finite. */
     FINITE(
             true,

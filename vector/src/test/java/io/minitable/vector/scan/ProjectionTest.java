@@ -218,7 +218,8 @@ class ProjectionTest {
                         Numbers.onlyIf(table.variables.get(2), Reals.over(price, count)),
                         Numbers.finiteUnless(table.variables.getLast(), count),
                         Reals.minus(Reals.squared(price), Reals.times(count, price)),
-                        FinalFunction.AT_MOST.call(SqlType.BIGINT, count, Numbers.stored(price, SqlType.BIGINT)),
+                        FinalFunction.AT_MOST.call(
+                                SqlType.BIGINT, count, Numbers.stored(price, SqlType.BIGINT), Numbers.whole(3)),
                         FinalFunction.SAME.call(
                                 SqlType.BOOLEAN,
                                 Numbers.indicator(table.variables.get(2)),
