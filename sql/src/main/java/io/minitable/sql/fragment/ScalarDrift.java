@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScalarDrift {
     private static final Span ZERO = Span.of(BigDecimal.ZERO, BigDecimal.ZERO);
+    private static final List<Span> NOT_FINITE =
+            List.of(Span.of(Span.ENDLESS, Span.ENDLESS), Span.of(Span.ENDLESS.negate(), Span.ENDLESS.negate()));
     private static final BigDecimal HALF = new BigDecimal("0.5");
 
     private final Set<Crossing> crossings = new LinkedHashSet<>();
@@ -143,10 +145,15 @@ final class ScalarDrift {
             return stayPut(from, to);
         }
         Scalar base = sharedBase(before, after);
-        if (base != null) {
-            crossings.add(new Crossing.Between(base, before.baseWhere(boundary).with(after.baseWhere(boundary))));
+        if (base == null) {
+            return false;
         }
-        return base != null;
+        crossings.add(new Crossing.Between(base, before.baseWhere(boundary).with(after.baseWhere(boundary))));
+        if (Numbers.isNumber(base.type()) && !Numbers.isExact(base.type())) {
+            // The reasoning is about real numbers. NaN is above every number, and so is its negative.
+            NOT_FINITE.forEach(end -> crossings.add(new Crossing.Between(base, end)));
+        }
+        return true;
     }
 
     private @Nullable Scalar sharedBase(Affine before, Affine after) {
