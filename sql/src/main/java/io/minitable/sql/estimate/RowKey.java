@@ -52,6 +52,11 @@ record RowKey(List<KeyPart> parts, List<KeyPart> rest, boolean isSampled) {
                 true);
     }
 
+    /** Whether the relation still has the key's values. One of URLs may have lost the hosts that they are sampled by. */
+    boolean isInColumns() {
+        return parts.stream().noneMatch(part -> part.copies().isEmpty());
+    }
+
     /** Whether no two rows have the same key. */
     boolean isUnique() {
         return isUniqueWithin(List.of());

@@ -221,7 +221,12 @@ final class SiteAggregates {
                 ? List.of()
                 : List.of(add(source, Aggregates.call("grouping", null, SqlType.INTEGER, keys.toArray(Scalar[]::new))));
         List<Variable> firstLevel = level.apply(sources.getFirst());
-        Relation joined = part(sources.getFirst(), keys);
+        Relation joined = part(sources.getFirst(), keys, plain.groupingSets());
+        // A set that is listed twice has its rows twice in the first part, and each of them must find one match.
+        List<List<Variable>> eachSetOnce = plain.groupingSets().stream()
+                .map(set -> keys.stream().filter(set::contains).toList())
+                .distinct()
+                .toList();
         for (Source source : sources.subList(1, sources.size())) {
             List<Variable> twins = keys.stream()
                     .map(key -> variables.create(key.name(), key.type()))
@@ -232,13 +237,16 @@ final class SiteAggregates {
                             FollowTails::same)
                     .toList();
             joined = new Join(
-                    keys.isEmpty() ? JoinKind.INNER : JoinKind.LEFT, joined, part(source, twins), Scalars.and(same));
+                    keys.isEmpty() ? JoinKind.INNER : JoinKind.LEFT,
+                    joined,
+                    part(source, twins, eachSetOnce),
+                    Scalars.and(same));
         }
         return joined;
     }
 
     /** One source's groups, under these names for their keys. */
-    private Relation part(Source source, List<Variable> names) {
+    private Relation part(Source source, List<Variable> names, List<List<Variable>> groupingSets) {
         Map<Variable, Scalar> renaming =
                 Trees.definitions(Streams.zip(Binding.variables(plain.keys()).stream(), names.stream(), Binding::new)
                         .toList());
@@ -246,7 +254,7 @@ final class SiteAggregates {
                 source.rows,
                 Streams.zip(names.stream(), source.keys.stream().map(Binding::value), Binding::new)
                         .toList(),
-                plain.groupingSets().stream()
+                groupingSets.stream()
                         .map(set -> set.stream()
                                 .map(key -> (Variable) Trees.substitute(key, renaming))
                                 .toList())

@@ -383,11 +383,10 @@ public final class SitePlanner {
                 .toList();
         List<Way> ways = new ArrayList<>();
         for (Way way : left.ways) {
+            RowKey key = CheckJoins.combinedKey(operation, way.key, renaming);
             right.ways.stream()
-                    .filter(other -> way.key.isEquatedWith(other.key, compared))
-                    .forEach(other -> ways.add(way.with(
-                                    combined.apply(way.rows, other.rows),
-                                    CheckJoins.combinedKey(operation, way.key, renaming))
+                    .filter(other -> key.isInColumns() && way.key.isEquatedWith(other.key, compared))
+                    .forEach(other -> ways.add(way.with(combined.apply(way.rows, other.rows), key)
                             .used(other.uses + (Companions.isUnionAll(operation) ? 0 : 1))));
         }
         return new Choices(combined.apply(left.plain, right.plain), ways);
