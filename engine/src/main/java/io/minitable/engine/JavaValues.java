@@ -61,7 +61,7 @@ final class JavaValues {
             case TIME -> LocalTime.parse((String) raw);
             case INTERVAL -> EngineInterval.parse((String) raw);
             case SMALL_INTEGER -> Long.parseLong((String) raw);
-            case LIST -> throw new IllegalArgumentException("A batch with lists has to be loaded");
+            case LIST -> new ListText((String) raw);
             default -> raw;
         };
     }
@@ -105,7 +105,7 @@ final class JavaValues {
             case DECIMAL -> ((BigDecimal) value).setScale(scaleOf(type), RoundingMode.HALF_UP);
             case DATE -> Math.clamp(((LocalDate) value).toEpochDay(), -INFINITE_DAYS, INFINITE_DAYS);
             case TIMESTAMP, TIMESTAMPTZ -> micros(value);
-            case LIST -> listText(elementOf(type), (List<?>) value);
+            case LIST -> value instanceof ListText(String text) ? text : listText(elementOf(type), (List<?>) value);
             case INTERVAL, TIME, SMALL_INTEGER, OTHER -> value.toString();
             default -> value;
         };

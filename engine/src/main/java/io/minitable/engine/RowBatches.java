@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowBatches {
     private RowBatches() {}
 
-    /** The rows of a batch without lists. One with lists has to be loaded into a session. */
+    /** The rows of a batch. A list is a {@link ListText}. */
     public static List<@Nullable Object[]> rows(RowBatch batch) {
         return rows(batch, false);
     }

@@ -1,5 +1,6 @@
 package io.minitable.query.fetch;
 
+import io.minitable.engine.ListText;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -32,6 +33,7 @@ public interface Rows {
         return 16
                 + switch (value) {
                     case String text -> text.length();
+                    case ListText list -> list.text().length();
                     case byte[] bytes -> bytes.length;
                     case Object[] row ->
                         Arrays.stream(row).mapToLong(Rows::bytesOf).sum();

@@ -1,0 +1,4 @@
+package io.minitable.engine;
+
+/** A list as it travels in a batch. Java can count it and pass it on, but only the engine reads its elements. */
+public record ListText(String text) {}
