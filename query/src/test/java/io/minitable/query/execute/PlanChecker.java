@@ -12,6 +12,7 @@ import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
@@ -34,6 +35,7 @@ final class PlanChecker {
         assertThat(Trees.outerVariables(plan.finalQuery()))
                 .as("variables that nothing defines")
                 .isEmpty();
+        Trees.operators(plan.finalQuery()).forEach(PlanChecker::checkTypes);
         for (Read read : plan.reads()) {
             if (read instanceof Read.Partial partial) {
                 checkScope(partial);
@@ -41,6 +43,16 @@ final class PlanChecker {
                 assertThat(Fragments.encode(Fragments.decode(Fragments.encode(partial.fragment()))))
                         .isEqualTo(Fragments.encode(partial.fragment()));
             }
+        }
+    }
+
+    /** A rewrite may put a column's definition in its place, and the calls there were chosen for the column's type. */
+    private static void checkTypes(Relation operator) {
+        if (operator instanceof Relation.Project project) {
+            assertThat(project.bindings())
+                    .as("columns that are defined as another type")
+                    .allMatch(column ->
+                            column.value().type().is(column.variable().type().kind()));
         }
     }
 

@@ -4,6 +4,7 @@ import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.type.SqlType;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,11 @@ record Term(Scalar value, Scalar low, Scalar high, @Nullable Noise noise) {
     static Term open(Scalar value) {
         var open = new Constant(null, value.type());
         return new Term(value, open, open, null);
+    }
+
+    /** For an estimate that stands in for another, as a sum of rows does for a sum of groups, whose type is wider. */
+    Term withBoundsOf(SqlType type) {
+        return new Term(value, Numbers.typedAs(low, type), Numbers.typedAs(high, type), noise);
     }
 
     Scalar side(Scalar.Side side) {

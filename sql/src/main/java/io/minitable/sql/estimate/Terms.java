@@ -219,7 +219,7 @@ final class Terms {
             var byPartition = new Aggregation(groups.input(), twins, List.of(), List.of());
             return new Coarser(new AddedAggregates(byPartition, added(groups), variables), Scalars.and(conditions));
         });
-        return Optional.of(coarser.groups.term(total));
+        return Optional.of(coarser.groups.term(total).withBoundsOf(window.type()));
     }
 
     private static Relation unfiltered(Relation rows) {

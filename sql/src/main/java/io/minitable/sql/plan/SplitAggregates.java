@@ -97,7 +97,8 @@ final class SplitAggregates {
             case "avg" ->
                 Numbers.stored(Numbers.average(merge("sum", Merge.SUM, aggregate), count(aggregate)), aggregate.type());
             case String _ when Spreads.isMergeable(aggregate) -> spread(aggregate);
-            case String _ when CoMoments.covers(aggregate) -> coMoments.merged(aggregate);
+            case String _
+            when CoMoments.covers(aggregate) -> Numbers.typedAs(coMoments.merged(aggregate), aggregate.type());
             default -> {
                 Merge extreme = requireNonNull(EXTREMES.get(aggregate.name()));
                 yield merge(extreme.name().toLowerCase(Locale.ROOT), extreme, aggregate);

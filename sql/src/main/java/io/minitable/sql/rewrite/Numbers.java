@@ -40,6 +40,11 @@ public final class Numbers {
                 : FinalFunction.STORED.call(type, value);
     }
 
+    /** A formula that takes the place of an expression of this type. The calls around it were chosen for that type. */
+    public static Scalar typedAs(Scalar formula, SqlType type) {
+        return formula.type().equals(type) ? formula : stored(formula, type);
+    }
+
     /** The total times a weight of at least 1: exactly if that is whole, and otherwise as a double. */
     public static Scalar scaled(Scalar total, BigDecimal weight) {
         return weight.scale() <= 0
