@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** {@code extract}, {@code date_part} and {@code date_trunc}, whose field must be a constant. */
 public final class TimeFields {
@@ -61,18 +62,14 @@ public final class TimeFields {
         registry.expand(
                 "date_trunc(text, timestamptz) timestamptz",
                 (typing, arguments) -> truncateIn(typing.zone(), arguments));
-        registry.expand("date_trunc(text, timestamptz, text) timestamptz", (typing, arguments) -> {
-            Scalar zone = arguments.getLast();
-            return zone instanceof Constant(String name, var _)
-                    ? truncateIn(TimeZones.parseInValue(name, typing.zone()), arguments)
-                    : typing.call(
-                            "timezone",
-                            zone,
-                            typing.call(
-                                    "date_trunc",
-                                    arguments.getFirst(),
-                                    typing.call("timezone", zone, arguments.get(1))));
-        });
+        registry.expand(
+                "date_trunc(text, timestamptz, text) timestamptz",
+                (typing, arguments) -> arguments.getLast() instanceof Constant(String name, var _)
+                        ? truncateIn(TimeZones.parseInValue(name, typing.zone()), arguments)
+                        : Scalars.usingAll(arguments.subList(1, 3), once -> {
+                            UnaryOperator<Scalar> convert = time -> typing.call("timezone", once.getLast(), time);
+                            return truncateBetween(convert, convert, List.of(arguments.getFirst(), once.getFirst()));
+                        }));
     }
 
     /** The field's usual name, or nothing while it is a parameter. */
@@ -175,14 +172,23 @@ public final class TimeFields {
         return "((" + year + " + 1000000) // " + multiple + " * " + multiple + " - 1000000)";
     }
 
-    /** Below a day the offset stays as it was, so the hour that autumn repeats makes two buckets. */
     private static Scalar truncateIn(ZoneId zone, List<Scalar> arguments) {
+        return Zones.isFixed(zone)
+                ? Zones.toInstant(
+                        Scalars.call("date_trunc", arguments.getFirst(), Zones.toLocal(arguments.get(1), zone)), zone)
+                : truncateBetween(
+                        instant -> Zones.toLocal(instant, zone), local -> Zones.toInstant(local, zone), arguments);
+    }
+
+    /** Below a day the offset stays as it was, so the hour that autumn repeats makes two buckets. */
+    private static Scalar truncateBetween(
+            UnaryOperator<Scalar> toLocal, UnaryOperator<Scalar> toInstant, List<Scalar> arguments) {
         Scalar field = arguments.getFirst();
-        if (Zones.isFixed(zone) || !CLOCK_FIELDS.contains(field(field))) {
-            return Zones.toInstant(Scalars.call("date_trunc", field, Zones.toLocal(arguments.get(1), zone)), zone);
+        if (!CLOCK_FIELDS.contains(field(field))) {
+            return toInstant.apply(Scalars.call("date_trunc", field, toLocal.apply(arguments.get(1))));
         }
         return Scalars.using(arguments.get(1), instant -> {
-            Scalar local = Zones.toLocal(instant, zone);
+            Scalar local = toLocal.apply(instant);
             return Scalars.call("-", instant, Scalars.call("-", local, Scalars.call("date_trunc", field, local)));
         });
     }

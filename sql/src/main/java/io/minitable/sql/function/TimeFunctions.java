@@ -85,11 +85,7 @@ final class TimeFunctions {
         registry.same("age(timestamp, timestamp) interval");
         registry.expand(
                 "age(timestamptz, timestamptz) interval",
-                (typing, arguments) -> typing.call(
-                        "age",
-                        arguments.stream()
-                                .map(each -> typing.convert(each, SqlType.TIMESTAMP))
-                                .toList()));
+                (typing, arguments) -> Scalars.usingAll(arguments, once -> age(typing, once)));
         registry.expand(
                 "age(T) interval T=timestamp|timestamptz",
                 (typing, arguments) -> typing.call("age", typing.call("current_date"), arguments.getFirst()));
@@ -110,6 +106,32 @@ final class TimeFunctions {
                         + " WHEN least({0}, {1}) < least({2}, {3}) THEN " + startsWithin("{2}", "{3}", "{0}", "{1}")
                         + " WHEN ({0} = {1}) IS NOT NULL AND ({2} = {3}) IS NOT NULL THEN true END"));
         registry.define("isfinite(T) bool T=date|timestamp|timestamptz|interval", "({0} = {0})");
+    }
+
+    /**
+     * PostgreSQL subtracts the local times, but takes the sign from the instants. In the hour that autumn repeats the two may disagree,
+     * and it then borrows a month, so half an hour comes out as {@code 1 mon -30 days -23:30:00}.
+     */
+    private static Scalar age(Typing typing, List<Scalar> instants) {
+        List<Scalar> locals = instants.stream()
+                .map(each -> typing.convert(each, SqlType.TIMESTAMP))
+                .toList();
+        Scalar plain = typing.call("age", locals);
+        if (Zones.isFixed(typing.zone())) {
+            return plain;
+        }
+        Scalar month = typing.call("date_trunc", Constant.text("month"), typing.call("least", locals));
+        Scalar itsDays =
+                typing.call("-", typing.call("+", month, new Constant(new Interval(1, 0, 0), SqlType.INTERVAL)), month);
+        Scalar borrowed =
+                typing.call("-", new Constant(new Interval(1, 1, -Interval.DAY_MICROS), SqlType.INTERVAL), itsDays);
+        return typing.call(
+                "case",
+                typing.call("and", typing.call("<", instants), typing.call(">", locals)),
+                typing.call("+", plain, borrowed),
+                typing.call("and", typing.call(">", instants), typing.call("<", locals)),
+                typing.call("-", plain, borrowed),
+                plain);
     }
 
     /** Whether a period that starts later than another starts before the other's end. */
