@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.Sample;
 import io.minitable.core.Sampling;
@@ -49,6 +50,7 @@ import io.minitable.sql.parse.Parser;
 import io.minitable.sql.plan.JoinedPlan;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.sampling.SamplingHash;
 import io.minitable.sql.tree.Relation;
@@ -104,6 +106,7 @@ final class LocalTables implements AutoCloseable {
 
     private List<Notice> notices = List.of();
     private boolean isEngineOnly;
+    private boolean testsAddends;
     private boolean knowsLimits = true;
     private @Nullable Execution lastExecution;
 
@@ -178,7 +181,7 @@ final class LocalTables implements AutoCloseable {
                         ReadSettings.DEFAULTS,
                         new Catalog(catalog.build()),
                         dimensions,
-                        false),
+                        testsAddends),
                 2);
     }
 
@@ -200,7 +203,7 @@ final class LocalTables implements AutoCloseable {
         SampleChoice.Offer offer = offerFor(bound, rate);
         return new SampleChoice().first(bound, 0, offer, form -> {
             PreparedQuery query =
-                    PreparedQuery.of(asked.apply(form), offer.settings(), offer.catalog(), dimensions, false);
+                    PreparedQuery.of(asked.apply(form), offer.settings(), offer.catalog(), dimensions, testsAddends);
             if (query.origins().rates().keySet().stream()
                     .anyMatch(table -> !offer.samplingsOf(table).contains(table.by()))) {
                 throw SqlState.NOT_IN_PREREQUISITE_STATE.error("there is no such sample");
@@ -250,11 +253,14 @@ final class LocalTables implements AutoCloseable {
                 ReadSettings.DEFAULTS.withSample(rate == null ? null : Rate.parse(rate)),
                 new Catalog(catalog.build()),
                 dimensions,
-                false);
+                testsAddends);
     }
 
     /** As {@link #surveyed}, by way of a gateway's kept plans. */
     PreparedQuery surveyed(PlanCache plans, String sql, String rate) {
+        if (testsAddends) {
+            return surveyed(sql, rate, 2);
+        }
         BoundQuery bound = bind(sql);
         return surveyed(
                 plans.prepare(
@@ -321,6 +327,21 @@ final class LocalTables implements AutoCloseable {
             return queries.get();
         } finally {
             samples = null;
+        }
+    }
+
+    /** Runs a query again, as a gateway does, if a sum of floats is not finite. */
+    <T> T retryingSums(Supplier<T> query) {
+        try {
+            return query.get();
+        } catch (MinitableException failure) {
+            if (!Numbers.isOverflow(failure)) {
+                throw failure;
+            }
+            testsAddends = true;
+            return query.get();
+        } finally {
+            testsAddends = false;
         }
     }
 
