@@ -74,6 +74,7 @@ class AwkwardPanelsTest {
 
         assertThat(tables.run(sql, "100%", 2).getFirst()).containsOnly(truth);
         assertThat(tables.run(sql, "50%", 2).getFirst()).containsOnly(truth);
+        assertThat(tables.inEngine(() -> tables.run(sql, "50%", 2)).getFirst()).containsOnly(truth);
     }
 
     @ParameterizedTest

@@ -2,18 +2,17 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Monotonicity;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Affine;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.Interval;
-import io.minitable.sql.value.PgType;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
@@ -33,7 +32,7 @@ record Edges(List<Scalar> conditions) {
             List.of(Instant.parse("1000-01-01T00:00:00Z"), Instant.parse("9000-01-01T00:00:00Z"));
 
     /** No zone has put its clocks back by more than this, or changed them twice within it. */
-    private static final Scalar CLOCK_CHANGE = new Constant(new Interval(0, 0, Interval.DAY_MICROS), SqlType.INTERVAL);
+    private static final long CLOCK_CHANGE_MICROS = Interval.DAY_MICROS;
 
     Optional<Scalar> of(Scalar value, Side side) {
         return conditions.stream()
@@ -76,10 +75,17 @@ record Edges(List<Scalar> conditions) {
         if (Numbers.isNumber(type) && !type.isInteger()) {
             return edge;
         }
-        Scalar step = type.isInteger()
-                ? Scalars.cast(Scalars.integer(1), type)
-                : type.is(PgType.DATE) ? Scalars.integer(1) : new Constant(new Interval(0, 0, 1), SqlType.INTERVAL);
-        return computed(new Call(side == Side.LOW ? "+" : "-", List.of(edge, step), type), 0, edge);
+        String inwards = side == Side.LOW ? "+" : "-";
+        if (Affine.isTimestamp(edge)) {
+            return shifted(edge, inwards, 1);
+        }
+        Scalar one = type.isInteger() ? Scalars.cast(Scalars.integer(1), type) : Scalars.integer(1);
+        return computed(new Call(inwards, List.of(edge, one), type), 0, edge);
+    }
+
+    private static Scalar shifted(Scalar time, String operator, long micros) {
+        Scalar span = new Constant(new Interval(0, 0, micros), SqlType.INTERVAL);
+        return Scalars.call(operator, time, span);
     }
 
     private Optional<Scalar> through(Scalar function, Scalar operand, Side side) {
@@ -99,14 +105,9 @@ record Edges(List<Scalar> conditions) {
     /** A clock that goes back soon after the low edge shows earlier times than it did there. So the offset of a day later counts too. */
     private static Scalar inZone(Scalar conversion, Scalar edge, Side side) {
         boolean isLow = side == Side.LOW;
-        Scalar further = new Call(
-                isLow ? "+" : "-", List.of(new Cast(edge, SqlType.TIMESTAMP), CLOCK_CHANGE), SqlType.TIMESTAMP);
-        Scalar converted = new Cast(computed(conversion, 0, new Cast(further, edge.type())), SqlType.TIMESTAMP);
-        Scalar back = new Call(isLow ? "-" : "+", List.of(converted, CLOCK_CHANGE), SqlType.TIMESTAMP);
-        return new Call(
-                isLow ? "least" : "greatest",
-                List.of(computed(conversion, 0, edge), new Cast(back, conversion.type())),
-                conversion.type());
+        Scalar further = computed(conversion, 0, shifted(edge, isLow ? "+" : "-", CLOCK_CHANGE_MICROS));
+        Scalar withItsOffset = shifted(further, isLow ? "-" : "+", CLOCK_CHANGE_MICROS);
+        return Scalars.call(isLow ? "least" : "greatest", computed(conversion, 0, edge), withItsOffset);
     }
 
     /** The function with an edge for its operand at this position. */
