@@ -87,7 +87,11 @@ alter table events add bad int generated always as (nothing(id)) stored
 alter table events add bad int default 1 generated always as (id) stored
 refused: alter table crawl add bad int generated always as (url + 1) stored
 refused: alter table events add bad text generated always as (id / 7.0) stored
-refused: alter table events add bad int generated always as (id) stored, drop half
+alter table events add bad int generated always as (id / (id - id)) stored, drop half
+select sum(half) from events
+alter table events add last int generated always as (id % 10 + 1) stored, drop half
+select sum(last) from events
+select sum(half) from events
 refused: create table bad (a int, b int generated always as (a) stored, primary key (a, b))
 refused: create table bad (a int, b int generated always as (a) stored)
 refused: create table bad (a int generated always as identity primary key)

@@ -1,6 +1,9 @@
 package io.minitable.client;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.DescribeTableRequest;
+import io.minitable.protocol.DescribeTableResponse;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
@@ -75,12 +78,16 @@ public final class MinitableClient implements AutoCloseable {
                 DescribeTableRequest.newBuilder().setName(name).build();
         return admission
                 .read(() -> controllers.call(RoutingMethods.DESCRIBE_TABLE, request, options.timeout()))
-                .thenApply(response -> new Catalog.Table(
-                        response.getTable(),
-                        Messages.schema(response.getTable().getSchema())
-                                .withoutDropped()
-                                .ofTable(response.getTable().getId())))
-                .thenApply(table -> new Table(table, session(table), true));
+                .thenApply(this::open);
+    }
+
+    private Table open(DescribeTableResponse response) {
+        writer.hear(ClusterVersion.stored(response.getClusterVersion()));
+        TableDescriptor described = response.getTable();
+        var table = new Catalog.Table(
+                described,
+                Messages.schema(described.getSchema()).withoutDropped().ofTable(described.getId()));
+        return new Table(table, session(table), true);
     }
 
     /** Opens a table from a catalog that the caller already has, which costs next to nothing. Its schema is the given one, and the bytes of its writes are trusted. */
@@ -103,6 +110,7 @@ public final class MinitableClient implements AutoCloseable {
      */
     public void follow(Catalog catalog) {
         writer.serveSessions();
+        writer.hear(catalog.clusterVersion());
         catalog.tables().stream()
                 .filter(table -> table.descriptor().getAbandonedTabletIdsCount() > 0)
                 .forEach(this::session);

@@ -1,5 +1,6 @@
 package io.minitable.client;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.Mutation;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A write on its way, and the future that waits for it. */
 final class PendingWrite {
+    private static final ClusterVersion NAMED_CELLS_SINCE = new ClusterVersion(5);
+
     final Write write;
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
 
@@ -55,7 +58,7 @@ final class PendingWrite {
         return taken;
     }
 
-    Mutation toMutation() {
+    Mutation toMutation(ClusterVersion version) {
         Mutation.Builder mutation = Mutation.newBuilder()
                 .setKind(write.kind())
                 .setKey(write.key().toByteString())
@@ -64,6 +67,9 @@ final class PendingWrite {
                 .setPosition(position);
         if (follows != null) {
             mutation.setFollows(follows);
+        }
+        if (write.namedCells() != null && version.isAtLeast(NAMED_CELLS_SINCE)) {
+            mutation.setNamedCells(write.namedCells().bits());
         }
         return mutation.build();
     }

@@ -35,7 +35,7 @@ final class Refusals {
                 new SqlState("22000")
                         .error(
                                 "a generated column cannot be computed from the key (" + key + ")",
-                                "An INSERT of this key tells why.");
+                                "An INSERT of this key tells why, unless an ALTER TABLE is only about to add the column.");
             case GENERATED_NULL ->
                 SqlState.NOT_NULL_VIOLATION.error(
                         "a generated column that is NOT NULL would be null for the key (" + key + ")");

@@ -2,9 +2,9 @@ package io.minitable.client;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
-import io.minitable.protocol.StoredRow;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.methods.TabletMethods;
@@ -24,21 +24,24 @@ final class RowReads {
     /** A tablet server reads up to this many without taking a snapshot. */
     private static final int KEYS_A_REQUEST = 8;
 
+    private final TableSchema schema;
     private final Routes routes;
     private final Table.RowSizes sizes;
     /** What all the requests have in common. */
     private final GetRequest template;
 
     private final Function<TabletCall<GetRequest, GetResponse>, CompletableFuture<GetResponse>> caller;
-    private final Map<Key, StoredRow> found = new HashMap<>();
-    private final CompletableFuture<Map<Key, StoredRow>> result = new CompletableFuture<>();
+    private final Map<Key, Row> found = new HashMap<>();
+    private final CompletableFuture<Map<Key, Row>> result = new CompletableFuture<>();
     private int unread;
 
     RowReads(
+            TableSchema schema,
             Routes routes,
             Table.RowSizes sizes,
             GetRequest template,
             Function<TabletCall<GetRequest, GetResponse>, CompletableFuture<GetResponse>> caller) {
+        this.schema = schema;
         this.routes = routes;
         this.sizes = sizes;
         this.template = template;
@@ -46,7 +49,7 @@ final class RowReads {
     }
 
     /** The rows that exist. */
-    CompletableFuture<Map<Key, StoredRow>> read(Collection<Key> keys) {
+    CompletableFuture<Map<Key, Row>> read(Collection<Key> keys) {
         unread = keys.size();
         ask(keys);
         return result;
@@ -86,7 +89,9 @@ final class RowReads {
                         if (failure != null) {
                             result.completeExceptionally(failure);
                         } else if (!result.isDone()) {
-                            response.getRowsList().forEach(row -> found.put(Key.from(row.getKey()), row));
+                            response.getRowsList()
+                                    .forEach(row -> found.put(
+                                            Key.from(row.getKey()), Row.of(schema, row, response.getCells())));
                             unread -= keys.size() - elsewhere.size();
                             ask(elsewhere);
                         }

@@ -7,6 +7,7 @@ import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
+import io.minitable.protocol.Mutation;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
 import io.minitable.protocol.SchemaDescriptor;
@@ -119,7 +120,7 @@ public final class Table {
     public CompletableFuture<WriteResult> update(Key key, Map<String, ? extends @Nullable Object> changes) {
         Map<Integer, @Nullable Object> byPosition = new HashMap<>();
         changes.forEach((column, value) -> byPosition.put(schema().positionOf(column), value));
-        return give(Write.update(key, schema().patchOf(byPosition)));
+        return give(named(Write.update(key, schema().patchOf(byPosition))));
     }
 
     public CompletableFuture<WriteResult> delete(Key key) {
@@ -139,8 +140,14 @@ public final class Table {
         List<Write> given = List.copyOf(writes);
         if (checksShapes) {
             given.forEach(write -> WriteShapes.require(write, schema()));
+            return given.stream().map(this::named).toList();
         }
         return given;
+    }
+
+    /** A patch names each column that it sets, even to NULL. A whole row has to give something for every column. */
+    private Write named(Write write) {
+        return write.kind() == Mutation.Kind.UPDATE ? write.naming(schema().cellsSetBy(write.value())) : write;
     }
 
     public CompletableFuture<WriteResult> write(Write write) {
@@ -202,9 +209,9 @@ public final class Table {
     /** As the other {@code getAll}, for a caller that must know how much memory the rows can take. */
     public CompletableFuture<List<Optional<Row>>> getAll(List<Key> keys, RowSizes sizes) {
         List<Key> asked = List.copyOf(keys);
-        return session.read(asked, sizes, newGet().build())
+        return session.read(schema(), asked, sizes, newGet().build())
                 .thenApply(found -> asked.stream()
-                        .map(key -> Optional.ofNullable(found.get(key)).map(row -> Row.of(schema(), row)))
+                        .map(key -> Optional.ofNullable(found.get(key)))
                         .toList());
     }
 
@@ -224,7 +231,9 @@ public final class Table {
     }
 
     private Optional<Row> onlyRow(GetResponse response) {
-        return response.getRowsCount() == 0 ? Optional.empty() : Optional.of(Row.of(schema(), response.getRows(0)));
+        return response.getRowsCount() == 0
+                ? Optional.empty()
+                : Optional.of(Row.of(schema(), response.getRows(0), response.getCells()));
     }
 
     /** The rows in the range, in key order. Each page is read when the stream needs it, as it is then. */
@@ -261,7 +270,7 @@ public final class Table {
     private Page page(KeyRange keys, ScanResponse response) {
         return new Page(
                 response.getRowsList().stream()
-                        .map(row -> Row.of(schema(), row))
+                        .map(row -> Row.of(schema(), row, response.getCells()))
                         .toList(),
                 response.hasResumeKey()
                         ? KeyRange.between(Key.from(response.getResumeKey()), keys.end())

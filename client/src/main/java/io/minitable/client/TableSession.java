@@ -3,9 +3,9 @@ package io.minitable.client;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.LocateRequest;
-import io.minitable.protocol.StoredRow;
 import io.minitable.protocol.SweepRequest;
 import io.minitable.protocol.SweptPage;
 import io.minitable.protocol.TableDescriptor;
@@ -159,9 +159,10 @@ final class TableSession {
         return result;
     }
 
-    CompletableFuture<Map<Key, StoredRow>> read(List<Key> keys, Table.RowSizes sizes, GetRequest template) {
+    CompletableFuture<Map<Key, Row>> read(
+            TableSchema schema, List<Key> keys, Table.RowSizes sizes, GetRequest template) {
         return admission.read(() ->
-                environment.loop().submit(() -> new RowReads(routes, sizes, template, this::start).read(keys)));
+                environment.loop().submit(() -> new RowReads(schema, routes, sizes, template, this::start).read(keys)));
     }
 
     CompletableFuture<SweptPage> sweep(SweepRequest request, WriteDeadline deadline, Runnable check) {

@@ -1,11 +1,13 @@
 package io.minitable.client;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.CellSet;
 import io.minitable.core.EncodedValues;
 import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Mutation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One change to one row, already checked and encoded. Its values come from the schema or a row of a {@link Table}, and only
@@ -13,14 +15,26 @@ import io.minitable.protocol.Mutation;
  *
  * @param tableId of the table that its values were made for, or 0
  * @param ifCommitTimestamp if not 0, the write applies only while this is the commit timestamp of the row
+ * @param namedCells the columns that its writer has named. It is refused if one of them has been dropped. Where they are not known, any
+ *     column counts as named for which it has a value other than NULL.
  */
-public record Write(long tableId, Mutation.Kind kind, Key key, ByteString value, long ifCommitTimestamp) {
+public record Write(
+        long tableId,
+        Mutation.Kind kind,
+        Key key,
+        ByteString value,
+        long ifCommitTimestamp,
+        @Nullable CellSet namedCells) {
     /** Bad bytes are thrown here, since a server would refuse the whole request that they share with other writes. */
     public Write {
         requireAtMost("a key", key.bytes().length, Key.MAX_BYTES);
         requireAtMost("a row", value.size(), RowValue.MAX_BYTES);
         var _ = key.hash();
         var _ = RowValue.cellCount(value);
+    }
+
+    public Write(long tableId, Mutation.Kind kind, Key key, ByteString value, long ifCommitTimestamp) {
+        this(tableId, kind, key, value, ifCommitTimestamp, null);
     }
 
     /** A removal, or a node's own bytes, which only a table that was opened from the catalog takes. */
@@ -64,11 +78,19 @@ public record Write(long tableId, Mutation.Kind kind, Key key, ByteString value,
         if (commitTimestamp <= 0) {
             throw new IllegalArgumentException("no row has the commit timestamp " + commitTimestamp);
         }
-        return new Write(tableId, kind, key, value, commitTimestamp);
+        return new Write(tableId, kind, key, value, commitTimestamp, namedCells);
+    }
+
+    /** For gateways: this write, as that of a statement which names these columns. */
+    public Write naming(CellSet cells) {
+        return new Write(tableId, kind, key, value, ifCommitTimestamp, cells);
     }
 
     /** About what it takes in a request. */
     int bytes() {
-        return key.bytes().length + value.size() + 24;
+        return key.bytes().length
+                + value.size()
+                + 24
+                + (namedCells == null ? 0 : namedCells.bits().size() + 4);
     }
 }

@@ -21,6 +21,7 @@ import io.minitable.protocol.FinishRestore;
 import io.minitable.protocol.ForceRequest;
 import io.minitable.protocol.Issuer;
 import io.minitable.protocol.KeptData;
+import io.minitable.protocol.KeyCheck;
 import io.minitable.protocol.ListKeptDataResponse;
 import io.minitable.protocol.ListNodesResponse;
 import io.minitable.protocol.LocateRequest;
@@ -188,12 +189,36 @@ public final class ControlClient {
     /** Fails with 55000 if the table is no longer as given. The views that read the cascading columns go with them. */
     public CompletableFuture<String> alterTable(
             Catalog.Table table, TableSchema after, List<Integer> cascadingColumns) {
-        return change(CatalogChange.newBuilder()
-                .setAlterTable(AlterTable.newBuilder()
-                        .setTable(table.name())
-                        .setBefore(Messages.of(table.schema()))
-                        .setAfter(Messages.of(after))
-                        .addAllCascadingColumns(cascadingColumns)));
+        return alterTable(alteration(table, after).addAllCascadingColumns(cascadingColumns));
+    }
+
+    /** The same, and it also ends a key check. Fails with 55000 if that has ended already. */
+    public CompletableFuture<String> alterTable(
+            Catalog.Table table, TableSchema after, List<Integer> cascadingColumns, KeyCheck passed) {
+        return alterTable(alteration(table, after)
+                .addAllCascadingColumns(cascadingColumns)
+                .setPassedKeyCheck(passed.getId()));
+    }
+
+    /** Completes once every tablet of the table has logged the check. */
+    public CompletableFuture<String> beginKeyCheck(Catalog.Table table, KeyCheck check) {
+        return alterTable(alteration(table, table.schema()).setNewKeyCheck(check));
+    }
+
+    public CompletableFuture<String> endKeyCheck(KeyCheck check) {
+        return change(CatalogChange.newBuilder().setEndKeyCheck(check.getId()));
+    }
+
+    private CompletableFuture<String> alterTable(AlterTable.Builder alteration) {
+        return change(CatalogChange.newBuilder().setAlterTable(alteration));
+    }
+
+    private AlterTable.Builder alteration(Catalog.Table table, TableSchema after) {
+        return AlterTable.newBuilder()
+                .setTable(table.name())
+                .setTableId(cluster.version().isAtLeast(TABLES_BY_ID) ? table.id() : 0)
+                .setBefore(Messages.of(table.schema()))
+                .setAfter(Messages.of(after));
     }
 
     /** Renames a table or a view. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,21 @@ public final class RowValue {
             merged.copy(changes.isAbsent() ? old : changes);
         }
         return merged.build();
+    }
+
+    /** The same row with NULL in the cells to be cleared, and absent cells added up to this count. */
+    public static ByteString padded(ByteString row, int cellCount, IntPredicate isCleared) {
+        Cursor cells = new Cursor(row.toByteArray());
+        Builder padded = new Builder(row.size() + cellCount);
+        for (int cell = 0; cell < cellCount || cells.hasNext(); cell++) {
+            cells.next();
+            if (isCleared.test(cell)) {
+                padded.add(null);
+            } else {
+                padded.copy(cells);
+            }
+        }
+        return padded.build();
     }
 
     /** The number of cells. Fails unless the bytes are a well-formed row. */

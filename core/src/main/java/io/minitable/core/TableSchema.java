@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -358,6 +360,64 @@ public final class TableSchema {
             }
         }
         return false;
+    }
+
+    /** Whether a cell is that of a column which this schema knows to be dropped. */
+    public boolean isDropped(int cell) {
+        return cell <= lastDroppedCell && cellColumns[cell] == DROPPED;
+    }
+
+    /** Whether one of these cells is that of a dropped column. */
+    public boolean hasDroppedAnyOf(CellSet cells) {
+        for (int cell = 0; cell <= lastDroppedCell; cell++) {
+            if (isDropped(cell) && cells.contains(cell)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The cells of the columns whose positions pass the test. Key columns have none. */
+    public CellSet cellsOf(IntPredicate isWanted) {
+        return CellSet.of(IntStream.range(0, cellColumns.length)
+                .filter(cell -> cellColumns[cell] != DROPPED && isWanted.test(cellColumns[cell])));
+    }
+
+    /** The cells that a patch means to set. It only clears those of the columns that its maker knew to be dropped. */
+    public CellSet cellsSetBy(ByteString patch) {
+        var set = new BitSet();
+        RowValue.Cursor cells = new RowValue.Cursor(patch.toByteArray());
+        for (int cell = 0; cells.hasNext(); cell++) {
+            cells.next();
+            set.set(cell, !cells.isAbsent() && !(isDropped(cell) && cells.isNull()));
+        }
+        return CellSet.of(set);
+    }
+
+    /**
+     * Fails with 42703 if a reader that goes by this schema uses a column which was dropped before its rows were read. Every write after
+     * a drop clears the column's cell, so the reader would take for NULL what never was.
+     */
+    public void requireUndropped(IntPredicate usesPosition, CellSet dropped) {
+        for (int cell = 0; !dropped.isEmpty() && cell < cellColumns.length; cell++) {
+            int position = cellColumns[cell];
+            if (position != DROPPED && dropped.contains(cell) && usesPosition.test(position)) {
+                throw droppedMeanwhile("column \"" + columns.get(position).name() + "\" has been dropped meanwhile");
+            }
+        }
+    }
+
+    /** The same, where the rows are those of a later definition of the table. */
+    public void requireUndropped(IntPredicate usesPosition, TableSchema later) {
+        requireUndropped(
+                usesPosition,
+                CellSet.of(IntStream.rangeClosed(0, later.lastDroppedCell).filter(later::isDropped)));
+    }
+
+    /** The error for a read or a write that was planned before one of its columns was dropped. */
+    public static MinitableException droppedMeanwhile(String message) {
+        return SqlState.UNDEFINED_COLUMN.error(
+                message, "Open the table again, or repeat the statement, to use the columns that it has now.");
     }
 
     /** How many cells a whole row has, with those of dropped columns. */

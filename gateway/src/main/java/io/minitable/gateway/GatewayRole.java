@@ -12,6 +12,7 @@ import io.minitable.gateway.peers.RecentHistograms;
 import io.minitable.gateway.session.SessionRegistry;
 import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.GatewayMeters;
+import io.minitable.gateway.statement.KeyChecks;
 import io.minitable.gateway.statement.KeyLocks;
 import io.minitable.gateway.statement.OpenSessions;
 import io.minitable.gateway.statement.SendWindows;
@@ -71,6 +72,7 @@ public final class GatewayRole implements Role {
                 new KeyLocks(),
                 open,
                 new TemporaryTables(environment, cluster),
+                new KeyChecks(environment, cluster),
                 new SlowStatements(environment, open, gateways),
                 meters,
                 security.adminPassword() != null);

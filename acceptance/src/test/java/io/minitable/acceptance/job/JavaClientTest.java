@@ -21,6 +21,7 @@ import io.minitable.rpc.Futures;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -290,7 +291,7 @@ class JavaClientTest {
             assertThat(table.scan(KeyRange.ALL).map(each -> each.get("host") + ":" + each.get("page")))
                     .containsExactly("a:1", "b:2", "c:3");
 
-            // A gateway that died could not take back a column that an old key does not fit, so it is never added.
+            // A column that an old key does not fit is never added, not even to be dropped.
             assertThatThrownBy(() -> cluster.execute(
                             "ALTER TABLE client_generated ADD bad int GENERATED ALWAYS AS (url::int) STORED"))
                     .hasMessageContaining("a/1");
@@ -299,6 +300,49 @@ class JavaClientTest {
         } finally {
             cluster.execute("DROP TABLE client_generated");
         }
+    }
+
+    @Test
+    void anOpenTableNeitherReadsNorSetsADroppedColumn() throws SQLException {
+        Table table = create("client_dropped");
+        Key key = table.key(1);
+        table.put(List.of(1, "first", 5)).join();
+        cluster.execute("ALTER TABLE client_dropped DROP hits");
+
+        for (Row row : List.of(
+                table.get(key).join().orElseThrow(),
+                table.getAll(List.of(key)).join().getFirst().orElseThrow(),
+                table.scan(KeyRange.ALL).findFirst().orElseThrow())) {
+            assertThat(row.get("title")).isEqualTo("first");
+            assertThat(stateOf(() -> row.get("hits"))).isEqualTo("42703");
+            assertThat(stateOf(row::values)).isEqualTo("42703");
+        }
+        assertThat(stateOf(() -> table.update(key, Collections.singletonMap("hits", null))
+                        .join()))
+                .isEqualTo("42703");
+        assertThat(table.update(key, Map.of("title", "second")).join().applied())
+                .isTrue();
+        assertThat(table.put(Arrays.asList(2, "other", null)).join().applied()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRowThatIsWrittenBackKeepsItsValues(boolean reopens) throws SQLException {
+        String name = "client_back_" + reopens;
+        Table old = create(name);
+        old.put(List.of(1, "first", 5)).join();
+        cluster.execute(
+                "ALTER TABLE " + name
+                        + " DROP hits, ADD tag text DEFAULT 'old', ADD note text, ADD seen timestamptz DEFAULT now()",
+                "ALTER TABLE " + name + " ALTER tag SET DEFAULT 'new', ALTER note SET DEFAULT 'new'");
+        List<List<String>> before = cluster.query("SELECT * FROM " + name);
+        Table table = reopens ? client.table(name) : old;
+
+        Row row = table.get(table.key(1)).join().orElseThrow();
+        Write back = Write.put(row.key(), row.value()).ifUnchangedSince(row.commitTimestamp());
+
+        assertThat(table.write(back).join().applied()).isTrue();
+        assertThat(cluster.query("SELECT * FROM " + name)).isEqualTo(before);
     }
 
     private static String stateOf(ThrowingCallable write) {

@@ -12,7 +12,9 @@ import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.SchemaDescriptor;
+import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
+import io.minitable.protocol.TabletReport;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.time.Duration;
@@ -93,6 +95,9 @@ final class CatalogWaits {
         if (change.hasAlterSettings()) {
             return awaitSettings(requestId);
         }
+        if (change.hasEndKeyCheck()) {
+            return awaitLiveTabletServers(requestId);
+        }
         OperationResponse ofTablets = change.hasAlterTable()
                 ? awaitTabletServers(requestId, change)
                 : awaitTablets(requestId, change, tableId);
@@ -140,19 +145,35 @@ final class CatalogWaits {
                 "Bring that gateway back in touch, or stop it.");
     }
 
+    private OperationResponse awaitLiveTabletServers(long requestId) {
+        return !spread.present(NodeRole.TABLET, isBehind(requestId).and(nodes::isUp))
+                                .isEmpty()
+                        && isWithin(PATIENCE, requestId)
+                ? Operation.waiting("not every tablet server has confirmed the change")
+                : Operation.done();
+    }
+
+    private LongPredicate isBehind(long requestId) {
+        long version = waitOf(requestId).catalogVersion();
+        return nodeId -> nodes.catalogVersion(nodeId) < version;
+    }
+
+    /** Its name may have passed to another since. */
+    private Optional<Catalog.Table> tableOf(AlterTable change) {
+        Catalog catalog = term.state().catalog();
+        return change.getTableId() == 0 ? catalog.table(change.getTable()) : catalog.table(change.getTableId());
+    }
+
     /** Tablet servers refuse a Java client's values for a dropped column, unless a majority is cut off together with it. */
     private OperationResponse awaitTabletServers(long requestId, CatalogChange change) {
-        long version = waitOf(requestId).catalogVersion();
-        LongPredicate isBehind = id -> nodes.catalogVersion(id) < version;
-        if (!spread.present(NodeRole.TABLET, isBehind.and(nodes::isUp)).isEmpty() && isWithin(PATIENCE, requestId)) {
-            return Operation.waiting("not every tablet server has confirmed the change");
+        OperationResponse ofLive = awaitLiveTabletServers(requestId);
+        if (!ofLive.getDone()) {
+            return ofLive;
         }
-        term.state()
-                .catalog()
-                .table(change.getAlterTable().getTable())
+        tableOf(change.getAlterTable())
                 .filter(_ -> freesName(change))
                 .flatMap(table -> term.directory().table(table.id()))
-                .flatMap(table -> CatalogSpread.withMajorityAmong(table.tablets(), isBehind))
+                .flatMap(table -> CatalogSpread.withMajorityAmong(table.tablets(), isBehind(requestId)))
                 .ifPresent(tablet -> {
                     throw SqlState.OUTCOME_UNKNOWN.error(
                             "the old name is gone, but most servers of tablet " + tablet.getTabletId()
@@ -164,16 +185,16 @@ final class CatalogWaits {
 
     /** A server has no catalog after a restart, so each tablet has to have the columns in its own log. */
     private OperationResponse awaitLoggedColumns(long requestId, AlterTable change) {
-        Optional<Catalog.Table> table = term.state().catalog().table(change.getTable());
+        Optional<Catalog.Table> table = tableOf(change);
         if (table.isEmpty()) {
             return Operation.done();
         }
         long version = alteredVersions.of(requestId, table.get().descriptor()::getAlteredVersion);
         boolean bindsWrites = bindsOlderWriters(change) || mayEndExpiry(change);
-        Optional<String> obstacle = term.directory().table(table.get().id()).orElseThrow().tablets().stream()
+        TableTablets listed = term.directory().table(table.get().id()).orElseThrow();
+        Optional<String> obstacle = listed.tablets().stream()
                 .map(TabletEntry::getTablet)
-                .filter(tablet -> !tablet.getFrozen()
-                        && tablets.status(tablet.getTabletId()).report().getAlteredVersion() < version)
+                .filter(tablet -> !tablet.getFrozen() && !hasLogged(tablet, listed, version))
                 .filter(tablet -> bindsWrites || tablets.leader(tablet).isPresent())
                 .map(tablet ->
                         "tablet " + tablet.getTabletId() + " has not recorded the change " + tablets.troubles(tablet))
@@ -187,6 +208,13 @@ final class CatalogWaits {
                     "Until it has, it may go by the old ttl, and by the old columns and defaults for Java clients that opened the table before.");
         }
         return Operation.done(obstacle.orElse(""));
+    }
+
+    /** A tablet that has split does not speak for a child that is not listed yet. */
+    private boolean hasLogged(TabletDescriptor tablet, TableTablets listed, long alteredVersion) {
+        TabletReport report = tablets.status(tablet.getTabletId()).report();
+        return report.getAlteredVersion() >= alteredVersion
+                && Messages.range(report.getTablet().getKeys()).encloses(Messages.range(listed.rangeOf(tablet)));
     }
 
     /**

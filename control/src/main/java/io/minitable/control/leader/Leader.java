@@ -305,6 +305,7 @@ public final class Leader {
     public CompletableFuture<DescribeTableResponse> describeTable(DescribeTableRequest request) {
         return read(() -> DescribeTableResponse.newBuilder()
                 .setTable(term.state().catalog().requireTable(request.getName()).descriptor())
+                .setClusterVersion(term.state().catalog().clusterVersion().number())
                 .build());
     }
 

@@ -50,14 +50,47 @@ final class Alterations {
 
     void alter(AlterTable request, long nowMicros) {
         Catalog.Table table = store.catalog().requireTable(request.getTable());
-        if (!Messages.of(table.schema()).equals(request.getBefore())) {
+        TableDescriptor altered = table.descriptor();
+        if ((request.getTableId() != 0 && request.getTableId() != table.id())
+                || !Messages.of(table.schema()).equals(request.getBefore())
+                || (request.hasPassedKeyCheck() && !hasKeyCheck(altered, request.getPassedKeyCheck()))) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "\"" + table.name() + "\" was altered meanwhile", "Run the statement again.");
         }
         if (request.getAfter().getSerializedSize() > request.getBefore().getSerializedSize()) {
             store.requireRoomFor(request.getAfter());
         }
-        alter(table, Messages.schema(request.getAfter()), request.getCascadingColumnsList(), nowMicros);
+        if (request.hasPassedKeyCheck()) {
+            altered = withoutKeyCheck(altered, request.getPassedKeyCheck()).build();
+        }
+        if (request.hasNewKeyCheck()) {
+            store.requireRoomFor(request.getNewKeyCheck());
+            altered = altered.toBuilder().addKeyChecks(request.getNewKeyCheck()).build();
+        }
+        alter(
+                new Catalog.Table(altered, table.schema()),
+                Messages.schema(request.getAfter()),
+                request.getCascadingColumnsList(),
+                nowMicros);
+    }
+
+    /** Its table may have been renamed or truncated since. */
+    void endKeyCheck(long id) {
+        store.catalog().state().getTablesList().stream()
+                .filter(table -> hasKeyCheck(table, id))
+                .forEach(table -> put(withoutKeyCheck(table, id)));
+    }
+
+    private static boolean hasKeyCheck(TableDescriptor table, long id) {
+        return table.getKeyChecksList().stream().anyMatch(check -> check.getId() == id);
+    }
+
+    private static TableDescriptor.Builder withoutKeyCheck(TableDescriptor table, long id) {
+        return table.toBuilder()
+                .clearKeyChecks()
+                .addAllKeyChecks(table.getKeyChecksList().stream()
+                        .filter(check -> check.getId() != id)
+                        .toList());
     }
 
     private void alter(Catalog.Table table, TableSchema after, List<Integer> cascading, long nowMicros) {

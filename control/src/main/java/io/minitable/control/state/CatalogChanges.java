@@ -70,6 +70,7 @@ final class CatalogChanges {
             }
             case ADD_COLUMN -> alterations.addColumn(change.getAddColumn());
             case ALTER_TABLE -> alterations.alter(change.getAlterTable(), command.getProposedMicros());
+            case END_KEY_CHECK -> alterations.endKeyCheck(change.getEndKeyCheck());
             case RENAME -> alterations.rename(change.getRename(), command.getProposedMicros());
             case CREATE_VIEW -> views.create(change.getCreateView(), ownerOf(change));
             case DROP_VIEWS -> views.drop(change.getDropViews());

@@ -251,12 +251,7 @@ public final class Definitions {
             }
             schema = new ColumnChanges(context).apply(schema, alteration);
         }
-        var oldKeys = new OldKeys(context, table, schema);
-        oldKeys.requireUndoable(alter);
-        oldKeys.check();
-        context.awaitTentativeChange(controllers.alterTable(table, schema, cascading));
-        oldKeys.checkOrUndo();
-        context.markWritten();
+        new OldKeys(context, table, schema).checkAndAlter(controllers, cascading);
         noteCascade(catalog.views().withReaders(readers), List.of());
     }
 

@@ -2,31 +2,43 @@ package io.minitable.gateway.admin;
 
 import static java.util.stream.Collectors.joining;
 
+import io.minitable.control.ControlClient;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.Sql;
+import io.minitable.gateway.statement.KeyChecks;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.StatementContext;
-import io.minitable.rpc.Futures;
+import io.minitable.protocol.KeyCheck;
+import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.LoneTable;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.parse.Parser;
-import io.minitable.sql.syntax.Errors;
-import io.minitable.sql.syntax.Statement;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the keys which a table has give values to its new generated columns, if some key might not, as with a cast of text to
- * an integer. A column reads NULL for such a key, so the keys are checked before it is added. Tablets refuse them only
- * from then on, so a second check finds those that were written meanwhile.
+ * an integer. A column reads NULL for such a key.
+ *
+ * <p>Nothing of the alteration is in the table's definition until all keys have passed, so there is never anything to take back. A
+ * {@link KeyCheck} makes tablets refuse bad keys from before the deciding scan until the one command that alters the table.
  */
 final class OldKeys {
+    private static final ClusterVersion KEY_CHECKS_SINCE = new ClusterVersion(5);
+
+    /** For how long a statement that has failed waits until tablets take all keys again. */
+    private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(5);
+
     private final StatementContext context;
     private final Catalog.Table before;
     private final TableSchema after;
@@ -42,28 +54,53 @@ final class OldKeys {
                 .toList();
     }
 
-    /** A statement's actions take effect together or not at all, and only new columns can be taken back. */
-    void requireUndoable(Statement.AlterTable alter) {
-        if (!doubtful.isEmpty() && !alter.alterations().stream().allMatch(Statement.AddColumn.class::isInstance)) {
-            throw Errors.unsupported(
-                    "adding a generated column that a key may not fit, together with other changes,",
-                    "Add it in a statement of its own.");
-        }
-    }
-
-    void checkOrUndo() {
-        try {
-            check();
-        } catch (MinitableException failure) {
-            undo(failure);
-            throw failure;
-        }
-    }
-
-    void check() {
+    /** Alters the table if its keys allow it. The views that read the cascading columns go with them. */
+    void checkAndAlter(ControlClient controllers, List<Integer> cascading) {
         if (doubtful.isEmpty()) {
+            context.awaitChange(controllers.alterTable(before, after, cascading));
             return;
         }
+        ClusterVersion version = context.services().cluster().version();
+        if (!version.isAtLeast(KEY_CHECKS_SINCE)) {
+            throw version.refusalOf("adding a generated column that a key may not fit", KEY_CHECKS_SINCE);
+        }
+        // So that a mistaken expression, which may fit no key at all, stops no writes.
+        scan();
+        KeyChecks checks = context.services().keyChecks();
+        KeyCheck check = checks.reserve(keyWithDoubtfulColumns());
+        try {
+            await(controllers.beginKeyCheck(before, check));
+            scan();
+            context.awaitChange(controllers.alterTable(before, after, cascading, check));
+        } finally {
+            boolean _ = new Cancellation().awaitAny(List.of(checks.release(check)), RELEASE_PATIENCE);
+        }
+    }
+
+    private TableSchema keyWithDoubtfulColumns() {
+        return TableSchema.of(
+                Stream.concat(after.keyColumns().stream(), doubtful.stream())
+                        .map(after.columns()::get)
+                        .toList(),
+                after.keyNames().toArray(String[]::new));
+    }
+
+    /** Whatever becomes of the check, it is certain that the table has not been altered. */
+    private void await(CompletableFuture<String> begun) {
+        try {
+            var _ = context.cancellation().await(begun);
+        } catch (MinitableException failure) {
+            begun.cancel(false);
+            throw failure.is(SqlState.OUTCOME_UNKNOWN)
+                    ? SqlState.UNAVAILABLE.error(
+                            "the keys of \"" + before.name()
+                                    + "\" cannot be checked, since a tablet or a node does not answer",
+                            "The table was not altered. Check minitable.nodes, and run the statement again.")
+                    : failure;
+        }
+    }
+
+    private void scan() {
         String sql = "SELECT %s FROM %s WHERE %s"
                 .formatted(
                         after.keyNames().stream().map(Sql::identifier).collect(joining(", ")),
@@ -78,25 +115,6 @@ final class OldKeys {
             for (@Nullable Object[] key = keys.next(); key != null; key = keys.next()) {
                 GeneratedColumns.of(after).require(after.key(Arrays.asList(key)));
             }
-        }
-    }
-
-    /** It is done for a cancelled statement too. */
-    private void undo(MinitableException cause) {
-        try {
-            Catalog.Table current = context.definitionOf(before.id(), before.name());
-            TableSchema schema = current.schema();
-            for (int position = before.schema().columns().size();
-                    position < after.columns().size();
-                    position++) {
-                schema = schema.withColumn(
-                        position, schema.columns().get(position).asDropped(position));
-            }
-            Futures.await(context.services().controllers().commands().alterTable(current, schema, List.of()));
-        } catch (MinitableException failure) {
-            throw SqlState.OUTCOME_UNKNOWN.error(
-                    cause.getMessage() + ", and the new columns may have stayed: " + failure.getMessage(),
-                    "Drop them.");
         }
     }
 }

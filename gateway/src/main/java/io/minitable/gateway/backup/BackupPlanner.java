@@ -113,6 +113,7 @@ final class BackupPlanner {
                         .clearColumnsRenamedMicros()
                         .clearSamplesVersion()
                         .clearRecovery()
+                        .clearKeyChecks()
                         .clearRestoringAs()
                         .build())
                 .toList();

@@ -3,6 +3,7 @@ package io.minitable.gateway.copy;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.client.Write;
+import io.minitable.core.CellSet;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.MinitableException;
@@ -53,6 +54,7 @@ public final class CopyIn {
     private final Table.Stored table;
     private final List<String> names;
     private final List<Integer> positions;
+    private final CellSet namedCells;
     private final List<PgType> types;
     private final RowDefaults defaults;
     private final LineMemory lines;
@@ -75,6 +77,7 @@ public final class CopyIn {
         this.table = new Table.Stored(copy.table().name(), current.id(), current.schema());
         this.names = copy.columns().isEmpty() ? usualColumns(current.schema()) : copy.columns();
         this.positions = names.stream().map(current.schema()::positionOf).toList();
+        this.namedCells = current.schema().cellsOf(positions::contains);
         this.types = positions.stream()
                 .map(position -> PgType.of(columns.get(position).type()))
                 .toList();
@@ -182,7 +185,7 @@ public final class CopyIn {
                 row[position] = value;
             }
             field = NO_FIELD;
-            return new Encoded(line.number(), rows.encode(Arrays.asList(row)));
+            return new Encoded(line.number(), rows.encode(Arrays.asList(row)).naming(namedCells));
         } catch (MinitableException bad) {
             throw placed(bad, line.number(), field);
         }

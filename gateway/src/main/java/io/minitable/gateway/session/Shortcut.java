@@ -16,6 +16,7 @@ import io.minitable.gateway.wire.Message;
 import io.minitable.gateway.wire.MessageParser;
 import io.minitable.gateway.wire.Output;
 import io.minitable.gateway.write.LoneStatement;
+import io.minitable.gateway.write.LoneWrite;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -147,7 +148,7 @@ final class Shortcut implements Connection.Shortcut {
                                 ? Optional.empty()
                                 : Optional.of(() -> send(rows, portal));
                     } catch (MinitableException failure) {
-                        if (failure.is(SqlState.UNDEFINED_TABLE) || failure.is(SqlState.LIMIT_EXCEEDED)) {
+                        if (LoneWrite.isOutdatedBy(failure) || failure.is(SqlState.LIMIT_EXCEEDED)) {
                             return Optional.empty();
                         }
                         throw failure;

@@ -46,8 +46,9 @@ public final class KeyRead {
         return match.key(values).map(key -> context.source(table).get(key, ReplySizes.SMALL_BYTES));
     }
 
-    /** The query's result, or null if it has to be run in the ordinary way. */
+    /** The query's result, or null if it has to be run in the ordinary way. Fails with 42703 if the table has lost a column since it was bound. */
     public @Nullable List<@Nullable Object[]> rows(Optional<Row> stored) {
+        stored.ifPresent(row -> table.schema().requireUndropped(_ -> true, row.dropped()));
         return outputs.over(stored.stream()
                         .<@Nullable Object[]>map(
                                 row -> Rows.ofScan(table.schema(), row.key(), row.bytes(), row.commitTimestamp()))

@@ -24,6 +24,7 @@ public record Services(
         KeyLocks keyLocks,
         OpenSessions sessions,
         TemporaryTables temporaries,
+        KeyChecks keyChecks,
         SlowStatements slowStatements,
         GatewayMeters meters,
         boolean hasAdminPasswordFile) {}

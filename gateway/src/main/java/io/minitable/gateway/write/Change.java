@@ -2,6 +2,7 @@ package io.minitable.gateway.write;
 
 import com.google.protobuf.ByteString;
 import io.minitable.client.Write;
+import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import io.minitable.protocol.Mutation;
 
@@ -44,6 +45,10 @@ record Change(Write write, ByteString image, ByteString proposed, long timestamp
         return of(write.kind(), key(), ByteString.EMPTY, 0).withProposed(proposed);
     }
 
+    Change naming(CellSet cells) {
+        return new Change(write.naming(cells), image, proposed, timestamp);
+    }
+
     Change withImage(ByteString row) {
         return new Change(write, row, proposed, timestamp);
     }
@@ -66,6 +71,13 @@ record Change(Write write, ByteString image, ByteString proposed, long timestamp
 
     /** No less than it takes on disk. */
     int sizeBytes() {
-        return OVERHEAD_BYTES + key().bytes().length + write.value().size() + image.size() + proposed.size();
+        int namedBytes =
+                write.namedCells() == null ? 0 : write.namedCells().bits().size() + 2;
+        return OVERHEAD_BYTES
+                + namedBytes
+                + key().bytes().length
+                + write.value().size()
+                + image.size()
+                + proposed.size();
     }
 }

@@ -62,7 +62,7 @@ final class GroupByKey extends WriteGroup {
         }
         // The ordinary way can follow a new catalog, but would go on to repeat those that are done.
         if (failure != null
-                && (!failure.is(SqlState.UNDEFINED_TABLE)
+                && (!LoneWrite.isOutdatedBy(failure)
                         || Arrays.stream(tags, end, tags.length).anyMatch(Objects::nonNull))) {
             throw failure;
         }

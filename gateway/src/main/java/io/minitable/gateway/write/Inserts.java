@@ -1,5 +1,6 @@
 package io.minitable.gateway.write;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.SqlState;
@@ -25,6 +26,7 @@ final class Inserts {
     private final BoundWrite write;
     private final BoundWrite.Insert insert;
     private final TableSchema schema;
+    private final CellSet named;
     private final Consumer<Change> onWritten;
 
     Inserts(StatementContext context, BoundWrite write, BoundWrite.Insert insert, Consumer<Change> onWritten) {
@@ -32,6 +34,7 @@ final class Inserts {
         this.write = write;
         this.insert = insert;
         this.schema = write.table().schema();
+        this.named = write.namedCells();
         this.onWritten = onWritten;
     }
 
@@ -39,13 +42,13 @@ final class Inserts {
         BoundWrite.OnConflict conflict = insert.onConflict();
         if (conflict == null) {
             try (NewRows rows = new NewRows(context, write.table())) {
-                forEachRow(row -> rows.add(rows.encode(row)));
+                forEachRow(row -> rows.add(rows.encode(row).naming(named)));
                 return rows.write(write.table(), onWritten);
             }
         }
         try (Spool changes = Spool.of(context)) {
             if (conflict.assignments().isEmpty()) {
-                forEachRow(row -> changes.add(NewRows.insertion(schema, row)));
+                forEachRow(row -> changes.add(NewRows.insertion(schema, row).naming(named)));
                 return new Sender(context, context.source(write.table()), Sender.Revision.DROP, onWritten)
                         .sendAll(changes);
             }
@@ -69,7 +72,7 @@ final class Inserts {
                 SeenKeys keys = new SeenKeys(
                         context.services().memory(), context.services().spools())) {
             forEachRow(row -> {
-                Change insertion = NewRows.insertion(schema, row);
+                Change insertion = NewRows.insertion(schema, row).naming(named);
                 remember(insertion.key(), keys);
                 // Rows that are read are sent after the others, and RETURNING keeps the order of the input.
                 boolean mayMerge = onlyCopies && (write.returning().isEmpty() || toRead.isEmpty());
@@ -79,7 +82,7 @@ final class Inserts {
                                 merge == null
                                         ? insertion.withProposed(
                                                 insertion.write().value())
-                                        : merge);
+                                        : merge.naming(named));
             });
             if (changes.count() + toRead.count() > 1) {
                 RowGrowth.check(context, write.table(), changes);

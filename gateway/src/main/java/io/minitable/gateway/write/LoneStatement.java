@@ -1,5 +1,6 @@
 package io.minitable.gateway.write;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Arguments;
 import io.minitable.gateway.statement.KeyMatch;
@@ -70,10 +71,12 @@ public abstract sealed class LoneStatement {
         private final @Nullable RowRule rule;
 
         private final boolean onlyCopies;
+        private final CellSet named;
 
         Insertion(BoundWrite write, Relation.Values source, BoundWrite.@Nullable OnConflict conflict) {
             super(write, source.rows().getFirst());
             this.source = source;
+            this.named = write.namedCells();
             this.conflict = conflict;
             this.rule = conflict == null || conflict.assignments().isEmpty() ? null : RowRule.of(write, conflict);
             this.onlyCopies = conflict != null && Inserts.onlyCopies(conflict);
@@ -94,15 +97,17 @@ public abstract sealed class LoneStatement {
             if (conflict == null) {
                 Change plain = NewRows.of(NewRows.plainKind(session, write.table()), schema, row);
                 return Optional.of(LoneWrite.known(
-                        write, plain, plain.write().kind() == Mutation.Kind.PUT ? Miss.IMPOSSIBLE : Miss.STOPS));
+                        write,
+                        plain.naming(named),
+                        plain.write().kind() == Mutation.Kind.PUT ? Miss.IMPOSSIBLE : Miss.STOPS));
             }
             Change insertion = NewRows.insertion(schema, row);
             if (rule == null) {
-                return Optional.of(LoneWrite.known(write, insertion, Miss.CHANGES_NO_ROW));
+                return Optional.of(LoneWrite.known(write, insertion.naming(named), Miss.CHANGES_NO_ROW));
             }
             Change merge = onlyCopies ? Inserts.merge(schema, insertion, row, conflict.assignments()) : null;
             return merge != null
-                    ? Optional.of(LoneWrite.known(write, merge, Miss.IMPOSSIBLE))
+                    ? Optional.of(LoneWrite.known(write, merge.naming(named), Miss.IMPOSSIBLE))
                     : LoneWrite.guessed(
                             write, insertion.withProposed(insertion.write().value()), rule, values);
         }

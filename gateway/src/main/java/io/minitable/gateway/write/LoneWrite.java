@@ -120,7 +120,7 @@ public final class LoneWrite {
 
     /**
      * Waits for the outcome, and gives the command tag. If there is none, the statement has written nothing, and running it
-     * in the ordinary way will name the duplicate key, read the newer row or find the truncated table.
+     * in the ordinary way will name the duplicate key, read the newer row or find the altered or truncated table.
      */
     Optional<String> awaitTag(StatementContext context, Change sent, CompletableFuture<WriteResult> outcome) {
         try {
@@ -130,11 +130,16 @@ public final class LoneWrite {
                     ? Optional.empty()
                     : Optional.of(tag(outcomes.written().size()));
         } catch (MinitableException refusal) {
-            if (refusal.is(SqlState.UNDEFINED_TABLE)) {
+            if (isOutdatedBy(refusal)) {
                 return Optional.empty();
             }
             throw refusal;
         }
+    }
+
+    /** Whether a statement has failed only because it was bound before its table, or a column, went away. Bound anew, it may succeed. */
+    public static boolean isOutdatedBy(MinitableException failure) {
+        return failure.is(SqlState.UNDEFINED_TABLE) || failure.is(SqlState.UNDEFINED_COLUMN);
     }
 
     String tag(int rows) {

@@ -3,8 +3,10 @@ package io.minitable.gateway.write;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.minitable.client.Row;
+import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Arguments;
@@ -16,6 +18,7 @@ import io.minitable.sql.bind.BoundWrite;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
@@ -44,6 +47,7 @@ final class RowRule {
     private final List<BoundWrite.Assignment> assignments;
     private final List<Scalar.Variable> excluded;
     private final boolean needsImage;
+    private final CellSet named;
 
     /** The columns that a change is made from. Its computed row holds them, the timestamp, and the assigned values. */
     private final List<Integer> keptColumns;
@@ -67,6 +71,7 @@ final class RowRule {
         this.conditions = conditions;
         this.assignments = assignments;
         this.excluded = excluded;
+        this.named = write.namedCells();
         this.needsImage = !Returning.needsOnly(
                 write, assignments.stream().map(BoundWrite.Assignment::column).toList());
         this.keptColumns =
@@ -124,6 +129,7 @@ final class RowRule {
     /** What {@link #changes} takes for a stored row. */
     @Nullable
     Object[] input(Row stored, ByteString proposed, List<@Nullable Object> values) {
+        schema.requireUndropped(this::reads, stored.dropped());
         @Nullable Object[] target = Rows.ofScan(schema, stored.key(), stored.bytes(), stored.commitTimestamp());
         @Nullable Object[] row = Arrays.copyOf(target, inputs.size());
         int next = target.length;
@@ -138,6 +144,19 @@ final class RowRule {
         return row;
     }
 
+    private boolean reads(int position) {
+        Scalar.Variable column = write.target().columns().get(position);
+        return Streams.concat(
+                        conditions.stream(),
+                        assignments.stream().map(BoundWrite.Assignment::value),
+                        write.returning().stream().map(Binding::value))
+                .anyMatch(scalar -> Scalars.contains(
+                        scalar,
+                        part -> part.equals(column)
+                                || (part instanceof Scalar.Subquery subquery
+                                        && Trees.containsScalar(subquery.relation(), column::equals))));
+    }
+
     /** The changes to those of the rows that meet the condition. Each applies only if its row is still the same. */
     void changes(StatementContext context, List<@Nullable Object[]> rows, Consumer<Change> sink) {
         try (Rows computed = Expressions.evaluate(context, write, compiled, inputs, rows, condition, outputs)) {
@@ -150,6 +169,7 @@ final class RowRule {
         return excluded.isEmpty()
                 ? Optional.empty()
                 : Optional.of(Change.of(Mutation.Kind.INSERT, wanted.key(), wanted.proposed(), 0)
+                        .naming(named)
                         .withProposed(wanted.proposed()));
     }
 
@@ -174,7 +194,8 @@ final class RowRule {
     private Change change(Key key, Map<Integer, @Nullable Object> assigned, long ifTimestamp) {
         return write.action() instanceof BoundWrite.Delete
                 ? Change.of(Mutation.Kind.DELETE, key, ByteString.EMPTY, ifTimestamp)
-                : Change.of(Mutation.Kind.UPDATE, key, schema.encodePatch(assigned), ifTimestamp);
+                : Change.of(Mutation.Kind.UPDATE, key, schema.encodePatch(assigned), ifTimestamp)
+                        .naming(named);
     }
 
     /** Makes an UPDATE's or a DELETE's change for a key, if that takes nothing from its row. */

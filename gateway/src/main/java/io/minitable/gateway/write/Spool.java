@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.minitable.client.Write;
+import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.gateway.statement.SpoolSpace;
@@ -132,6 +133,11 @@ final class Spool implements AutoCloseable {
                 out.writeByteArrayNoTag(change.key().bytes());
                 out.writeBytesNoTag(change.write().value());
                 out.writeInt64NoTag(change.write().ifCommitTimestamp());
+                CellSet named = change.write().namedCells();
+                out.writeBoolNoTag(named != null);
+                if (named != null) {
+                    out.writeBytesNoTag(named.bits());
+                }
                 out.writeBytesNoTag(change.image());
                 out.writeBytesNoTag(change.proposed());
                 out.writeInt64NoTag(change.timestamp());
@@ -157,7 +163,11 @@ final class Spool implements AutoCloseable {
                         Key.wrap(reader.readByteArray()),
                         reader.readBytes(),
                         reader.readInt64());
-                batch.add(new Change(write, reader.readBytes(), reader.readBytes(), reader.readInt64()));
+                batch.add(new Change(
+                        reader.readBool() ? write.naming(new CellSet(reader.readBytes())) : write,
+                        reader.readBytes(),
+                        reader.readBytes(),
+                        reader.readInt64()));
             }
             return batch;
         } catch (IOException failure) {

@@ -95,10 +95,11 @@ final class Subqueries implements AutoCloseable {
     /** Replaces each expression that is computed for a row. The source of an INSERT is one query, and stays. */
     private BoundWrite map(UnaryOperator<Scalar> mapper) {
         BoundWrite.Action action = switch (write.action()) {
-            case BoundWrite.Insert(Relation source, BoundWrite.OnConflict conflict)
+            case BoundWrite.Insert(Relation source, List<Integer> given, BoundWrite.OnConflict conflict)
             when conflict != null ->
                 new BoundWrite.Insert(
                         source,
+                        given,
                         new BoundWrite.OnConflict(
                                 conflict.excluded(),
                                 map(conflict.assignments(), mapper),

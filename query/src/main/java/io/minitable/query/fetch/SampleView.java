@@ -36,7 +36,14 @@ public record SampleView(
     /** The part of a key range that one shard holds. */
     public record Part(ShardDescriptor shard, KeyRange keys) {}
 
+    /** Fails with 42703 if the rows may have lost a column of the read. The reading's catalog is no older than its watermark. */
     List<Part> partsOf(Read.Partial read) {
+        reading.catalog()
+                .table(read.table().id())
+                .map(Catalog.Table::schema)
+                .filter(present -> !present.equals(read.table().schema()))
+                .ifPresent(present ->
+                        read.table().schema().requireUndropped(read.fragment().positionsRead()::get, present));
         return parts(reading.catalog(), read.table().id(), read.ranges().getFirst());
     }
 

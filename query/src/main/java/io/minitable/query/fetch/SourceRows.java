@@ -12,6 +12,7 @@ import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
 import io.minitable.protocol.StoredRow;
+import io.minitable.protocol.TableCells;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.memory.Claim;
@@ -99,7 +100,7 @@ final class SourceRows {
         return ReplySizes.read(
                         reply, ReplySizes.SMALL_BYTES, cancellation, bytes -> cancellation.await(answer.apply(bytes)))
                 .filter(_ -> hasAll.get())
-                .map(response -> rowsOf(table.schema(), response.getRowsList()));
+                .map(response -> rowsOf(table.schema(), response));
     }
 
     private static GetRequest.Builder get(long tableId, List<KeyRange> points) {
@@ -189,8 +190,7 @@ final class SourceRows {
                                     request.setMaxBytes(bytes).build(),
                                     PAGE_TIMEOUT))));
             if (response.isPresent()) {
-                return spooled(
-                        read, rowsOf(read.table().schema(), response.get().getRowsList()), cancellation);
+                return spooled(read, rowsOf(read.table().schema(), response.get()), cancellation);
             }
         }
         Function<List<KeyRange>, Feed> some =
@@ -265,7 +265,7 @@ final class SourceRows {
                                                         PAGE_TIMEOUT))))
                         .orElseThrow();
                 return new Page(
-                        spooled(read, rowsOf(read.table().schema(), page.getRowsList()), cancellation),
+                        spooled(read, rowsOf(read.table().schema(), page.getRowsList(), page.getCells()), cancellation),
                         Optional.of(page)
                                 .filter(ScanResponse::hasResumeKey)
                                 .map(_ -> new KeyRange(Key.from(page.getResumeKey()), keys.end())));
@@ -282,13 +282,18 @@ final class SourceRows {
         }
     }
 
-    private static List<Row> rowsOf(TableSchema schema, List<StoredRow> rows) {
-        return rows.stream().map(row -> Row.of(schema, row)).toList();
+    private static List<Row> rowsOf(TableSchema schema, GetResponse response) {
+        return rowsOf(schema, response.getRowsList(), response.getCells());
+    }
+
+    private static List<Row> rowsOf(TableSchema schema, List<StoredRow> rows, TableCells cells) {
+        return rows.stream().map(row -> Row.of(schema, row, cells)).toList();
     }
 
     private Spools.Spool spooled(Read.Rows read, List<Row> rows, Cancellation cancellation) {
-        Spools.Decoder decoder = bytes -> chunk(
-                read, rowsOf(read.table().schema(), GetResponse.parseFrom(bytes).getRowsList()).stream());
+        rows.forEach(row -> read.table().schema().requireUndropped(read.positions()::contains, row.dropped()));
+        Spools.Decoder decoder =
+                bytes -> chunk(read, rowsOf(read.table().schema(), GetResponse.parseFrom(bytes)).stream());
         Spools.Spool spool = spools.new Spool(cancellation);
         try {
             if (mayHaveLongArrays(read, rows)) {

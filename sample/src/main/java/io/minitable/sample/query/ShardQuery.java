@@ -3,8 +3,10 @@ package io.minitable.sample.query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import io.minitable.core.Column;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
+import io.minitable.core.TableSchema;
 import io.minitable.engine.WorkClock;
 import io.minitable.engine.query.Lane;
 import io.minitable.engine.query.PageSource;
@@ -26,6 +28,7 @@ import io.minitable.vector.scan.Results;
 import io.minitable.vector.scan.ScanExecutor;
 import io.minitable.vector.scan.Unsupported;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -219,7 +222,17 @@ final class ShardQuery implements PageSource<ShardSession> {
         view = opened;
         pin.verify();
         unpin();
+        requireUndropped(opened.schema().columns());
         return opened;
+    }
+
+    /** A store keeps no values for a column that it knows to be dropped, not even in rows from before the drop. */
+    private void requireUndropped(List<Column> columns) {
+        if (columns.stream().anyMatch(Column::dropped)
+                && fragment.get().positionsRead().stream()
+                        .anyMatch(position -> columns.get(position).dropped())) {
+            throw TableSchema.droppedMeanwhile("a column of this query has been dropped meanwhile");
+        }
     }
 
     private void unpin() {

@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import io.minitable.core.CellSet;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
@@ -7,6 +8,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
 import io.minitable.sql.value.PgType;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +26,34 @@ public record BoundWrite(
         List<PgType> parameterTypes,
         Variables variables) {
 
+    /** The columns to which the statement gives values. It must fail if one has been dropped by the time that a row is written. */
+    public CellSet namedCells() {
+        var named = new BitSet();
+        List<Assignment> assignments = switch (action) {
+            case Insert insert -> {
+                insert.givenColumns().forEach(named::set);
+                yield insert.onConflict() == null
+                        ? List.of()
+                        : insert.onConflict().assignments();
+            }
+            case Update update -> update.assignments();
+            case Delete _ -> List.of();
+        };
+        assignments.forEach(assignment -> named.set(assignment.column()));
+        return table.schema().cellsOf(named::get);
+    }
+
     public sealed interface Action {}
 
-    /** The source has every column of the table, in order, with defaults filled in. {@code VALUES} stays Values. */
-    public record Insert(Relation source, @Nullable OnConflict onConflict) implements Action {}
+    /**
+     * The source has every column of the table, in order, with defaults filled in. {@code VALUES} stays Values.
+     *
+     * @param givenColumns the positions of those that the statement itself gives values
+     */
+    public record Insert(
+            Relation source,
+            List<Integer> givenColumns,
+            @Nullable OnConflict onConflict) implements Action {}
 
     /** {@code excluded} has a variable for each column of the proposed row. No assignments means {@code DO NOTHING}. */
     public record OnConflict(List<Variable> excluded, List<Assignment> assignments, Scalar condition) {}

@@ -63,8 +63,7 @@ final class WriteBinder {
         ExpressionBinder row = new ExpressionBinder(
                 context, FromBinder.Source.named(alias, Output.of(target)).enter(Scope.EMPTY));
         Action action = switch (write) {
-            case Statement.Insert insert ->
-                new Insert(source(insert), insert.onConflict() == null ? null : onConflict(insert.onConflict()));
+            case Statement.Insert insert -> insert(insert);
             case Statement.Update update ->
                 new Update(assignments(update.assignments(), row, List.of()), row.condition("WHERE", update.where()));
             case Statement.Delete delete -> new Delete(row.condition("WHERE", delete.where()));
@@ -91,17 +90,18 @@ final class WriteBinder {
         return List.copyOf(positions);
     }
 
-    private Relation source(Statement.Insert insert) {
+    private Insert insert(Statement.Insert insert) {
         Query query = insert.source();
         if (query.body() instanceof Query.Values values && query.equals(Query.of(values))) {
             List<Integer> positions = targets(insert, QueryBinder.rowWidth(values));
             ExpressionBinder expressions = new ExpressionBinder(context, Scope.EMPTY);
-            return new Relation.Values(
+            Relation source = new Relation.Values(
                     proposedRow(),
                     values.rows().stream()
                             .map(row -> wholeRow(
                                     positions, index -> value(positions.get(index), row.get(index), expressions)))
                             .toList());
+            return insert(insert, source, positions);
         }
         Output output = new QueryBinder(context).bind(query, Scope.EMPTY);
         List<Integer> positions = targets(insert, output.columns().size());
@@ -109,12 +109,17 @@ final class WriteBinder {
                 positions,
                 index -> assigned(
                         positions.get(index), output.columns().get(index).value()));
-        return new Output(
+        Relation source = new Output(
                         output.relation(),
                         IntStream.range(0, row.size())
                                 .mapToObj(index -> new Named(columns.get(index).name(), row.get(index)))
                                 .toList())
                 .project(context);
+        return insert(insert, source, positions);
+    }
+
+    private Insert insert(Statement.Insert insert, Relation source, List<Integer> positions) {
+        return new Insert(source, positions, insert.onConflict() == null ? null : onConflict(insert.onConflict()));
     }
 
     private List<Integer> targets(Statement.Insert insert, int width) {

@@ -108,7 +108,7 @@ final class GeneratedColumn {
         }
     }
 
-    /** NULL for a key that {@link #require} refuses, which a table can have only while the column is being added. */
+    /** NULL for a key that {@link #require} refuses, which only the scan before the column is added can meet. */
     @Nullable
     Object valueOf(Key key) {
         try {

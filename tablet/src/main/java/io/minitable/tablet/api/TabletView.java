@@ -1,8 +1,12 @@
 package io.minitable.tablet.api;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.TableCells;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,14 @@ public interface TabletView extends AutoCloseable {
 
     /** The tablet's range when the view was taken. */
     KeyRange range();
+
+    /** The cells that the table had when the view was taken. */
+    TableCells cells();
+
+    /** Fails with 42703 if a reader with this schema would read a column that is dropped here. */
+    default void requireUndropped(TableSchema schema, BitSet positionsRead) {
+        schema.requireUndropped(positionsRead::get, new CellSet(cells().getDropped()));
+    }
 
     default @Nullable StoredRow get(Key key) {
         try (RowCursor row = rows(KeyRange.only(key), HashBand.ALL)) {

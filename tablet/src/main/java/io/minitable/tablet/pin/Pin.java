@@ -2,6 +2,7 @@ package io.minitable.tablet.pin;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.TableCells;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.Tablet;
@@ -25,6 +26,10 @@ public final class Pin {
     private KeyRange range;
 
     private @Nullable NavigableMap<Key, Change> overlay;
+
+    /** As of when it was fixed, since the overlay may be from after a drop that the base is from before. */
+    private TableCells cells = TableCells.getDefaultInstance();
+
     private long at;
     private long unchangedSince;
     private long bytes;
@@ -104,7 +109,8 @@ public final class Pin {
         return child;
     }
 
-    void fix(long timestamp) {
+    void fix(long timestamp, TableCells present) {
+        cells = present;
         NavigableMap<Key, Change> latest = new TreeMap<>();
         kept.stream().filter(change -> change.timestamp() <= timestamp).forEach(each -> latest.put(each.key(), each));
         kept.clear();
@@ -127,7 +133,7 @@ public final class Pin {
             return null;
         }
         users.incrementAndGet();
-        return new PinnedView(base, range, overlay, at, this::release);
+        return new PinnedView(base, range, overlay, at, cells, this::release);
     }
 
     void release() {

@@ -5,6 +5,7 @@ import com.google.common.collect.PeekingIterator;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.TableCells;
 import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.RowCursor;
@@ -22,21 +23,34 @@ final class PinnedView implements TabletView {
     private final KeyRange range;
     private final NavigableMap<Key, Change> overlay;
     private final long at;
+    private final TableCells cells;
     private final Runnable whenClosed;
     private final List<RowCursor> cursors = new ArrayList<>();
     private boolean isClosed;
 
-    PinnedView(TabletView base, KeyRange range, NavigableMap<Key, Change> overlay, long at, Runnable whenClosed) {
+    PinnedView(
+            TabletView base,
+            KeyRange range,
+            NavigableMap<Key, Change> overlay,
+            long at,
+            TableCells cells,
+            Runnable whenClosed) {
         this.base = base;
         this.range = range;
         this.overlay = overlay;
         this.at = at;
+        this.cells = cells;
         this.whenClosed = whenClosed;
     }
 
     @Override
     public long at() {
         return at;
+    }
+
+    @Override
+    public TableCells cells() {
+        return cells;
     }
 
     @Override

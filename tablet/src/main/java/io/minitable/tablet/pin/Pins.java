@@ -12,6 +12,7 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.state.LoggedCells;
 import io.minitable.tablet.state.Tablet;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,9 +84,9 @@ public final class Pins {
         }
         for (PinStep step : command.getPinStepsList()) {
             if (step.hasFixAt()) {
-                fix(step.getPinId(), tablet.id(), step.getFixAt());
+                fix(step.getPinId(), tablet, step.getFixAt());
             } else if (isCurrent && hold(step.getPinId(), tablet) && step.hasHoldAndFix()) {
-                fix(step.getPinId(), tablet.id(), tablet.last());
+                fix(step.getPinId(), tablet, tablet.last());
             }
         }
     }
@@ -106,7 +107,8 @@ public final class Pins {
         count++;
     }
 
-    private void fix(long pinId, long tabletId, long timestamp) {
+    private void fix(long pinId, Tablet tablet, long timestamp) {
+        long tabletId = tablet.id();
         Pin pin = find(pinId, tabletId);
         if (pin == null || pin.isFixed()) {
             return;
@@ -117,7 +119,7 @@ public final class Pins {
         }
         stopKeeping(pin, tabletId);
         bytes -= pin.bytes();
-        pin.fix(timestamp);
+        pin.fix(timestamp, LoggedCells.of(tablet.record()));
         bytes += pin.bytes();
     }
 

@@ -14,6 +14,7 @@ import io.minitable.sql.fragment.FragmentSql;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.storage.StoreException;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,9 @@ final class TabletQuery implements PageSource<WorkerSession> {
     private QueryPage read(WorkerSession session) {
         if (scan == null) {
             Fragment fragment = Fragments.decode(query);
-            var layout = new RowLayout(schema, fragment.positionsRead()::get, GeneratedColumns.of(schema));
+            BitSet positions = fragment.positionsRead();
+            ranges.forEach(range -> range.view().requireUndropped(schema, positions));
+            var layout = new RowLayout(schema, positions::get, GeneratedColumns.of(schema));
             scan = new Scan(fragment, layout, new Pieces(ranges, layout));
         }
         WorkerPage page = chunkHasMore ? session.nextPage(pageBytes) : startChunk(session, scan);

@@ -167,8 +167,7 @@ public final class Merger {
                 .thenCompose(state -> new Absorption(state).fits(leader.tablet().record())
                                 && !replicas.isFenced(request.getFrozenTabletId())
                         ? leader.proposer()
-                                .holdingWrites(() -> leader.proposer()
-                                        .command(TabletCommand.newBuilder().setAbsorb(state)))
+                                .holdingWrites(() -> leader.proposer().command(new Absorption(state).command()))
                                 .thenRun(merges::increment)
                         : Futures.done())
                 .whenComplete((_, _) -> absorbingIds.remove(leader.id()));

@@ -17,6 +17,7 @@ import io.minitable.protocol.Redirect;
 import io.minitable.protocol.ScanRequest;
 import io.minitable.protocol.ScanResponse;
 import io.minitable.protocol.SchemaDescriptor;
+import io.minitable.protocol.TableCells;
 import io.minitable.protocol.TabletVersion;
 import io.minitable.protocol.VersionRequest;
 import io.minitable.rpc.Environment;
@@ -34,6 +35,7 @@ import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.state.LoggedCells;
 import io.minitable.tablet.storage.RowLoader;
 import io.minitable.tablet.storage.StoreException;
 import java.util.List;
@@ -103,9 +105,9 @@ public final class ReadService {
     }
 
     private CompletableFuture<GetResponse> get(GetRequest request, List<Key> keys, Claim reply) {
-        Function<Function<Key, @Nullable StoredRow>, GetResponse> rows = lookUp -> rows(request, keys, lookUp, reply);
+        Function<TabletView, GetResponse> ofView = view -> rows(request, keys, view::get, view.cells(), reply);
         if (request.hasPin()) {
-            return pinned(request.getPin(), Redirects.around(keys), view -> rows.apply(view::get));
+            return pinned(request.getPin(), Redirects.around(keys), ofView);
         }
         boolean few = keys.size() <= MAX_KEYS_ON_LOOP;
         return read(
@@ -114,15 +116,24 @@ public final class ReadService {
                 Redirects.around(keys),
                 few ? keys : List.of(),
                 replica -> few
-                        ? CompletableFuture.completedFuture(rows.apply(replica.tablet()::get))
-                        : offLoop(replica::view, view -> rows.apply(view::get)),
+                        ? CompletableFuture.completedFuture(rows(
+                                request,
+                                keys,
+                                replica.tablet()::get,
+                                LoggedCells.of(replica.tablet().record()),
+                                reply))
+                        : offLoop(replica::view, ofView),
                 redirect -> GetResponse.newBuilder().setRedirect(redirect).build());
     }
 
     private GetResponse rows(
-            GetRequest request, List<Key> keys, Function<Key, @Nullable StoredRow> lookUp, Claim reply) {
+            GetRequest request,
+            List<Key> keys,
+            Function<Key, @Nullable StoredRow> lookUp,
+            TableCells cells,
+            Claim reply) {
         int maxBytes = limit(request.getMaxBytes());
-        GetResponse.Builder response = GetResponse.newBuilder();
+        GetResponse.Builder response = GetResponse.newBuilder().setCells(cells);
         UnaryOperator<StoredRow> whole = withGenerated(request.getGenerating());
         long bytes = 0;
         for (Key key : keys) {
@@ -155,7 +166,7 @@ public final class ReadService {
         KeyRange keys = Messages.range(request.getKeys());
         int maxRows = request.getMaxRows() > 0 ? request.getMaxRows() : Integer.MAX_VALUE;
         int maxBytes = limit(request.getMaxBytes());
-        ScanResponse.Builder page = ScanResponse.newBuilder();
+        ScanResponse.Builder page = ScanResponse.newBuilder().setCells(tablet.cells());
         UnaryOperator<StoredRow> whole = withGenerated(request.getGenerating());
         long bytes = 0;
         try (RowCursor rows = tablet.rows(keys.intersection(tablet.range()).orElseThrow(), HashBand.ALL)) {

@@ -1,6 +1,7 @@
 package io.minitable.tablet.server;
 
 import com.google.protobuf.ByteString;
+import io.minitable.core.CellSet;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
@@ -20,12 +21,12 @@ import java.util.function.UnaryOperator;
  * stays in the request without its value, so that the tablet remembers that, and no late copy can apply it.
  */
 final class Screening {
-    private final TableSchema schema;
+
     private final AddedColumns added;
     private int spareBytes;
 
-    private Screening(TableSchema schema, AddedColumns added, int spareBytes) {
-        this.schema = schema;
+    private Screening(AddedColumns added, int spareBytes) {
+
         this.added = added;
         this.spareBytes = spareBytes;
     }
@@ -34,20 +35,47 @@ final class Screening {
         return each(request, mutation -> Mutations.removes(mutation) ? mutation : refused(mutation, Refusal.DISK_FULL));
     }
 
+    /** Refuses what is meant for a dropped column. It would be acknowledged and never be read, even if a new column has that name. */
+    static WriteRequest forDroppedColumns(WriteRequest request, TableSchema schema) {
+        return request.getMutationsList().stream().noneMatch(mutation -> isForDroppedColumn(mutation, schema))
+                ? request
+                : each(
+                        request,
+                        mutation -> isForDroppedColumn(mutation, schema)
+                                ? refused(mutation, Refusal.DROPPED_COLUMN)
+                                : mutation);
+    }
+
+    private static boolean isForDroppedColumn(Mutation mutation, TableSchema schema) {
+        return mutation.hasNamedCells()
+                ? schema.hasDroppedAnyOf(new CellSet(mutation.getNamedCells()))
+                : mutation.getKind() != Mutation.Kind.RESTORE && schema.fillsDroppedColumn(mutation.getValue());
+    }
+
     /** Refuses the rows whose keys give a generated column no value, or another one than the row has. */
     static WriteRequest forGeneratedColumns(WriteRequest request, TableSchema schema) {
         if (schema.generatedColumns().isEmpty()) {
             return request;
         }
         GeneratedColumns generated = GeneratedColumns.of(schema);
+        WriteRequest fitting = forKeys(request, generated);
+        return request.getFollowsCatalog()
+                ? fitting
+                : each(
+                        fitting,
+                        mutation -> agreesWithKey(mutation, schema, generated)
+                                ? mutation
+                                : refused(mutation, Refusal.GENERATED_VALUE));
+    }
+
+    /** Refuses the rows whose keys give one of these columns no value. */
+    static WriteRequest forKeys(WriteRequest request, GeneratedColumns generated) {
         return each(request, mutation -> {
             try {
                 if (isWholeRow(mutation) || mutation.getKind() == Mutation.Kind.UPSERT) {
                     generated.require(Key.from(mutation.getKey()));
                 }
-                return request.getFollowsCatalog() || agreesWithKey(mutation, schema, generated)
-                        ? mutation
-                        : refused(mutation, Refusal.GENERATED_VALUE);
+                return mutation;
             } catch (MinitableException failure) {
                 return refused(
                         mutation,
@@ -73,8 +101,7 @@ final class Screening {
     /** Whether {@link #forColumns} would leave the request as it is. */
     static boolean fits(WriteRequest request, TableSchema schema) {
         for (Mutation mutation : request.getMutationsList()) {
-            if (schema.fillsDroppedColumn(mutation.getValue())
-                    || (isWholeRow(mutation) && RowValue.cellCount(mutation.getValue()) < schema.cellCount())) {
+            if (isWholeRow(mutation) && RowValue.cellCount(mutation.getValue()) < schema.cellCount()) {
                 return false;
             }
         }
@@ -86,10 +113,10 @@ final class Screening {
     }
 
     /** For a sender that may know the table by its earlier columns. If the defaults are large, it is to send the last writes again. */
-    static WriteRequest forColumns(WriteRequest request, TableSchema schema, AddedColumns added) {
+    static WriteRequest forColumns(WriteRequest request, AddedColumns added) {
         // Half of the room is left for the longer headers.
         int spareBytes = (WriteService.MAX_REQUEST_BYTES - request.getSerializedSize()) / 2;
-        var screening = new Screening(schema, added, spareBytes);
+        var screening = new Screening(added, spareBytes);
         WriteRequest.Builder fitted = request.toBuilder().clearMutations();
         for (Mutation mutation : request.getMutationsList()) {
             Mutation fit = screening.fit(mutation);
@@ -102,10 +129,6 @@ final class Screening {
     }
 
     private Mutation fit(Mutation mutation) {
-        // Such a value would be acknowledged and never be read, even if its writer means a new column of the same name.
-        if (schema.fillsDroppedColumn(mutation.getValue())) {
-            return refused(mutation, Refusal.DROPPED_COLUMN);
-        }
         if (!isWholeRow(mutation)) {
             return mutation;
         }

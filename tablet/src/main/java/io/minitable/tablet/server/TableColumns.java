@@ -1,10 +1,18 @@
 package io.minitable.tablet.server;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Lists;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.KnownColumns;
+import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TabletRecord;
+import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -12,6 +20,12 @@ import java.util.Optional;
  * are back, so each tablet keeps the columns of an altered table in its own record.
  */
 final class TableColumns {
+    private static final ClusterVersion STAMPS_SINCE = new ClusterVersion(5);
+
+    /** By identity, so that generated columns are not compiled for each request. */
+    private static final LoadingCache<SchemaDescriptor, TableSchema> DECODED =
+            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(Messages::schema));
+
     private TableColumns() {}
 
     /** The newer of the catalog's and the tablet's. */
@@ -20,7 +34,26 @@ final class TableColumns {
                 .map(Catalog.Table::schema)
                 .or(() -> Optional.of(tablet)
                         .filter(TabletRecord::hasColumns)
-                        .map(record -> Messages.schema(record.getColumns().getSchema())));
+                        .map(record -> DECODED.getUnchecked(record.getColumns().getSchema())));
+    }
+
+    /** Of the same version: the generated columns that are about to be added, each time with the key's. */
+    static List<TableSchema> keyChecks(TabletRecord tablet, Catalog catalog) {
+        return Lists.transform(
+                listed(tablet, catalog)
+                        .map(table -> table.descriptor().getKeyChecksList())
+                        .orElse(tablet.getColumns().getKeyChecksList()),
+                check -> DECODED.getUnchecked(check.getSchema()));
+    }
+
+    /** Marks a request as checked by the columns {@link #of} these two. It may wait for its place in the log while they change. */
+    static WriteRequest stamped(WriteRequest request, TabletRecord tablet, Catalog catalog, ClusterVersion version) {
+        return version.isAtLeast(STAMPS_SINCE)
+                ? request.toBuilder()
+                        .setScreenedVersion(
+                                Math.max(catalog.version(), tablet.getColumns().getCatalogVersion()))
+                        .build()
+                : request;
     }
 
     /** What the tablet should put in its log, if the table has been altered since it last did. */
@@ -33,6 +66,7 @@ final class TableColumns {
                         .setCatalogVersion(catalog.version())
                         .setAlteredVersion(table.getAlteredVersion())
                         .setSchema(table.getSchema())
+                        .addAllKeyChecks(table.getKeyChecksList())
                         .build())
                 .filter(columns ->
                         columns.getCatalogVersion() > tablet.getColumns().getCatalogVersion());

@@ -9,14 +9,17 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.Mutation;
+import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteResponse;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.KnownFields;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.methods.TabletMethods;
+import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.Mutations;
@@ -105,15 +108,22 @@ public final class WriteService {
         if (diskFull.getAsBoolean()) {
             return propose(request, Screening.forFullDisk(request), replica);
         }
-        TableSchema schema =
-                TableColumns.of(replica.tablet().record(), cluster.catalog()).orElse(null);
-        WriteRequest checked = schema == null ? request : Screening.forGeneratedColumns(request, schema);
+        Catalog catalog = cluster.catalog();
+        TabletRecord tablet = replica.tablet().record();
+        TableSchema schema = TableColumns.of(tablet, catalog).orElse(null);
+        WriteRequest checked = TableColumns.stamped(request, tablet, catalog, cluster.version());
+        if (schema != null) {
+            checked = Screening.forGeneratedColumns(Screening.forDroppedColumns(checked, schema), schema);
+        }
+        for (TableSchema coming : TableColumns.keyChecks(tablet, catalog)) {
+            checked = Screening.forKeys(checked, GeneratedColumns.of(coming));
+        }
         if (schema == null || request.getFollowsCatalog() || Screening.fits(checked, schema)) {
             return propose(request, checked, replica);
         }
         Instant now = Micros.toInstant(Math.max(clock.lowerBoundMicros(), replica.last()));
         var added = new AddedColumns(schema, now, environment.random(), defaults);
-        WriteRequest screened = Screening.forColumns(checked, schema, added);
+        WriteRequest screened = Screening.forColumns(checked, added);
         if (!added.needsEngine()) {
             return propose(request, screened, replica);
         }

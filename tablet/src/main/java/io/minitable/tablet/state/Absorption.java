@@ -8,6 +8,7 @@ import io.minitable.protocol.ClientRecord;
 import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.FrozenState;
 import io.minitable.protocol.Lineage;
+import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletRecord.KeysHistory;
@@ -58,6 +59,11 @@ public final class Absorption {
         }
         header.getRecordBuilder().setLogFrom(tablet.at());
         return state.setHeader(header).build();
+    }
+
+    /** The entry that absorbs it. That brings the columns which it has logged, since its rows may be those of later ones than its neighbour's. */
+    public TabletCommand.Builder command() {
+        return TabletCommand.newBuilder().setAbsorb(state).setColumns(right.getColumns());
     }
 
     public long tabletId() {

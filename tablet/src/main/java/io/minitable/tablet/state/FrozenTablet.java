@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.protocol.TableCells;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletSnapshotChunk;
@@ -48,6 +49,11 @@ public final class FrozenTablet implements TabletView {
     @Override
     public KeyRange range() {
         return Messages.range(record.getKeys());
+    }
+
+    @Override
+    public TableCells cells() {
+        return LoggedCells.of(record);
     }
 
     /** No row has changed after this timestamp. */

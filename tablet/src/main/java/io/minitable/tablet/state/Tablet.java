@@ -178,6 +178,9 @@ public final class Tablet {
             if (write.hasExpiredBy() && !LoggedExpiry.allows(record, write.getExpiredBy())) {
                 results.add(new WriteResult.Refused(
                         SqlState.NOT_IN_PREREQUISITE_STATE.error("the table's ttl has changed")));
+            } else if (refusal == null && isScreenedTooEarly(write)) {
+                results.add(new WriteResult.Refused(SqlState.OVERLOADED.error(
+                        "the table was altered while the write waited", "Nothing was written. Try again.")));
             } else {
                 results.add(refusal == null ? writes.apply(write) : new WriteResult.Refused(refusal));
             }
@@ -232,6 +235,12 @@ public final class Tablet {
                 ? Long.MAX_VALUE
                 : writes.unfinished().getFirst().getTimestamp() - 1;
         return new Applied(results, writes.changes(), completeTo, child);
+    }
+
+    /** Whether its leader checked it by earlier columns than the tablet has now. Its client sends it again, to be checked anew. */
+    private boolean isScreenedTooEarly(WriteRequest write) {
+        return write.hasScreenedVersion()
+                && write.getScreenedVersion() < record.getColumns().getCatalogVersion();
     }
 
     /** Its rows, time and lineage may already be part of another tablet, so only a seal still counts. */

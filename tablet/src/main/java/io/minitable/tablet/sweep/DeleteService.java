@@ -1,5 +1,6 @@
 package io.minitable.tablet.sweep;
 
+import io.minitable.core.CellSet;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -22,6 +23,7 @@ import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.server.Redirects;
+import io.minitable.tablet.state.LoggedCells;
 import io.minitable.tablet.state.LoggedPage;
 import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.state.WriteResult;
@@ -101,7 +103,17 @@ public final class DeleteService {
         try {
             return replicas.pinnedView(request.getPin());
         } catch (MinitableException _) {
+            requireUndropped(request, replica);
             return replica.view();
+        }
+    }
+
+    /** A pin needs no such check, since the statement has first counted its rows there. */
+    private static void requireUndropped(SweepRequest request, Replica replica) {
+        var dropped = new CellSet(LoggedCells.of(replica.tablet().record()).getDropped());
+        if (!dropped.isEmpty()) {
+            Messages.schema(request.getSchema())
+                    .requireUndropped(Fragments.decode(request.getQuery()).positionsRead()::get, dropped);
         }
     }
 

@@ -12,6 +12,7 @@ import io.minitable.core.Rate;
 import io.minitable.core.Sample;
 import io.minitable.core.Sampling;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.TableCells;
 import io.minitable.rpc.PackedRows;
 import io.minitable.sql.sampling.BandFilter;
 import io.minitable.tablet.api.Changes;
@@ -114,6 +115,11 @@ class SiteScanTest {
         @Override
         public long at() {
             return 1;
+        }
+
+        @Override
+        public TableCells cells() {
+            return TableCells.getDefaultInstance();
         }
 
         @Override

@@ -20,6 +20,7 @@ import io.minitable.engine.worker.EngineWorkers;
 import io.minitable.engine.worker.WorkerOptions;
 import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.QueryPage;
+import io.minitable.protocol.TableCells;
 import io.minitable.rpc.Messages;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
@@ -70,6 +71,11 @@ class TabletQueryTest {
         @Override
         public long at() {
             return 2 * ROWS;
+        }
+
+        @Override
+        public TableCells cells() {
+            return TableCells.getDefaultInstance();
         }
 
         @Override

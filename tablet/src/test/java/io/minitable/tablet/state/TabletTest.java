@@ -63,6 +63,18 @@ class TabletTest {
     }
 
     @Test
+    void aWriteThatWasCheckedBeforeTheColumnsChangedMustBeCheckedAgain() {
+        WriteRequest.Builder write = request(1, 1, put(1, "a")).toBuilder();
+        driver.apply(
+                TabletCommand.newBuilder().setColumns(KnownColumns.newBuilder().setCatalogVersion(8)));
+
+        assertThat(stateOf(driver.attempt(10, write.setScreenedVersion(7).build())))
+                .isEqualTo(SqlState.OVERLOADED);
+        assertThat(driver.valueOf(1)).isNull();
+        assertThat(driver.write(20, write.setScreenedVersion(8).build())).containsExactly(20L);
+    }
+
+    @Test
     void mutationsInOrderHaveRisingTimestampsAndMayStopAtAMiss() {
         WriteRequest rising = request(1, 1, put(1, "a"), delete(2), put(3, "a"), delete(1)).toBuilder()
                 .setOrder(WriteRequest.Order.RISING)

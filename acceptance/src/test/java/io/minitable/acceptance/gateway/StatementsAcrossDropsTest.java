@@ -1,0 +1,148 @@
+package io.minitable.acceptance.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.minitable.acceptance.TestCluster;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** A statement that was bound before a column was dropped neither reads that column as NULL nor writes to it. */
+class StatementsAcrossDropsTest {
+    /**
+     * A statement on the table {@code spanned}, in which {@code hits} and {@code other} are 1 in every row, before and after the drop.
+     *
+     * @param check a query that shows its effect, or empty if it is a query itself
+     */
+    private record Case(String statement, String check, String expected) {}
+
+    private static final List<Case> CASES = List.of(
+            new Case("SELECT count(hits) FROM spanned WHERE k < 3 AND SLOW", "", "2"),
+            new Case("SELECT hits FROM spanned WHERE k = 1 AND SLOW", "", "1"),
+            new Case("SELECT count(hits) FROM spanned TABLESAMPLE BERNOULLI (100) WHERE k < 3 AND SLOW", "", "2"),
+            new Case(
+                    "DELETE FROM spanned WHERE k BETWEEN 3 AND 4 AND hits IS NULL AND SLOW",
+                    "SELECT k FROM spanned WHERE k = 3",
+                    "3"),
+            new Case(
+                    "DELETE FROM spanned WHERE k = 5 AND hits IS NULL AND SLOW",
+                    "SELECT k FROM spanned WHERE k = 5",
+                    "5"),
+            new Case(
+                    "UPDATE spanned SET other = hits + 1 WHERE k = 6 AND SLOW",
+                    "SELECT other FROM spanned WHERE k = 6",
+                    "2"),
+            new Case(
+                    "UPDATE spanned SET hits = NULL WHERE k = 7 AND SLOW",
+                    "SELECT count(hits) FROM spanned WHERE k = 7",
+                    "0"),
+            new Case("UPDATE spanned SET other = 2 WHERE k = 8 AND SLOW RETURNING hits", "", "1"),
+            new Case(
+                    "INSERT INTO spanned (k) SELECT 9 WHERE SLOW ON CONFLICT (k) DO UPDATE SET other = spanned.hits + 1",
+                    "SELECT other FROM spanned WHERE k = 9",
+                    "2"),
+            new Case(
+                    "INSERT INTO spanned (k, hits) SELECT 10, 5 WHERE SLOW",
+                    "SELECT hits FROM spanned WHERE k = 10",
+                    "5"));
+
+    @Test
+    void aSlowStatementStartsOverWithTheColumnThatHasTheNameNow() throws Exception {
+        Optional<List<Case>> outcomes = Optional.empty();
+        for (Duration delay = Duration.ofSeconds(3); outcomes.isEmpty(); delay = delay.multipliedBy(2)) {
+            outcomes = runAcrossADrop(delay);
+        }
+
+        assertThat(outcomes.get()).containsExactlyElementsOf(CASES);
+    }
+
+    /** The cases with what they gave, unless the machine was too slow to replace the column within the statements' delay. */
+    private static Optional<List<Case>> runAcrossADrop(Duration delay)
+            throws SQLException, InterruptedException, ExecutionException {
+        try (Sql sql = Sql.connect(1);
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            sql.run("DROP TABLE IF EXISTS spanned");
+            sql.run("CREATE TABLE spanned (k int PRIMARY KEY, hits int DEFAULT 1, other int DEFAULT 1, touched int)");
+            sql.run("INSERT INTO spanned (k) SELECT generate_series(1, 9)");
+            TestCluster.shared().createSamples("spanned", "100%");
+            long startNanos = System.nanoTime();
+            List<Future<Case>> running = CASES.stream()
+                    .map(each -> threads.submit(() -> run(each, delay)))
+                    .toList();
+            String active =
+                    "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query ~ 'spanned.*pg_[s]leep'";
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> Integer.parseInt(sql.rows(active)) == CASES.size()
+                            || running.stream().anyMatch(Future::isDone));
+
+            sql.run("ALTER TABLE spanned DROP hits, ADD hits int DEFAULT 1");
+            sql.run("UPDATE spanned SET touched = 1");
+            if (System.nanoTime() - startNanos >= delay.toNanos()) {
+                return Optional.empty();
+            }
+            List<Case> outcomes = new ArrayList<>();
+            for (Future<Case> each : running) {
+                outcomes.add(each.get());
+            }
+            return Optional.of(outcomes);
+        }
+    }
+
+    private static Case run(Case given, Duration delay) throws SQLException {
+        String slow =
+                given.statement().replace("SLOW", "(SELECT count(*) FROM pg_sleep(" + delay.toSeconds() + ")) = 1");
+        try (Sql sql = Sql.connect(0)) {
+            if (!given.check().isEmpty()) {
+                sql.run(slow);
+            }
+            return new Case(
+                    given.statement(), given.check(), sql.rows(given.check().isEmpty() ? slow : given.check()));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"copied_value, 7", "copied_null, \\N"})
+    void aCopyIntoADroppedColumnIsRefused(String table, String value) throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            CopyIn copy = copyAcrossADrop(sql, table, "k, hits", "1\t" + value);
+
+            Sql.fails("42703", copy::endCopy);
+            assertThat(sql.rows("SELECT count(*) FROM " + table)).isEqualTo("0");
+        }
+    }
+
+    @Test
+    void aCopyThatLeftTheColumnToItsDefaultGoesOn() throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            CopyIn copy = copyAcrossADrop(sql, "copied_default", "k", "1");
+
+            assertThat(copy.endCopy()).isEqualTo(1);
+            assertThat(sql.rows("SELECT * FROM copied_default")).isEqualTo("1|2");
+        }
+    }
+
+    private static CopyIn copyAcrossADrop(Sql sql, String table, String columns, String line) throws SQLException {
+        sql.run("CREATE TABLE " + table + " (k int PRIMARY KEY, hits int DEFAULT 1)");
+        CopyIn copy = sql.connection()
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY " + table + " (" + columns + ") FROM STDIN");
+        byte[] bytes = (line + "\n").getBytes(UTF_8);
+        copy.writeToCopy(bytes, 0, bytes.length);
+        TestCluster.shared().execute("ALTER TABLE " + table + " DROP hits, ADD hits bigint DEFAULT 2");
+        return copy;
+    }
+}
