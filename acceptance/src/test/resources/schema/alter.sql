@@ -78,4 +78,14 @@ refused: alter table things drop column id
 refused: alter table things alter b type bigint
 refused: alter table things add column token uuid default gen_random_uuid()
 select id, b, c, d from things where id > 300
-drop table things, events
+create table ordered (id int primary key, a int, b int default 1, c int default 1)
+insert into ordered values (1, 1, 1, 1)
+alter table ordered add a text default 'new', drop a
+alter table ordered add if not exists b int default 2, drop b
+alter table ordered add d int, drop if exists d
+alter table ordered add e int, drop e
+alter table ordered alter f set default 3, add f int default 4
+alter table ordered alter c set default 5, alter c drop default, drop c, add c int default 6
+insert into ordered (id) values (2)
+select * from ordered
+drop table things, events, ordered

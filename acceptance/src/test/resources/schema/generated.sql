@@ -95,4 +95,8 @@ select sum(half) from events
 refused: create table bad (a int, b int generated always as (a) stored, primary key (a, b))
 refused: create table bad (a int, b int generated always as (a) stored)
 refused: create table bad (a int generated always as identity primary key)
-drop table crawl, events
+create table required (k text primary key, host text not null generated always as (split_part(k, '/', 1)) stored, hits int)
+insert into required (k, hits) values ('a/1', 1) on conflict (k) do update set hits = excluded.hits
+insert into required (k, hits) values ('a/1', 2), ('b/1', 3) on conflict (k) do update set hits = excluded.hits
+select * from required
+drop table crawl, events, required

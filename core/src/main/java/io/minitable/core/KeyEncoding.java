@@ -18,8 +18,8 @@ import java.util.UUID;
  * do: integers have their sign bit flipped, and strings end in 00, with 00 inside them written as 00 FF.
  */
 final class KeyEncoding {
-    private static final byte TEXT = 1;
-    private static final byte BYTES = 2;
+    static final byte TEXT = 1;
+    static final byte BYTES = 2;
     private static final byte INTEGER = 3;
     private static final byte BOOLEAN = 4;
     private static final byte UUID_TAG = 5;
@@ -107,6 +107,15 @@ final class KeyEncoding {
             reader.skip();
         }
         return !reader.hasNext();
+    }
+
+    /** That of a key's last column, or 0 if it has none. */
+    static byte lastTag(byte[] key) {
+        byte tag = 0;
+        for (Reader reader = new Reader(key); reader.hasNext(); reader.skip()) {
+            tag = key[reader.position];
+        }
+        return tag;
     }
 
     /** Where the first {@code columns} of a key end. */

@@ -28,9 +28,27 @@ public record KeyRange(Key start, Key end) {
         return upToHighestByte(prefix.bytes());
     }
 
-    /** As {@link #withColumns}, but the prefix's last column, which is text, only has to start the key's. */
+    /** As {@link #withColumns}, but if the prefix's last column is text or bytea, it only has to start the key's. */
     public static KeyRange startingWith(Key prefix) {
-        return upToHighestByte(Arrays.copyOf(prefix.bytes(), prefix.bytes().length - 1));
+        byte tag = KeyEncoding.lastTag(prefix.bytes());
+        if (tag != KeyEncoding.TEXT && tag != KeyEncoding.BYTES) {
+            return withColumns(prefix);
+        }
+        byte[] start = Arrays.copyOf(prefix.bytes(), prefix.bytes().length - 1);
+        return tag == KeyEncoding.TEXT
+                ? upToHighestByte(start)
+                : new KeyRange(Key.wrap(start), Key.wrap(incremented(start)));
+    }
+
+    /** The first position after all that begin with these bytes, of which a tag at least is not FF. */
+    private static byte[] incremented(byte[] start) {
+        int last = start.length - 1;
+        while (start[last] == (byte) 0xFF) {
+            last--;
+        }
+        byte[] end = Arrays.copyOf(start, last + 1);
+        end[last]++;
+        return end;
     }
 
     // FF is neither a column's tag nor a byte of UTF-8, so it sorts after whatever can follow.

@@ -76,6 +76,21 @@ class KeyTest {
     }
 
     @Test
+    void anIntegerIsThePrefixOfNoOther() {
+        KeyRange range = KeyRange.startingWith(Key.of("a", 1L));
+
+        assertThat(range.contains(Key.of("a", 1L, "b"))).isTrue();
+        assertThat(range.contains(Key.of("a", 2L, "b"))).isFalse();
+    }
+
+    @Property
+    void aPrefixOfBytesCoversAllThatStartWithIt(
+            @ForAll("awkwardBytes") byte[] start, @ForAll("awkwardBytes") byte[] bytes) {
+        assertThat(KeyRange.startingWith(Key.of(start)).contains(Key.of(bytes, 1L)))
+                .isEqualTo(start.length <= bytes.length && Arrays.equals(start, Arrays.copyOf(bytes, start.length)));
+    }
+
+    @Test
     void bytesThatAreNoKeyHaveNoHash() {
         assertThatThrownBy(() -> Key.wrap(new byte[] {1, 'a'}).hash()).isInstanceOf(MinitableException.class);
         assertThatThrownBy(Key.EMPTY::hash).isInstanceOf(MinitableException.class);

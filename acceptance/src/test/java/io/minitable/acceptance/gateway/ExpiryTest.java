@@ -48,6 +48,9 @@ class ExpiryTest {
             sql.run("INSERT INTO aged VALUES (1, now() - interval '37 hours'), (2, now() - interval '35 hours')");
             awaitRows(sql, "SELECT id FROM aged", "2");
 
+            sql.run("ALTER TABLE aged ADD seen date, SET (ttl_column = 'seen'), DROP seen");
+            assertThat(options(sql, "aged")).isEqualTo("ttl_column=seen, ttl=1 day 12:00:00, ttl_every=00:00:01");
+
             sql.refuses("2BP01", "ALTER TABLE aged DROP seen");
             sql.run("ALTER TABLE aged DROP seen CASCADE");
             assertThat(options(sql, "aged")).isEqualTo("none");

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class ColumnChanges {
     private final StatementContext context;
 
+    /** A drop of the ttl_column. Drops come first, so the rest of the statement may yet change the rule. Until then it only frees the name. */
+    private @Nullable PendingDrop pendingDrop;
+
+    private record PendingDrop(Statement.DropColumn drop, int position) {}
+
     ColumnChanges(StatementContext context) {
         this.context = context;
     }
@@ -39,6 +44,7 @@ final class ColumnChanges {
                 : written;
     }
 
+    /** A statement ends with {@link #finish}. */
     TableSchema apply(TableSchema schema, Statement.Alteration alteration) {
         return switch (alteration) {
             case Statement.AddColumn add ->
@@ -48,7 +54,7 @@ final class ColumnChanges {
             case Statement.DropColumn drop ->
                 drop.ifExists() && !schema.hasColumn(drop.column())
                         ? skip(schema, drop.column(), "does not exist")
-                        : dropped(withoutExpiryBy(schema, drop), schema.positionOf(drop.column()));
+                        : drop(schema, drop);
             case Statement.SetOptions set -> ExpiryOptions.set(schema, set.options());
             case Statement.ResetOptions reset -> ExpiryOptions.reset(schema, reset.names());
             case Statement.RenameColumn rename -> {
@@ -58,6 +64,7 @@ final class ColumnChanges {
                 yield changed(schema, rename.column(), column -> column.withName(rename.newName()));
             }
             case Statement.SetDefault set -> changed(schema, set.column(), column -> withDefault(column, set.sql()));
+            case Statement.DropDefault(String name) -> changed(schema, name, column -> withDefault(column, "NULL"));
             case Statement.DropNotNull(String name) -> {
                 if (schema.keyColumns().contains(schema.positionOf(name))) {
                     throw SqlState.INVALID_TABLE_DEFINITION.error("column \"" + name + "\" is in a primary key");
@@ -80,12 +87,34 @@ final class ColumnChanges {
         return schema.withColumn(position, change.apply(schema.columns().get(position)));
     }
 
-    private TableSchema withoutExpiryBy(TableSchema schema, Statement.DropColumn drop) {
-        if (schema.expiry()
-                .filter(rule -> rule.column() == schema.positionOf(drop.column()))
-                .isEmpty()) {
-            return schema;
+    private TableSchema drop(TableSchema schema, Statement.DropColumn drop) {
+        int position = schema.positionOf(drop.column());
+        if (schema.keyColumns().contains(position)) {
+            throw Errors.unsupported(
+                    "dropping the primary key column \"" + drop.column() + "\"",
+                    "Rows are placed and sampled by their key.");
         }
+        if (!expiresBy(schema, position)) {
+            return dropped(schema, position);
+        }
+        pendingDrop = new PendingDrop(drop, position);
+        return changed(
+                schema,
+                drop.column(),
+                column -> column.withName(column.asDropped(position).name()));
+    }
+
+    TableSchema finish(TableSchema schema) {
+        return pendingDrop instanceof PendingDrop(Statement.DropColumn drop, int position)
+                ? dropped(expiresBy(schema, position) ? withoutExpiry(schema, drop) : schema, position)
+                : schema;
+    }
+
+    private static boolean expiresBy(TableSchema schema, int position) {
+        return schema.expiry().filter(rule -> rule.column() == position).isPresent();
+    }
+
+    private TableSchema withoutExpiry(TableSchema schema, Statement.DropColumn drop) {
         if (!drop.cascade()) {
             throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
                     "cannot drop column \"" + drop.column() + "\" because it is the table's ttl_column",
@@ -96,13 +125,7 @@ final class ColumnChanges {
     }
 
     private static TableSchema dropped(TableSchema schema, int position) {
-        Column column = schema.columns().get(position);
-        if (schema.keyColumns().contains(position)) {
-            throw Errors.unsupported(
-                    "dropping the primary key column \"" + column.name() + "\"",
-                    "Rows are placed and sampled by their key.");
-        }
-        return schema.withColumn(position, column.asDropped(position));
+        return schema.withColumn(position, schema.columns().get(position).asDropped(position));
     }
 
     /** The rows that exist take the value that the default has now. */

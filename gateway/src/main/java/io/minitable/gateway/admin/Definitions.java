@@ -242,6 +242,7 @@ public final class Definitions {
         }
         Catalog.Table table = catalog.requireTable(name);
         TableSchema schema = table.schema();
+        var changes = new ColumnChanges(context);
         List<Integer> cascading = new ArrayList<>();
         List<String> readers = new ArrayList<>();
         for (Statement.Alteration alteration : alter.alterations()) {
@@ -249,9 +250,9 @@ public final class Definitions {
                 cascading.add(schema.positionOf(drop.column()));
                 readers.addAll(catalog.views().readersOf(name, cascading.getLast()));
             }
-            schema = new ColumnChanges(context).apply(schema, alteration);
+            schema = changes.apply(schema, alteration);
         }
-        new OldKeys(context, table, schema).checkAndAlter(controllers, cascading);
+        new OldKeys(context, table, changes.finish(schema)).checkAndAlter(controllers, cascading);
         noteCascade(catalog.views().withReaders(readers), List.of());
     }
 

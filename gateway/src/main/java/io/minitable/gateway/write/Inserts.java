@@ -107,6 +107,8 @@ final class Inserts {
         for (int position : schema.valueColumns()) {
             Column column = schema.columns().get(position);
             if (!assigned.containsKey(position)
+                    && !column.isGenerated()
+                    && !column.dropped()
                     && !Objects.deepEquals(column.coerce(row.get(position)), column.defaultValue())) {
                 return null;
             }

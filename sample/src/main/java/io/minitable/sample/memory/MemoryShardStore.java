@@ -3,6 +3,7 @@ package io.minitable.sample.memory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -12,11 +13,13 @@ import io.minitable.protocol.RowChange;
 import io.minitable.protocol.StoredRow;
 import io.minitable.sample.replica.ShardStore;
 import io.minitable.sample.replica.StoreExport;
+import io.minitable.sql.generated.GeneratedColumns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -29,6 +32,9 @@ final class MemoryShardStore implements ShardStore {
     private final SortedMap<Long, MemoryBand> bands;
     private final BooleanSupplier damaged;
     private long unsavedRows;
+
+    /** Adds the generated columns to a row, as a column store does. */
+    private BiFunction<Key, ByteString, ByteString> generated = (_, value) -> value;
 
     MemoryShardStore(SortedMap<Long, MemoryBand> disk, BooleanSupplier damaged) {
         this.disk = disk;
@@ -83,7 +89,9 @@ final class MemoryShardStore implements ShardStore {
 
     /** Rows stay encoded here, so columns do not matter. */
     @Override
-    public void setSchema(TableSchema schema) {}
+    public void setSchema(TableSchema schema) {
+        generated = GeneratedColumns.of(schema)::fill;
+    }
 
     @Override
     public void addBand(long bandId, HashBand hashes) {
@@ -122,7 +130,9 @@ final class MemoryShardStore implements ShardStore {
     public void scan(long bandId, KeyRange keys, long at, Consumer<StoredRow> rows) {
         MemoryBase read = base(bandId).copy(keys);
         read.advance(changes(bandId), at);
-        read.forEach(rows);
+        read.forEach(row -> rows.accept(row.toBuilder()
+                .setValue(generated.apply(Key.from(row.getKey()), row.getValue()))
+                .build()));
     }
 
     @Override

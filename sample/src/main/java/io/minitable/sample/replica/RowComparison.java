@@ -4,13 +4,13 @@ import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.StoredRow;
+import io.minitable.sql.generated.GeneratedColumns;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the source's rows of some keys with a replica's, which are shown to it one by one. */
@@ -37,18 +37,20 @@ final class RowComparison {
         return wrong.stream().map(Key::from).sorted().toList();
     }
 
-    /** A row from before a column was added has fewer cells than the same row in the store. */
+    /** The bytes of equal rows may differ: the source has no cells for columns that were added later, nor values for generated ones. */
     private boolean same(StoredRow source, StoredRow sampled) {
-        return source.getCommitTimestamp() == sampled.getCommitTimestamp()
-                && (source.getValue().equals(sampled.getValue()) || Arrays.deepEquals(values(source), values(sampled)));
+        if (source.getCommitTimestamp() != sampled.getCommitTimestamp()) {
+            return false;
+        }
+        Key key = Key.from(source.getKey());
+        return (schema.generatedColumns().isEmpty() && source.getValue().equals(sampled.getValue()))
+                || Arrays.deepEquals(
+                        comparable(GeneratedColumns.decode(schema, key, source.getValue())),
+                        comparable(schema.decode(key, sampled.getValue())));
     }
 
-    private Object[] values(StoredRow row) {
-        List<@Nullable Object> values = schema.decode(Key.from(row.getKey()), row.getValue());
-        // Only samples store what is generated from the key.
-        return IntStream.range(0, values.size())
-                .filter(position -> schema.columns().get(position).generation() == null)
-                .<@Nullable Object>mapToObj(values::get)
+    private static Object[] comparable(List<@Nullable Object> values) {
+        return values.stream()
                 .map(value -> value instanceof List<?> elements ? elements.toArray() : value)
                 .toArray();
     }

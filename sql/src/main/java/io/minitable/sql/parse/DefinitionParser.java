@@ -18,6 +18,7 @@ import io.minitable.sql.syntax.Statement.CreateTable;
 import io.minitable.sql.syntax.Statement.CreateView;
 import io.minitable.sql.syntax.Statement.Definition;
 import io.minitable.sql.syntax.Statement.DropColumn;
+import io.minitable.sql.syntax.Statement.DropDefault;
 import io.minitable.sql.syntax.Statement.DropNotNull;
 import io.minitable.sql.syntax.Statement.DropRole;
 import io.minitable.sql.syntax.Statement.DropTable;
@@ -35,12 +36,12 @@ import io.minitable.sql.syntax.Statement.TableOption;
 import io.minitable.sql.syntax.Statement.Truncate;
 import io.minitable.sql.syntax.TypeName;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 
 /** Parses the statements that define tables, views and roles, after their first word. */
 final class DefinitionParser {
-    private static final String NO_DEFAULT = "NULL";
 
     private final Tokens tokens;
     private final ControlParser controls;
@@ -130,15 +131,14 @@ final class DefinitionParser {
         return new AlterTable(table, ifExists, List.of(new RenameColumn(column, tokens.identifier())));
     }
 
-    /** PostgreSQL drops defaults before it sets any, in whatever order they are written. */
+    /** PostgreSQL first drops, then adds columns, and then sets defaults and options, in whatever order they are written. */
     private static List<Alteration> inPostgresOrder(List<Alteration> written) {
         return written.stream()
-                .filter(each -> !(each instanceof SetDefault drop
-                        && drop.sql().equals(NO_DEFAULT)
-                        && written.stream()
-                                .anyMatch(other -> other instanceof SetDefault set
-                                        && set.column().equals(drop.column())
-                                        && !set.equals(drop))))
+                .sorted(Comparator.comparingInt(each -> switch (each) {
+                    case DropColumn _, DropDefault _, DropNotNull _ -> 0;
+                    case AddColumn _ -> 1;
+                    default -> 2;
+                }))
                 .toList();
     }
 
@@ -177,7 +177,7 @@ final class DefinitionParser {
         if (tokens.accept("set", "default")) {
             return new SetDefault(column, tokens.textOf(queries.expressions()::expression));
         } else if (tokens.accept("drop", "default")) {
-            return new SetDefault(column, NO_DEFAULT);
+            return new DropDefault(column);
         } else if (tokens.accept("drop", "not", "null")) {
             return new DropNotNull(column);
         }

@@ -112,8 +112,9 @@ public sealed interface Statement
 
     record RenameColumn(String column, String newName) implements Alteration {}
 
-    /** {@code DROP DEFAULT} sets it to {@code NULL}. */
     record SetDefault(String column, String sql) implements Alteration {}
+
+    record DropDefault(String column) implements Alteration {}
 
     record DropNotNull(String column) implements Alteration {}
 
