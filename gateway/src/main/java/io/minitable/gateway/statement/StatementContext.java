@@ -49,6 +49,7 @@ public final class StatementContext {
     private final Cancellation cancellation;
     private boolean repeatable = true;
     private boolean areRowsPutOff;
+    private boolean ignoresSnapshot;
     private @Nullable BlockSnapshot ownSnapshot;
     private @Nullable WatermarkPin ownPin;
 
@@ -181,9 +182,10 @@ public final class StatementContext {
                         () -> SqlState.UNDEFINED_TABLE.error("relation \"" + name + "\" was dropped or truncated"));
     }
 
-    /** The client's way to a table's rows. The client's timestamps only rise, and so do those of each session. */
+    /** The client's way to a table's rows, with the columns that the statement was bound to. The client's timestamps only rise, and so do those of each session. */
     public io.minitable.client.Table source(Table.Stored table) {
-        io.minitable.client.Table shared = services.client().table(definitionOf(table.id(), table.name()));
+        io.minitable.client.Table shared = services.client()
+                .table(new Catalog.Table(definitionOf(table.id(), table.name()).descriptor(), table.schema()));
         return session.transaction().sentWrites().own(shared).interruptedBy(cancellation::check);
     }
 
@@ -222,7 +224,7 @@ public final class StatementContext {
         return new QueryContext(
                 reads,
                 ownPin == null ? session.transaction().pin() : ownPin,
-                ownSnapshot == null ? session.transaction().snapshot() : ownSnapshot,
+                ownSnapshot == null && !ignoresSnapshot ? session.transaction().snapshot() : ownSnapshot,
                 session.seenWatermark(),
                 new Requester(session.user(), session.processId()),
                 cancellation);
@@ -254,8 +256,9 @@ public final class StatementContext {
         return isEstimate ? query(query) : compute(query);
     }
 
-    /** Starts a query of the source as it is now, however much it reads. */
+    /** Starts a query of the source as it is now, however much it reads, and whatever the isolation level. */
     public Rows scanWhole(BoundQuery query) {
+        ignoresSnapshot = true;
         return open(query, ReadSettings.DEFAULTS.allowingLargeScans());
     }
 
@@ -360,15 +363,10 @@ public final class StatementContext {
 
     /** Waits for a change that the controllers make, and passes on what they have to say. */
     public void awaitChange(CompletableFuture<String> change) {
-        awaitTentativeChange(change);
-        markWritten();
-    }
 
-    /** The same for a change that the statement takes back if it fails, and otherwise {@linkplain #markWritten marks}. */
-    public void awaitTentativeChange(CompletableFuture<String> change) {
         try {
             String notice = cancellation.await(change);
-            markUnrepeatable();
+            markWritten();
             if (!notice.isEmpty()) {
                 session.notice(notice);
             }
