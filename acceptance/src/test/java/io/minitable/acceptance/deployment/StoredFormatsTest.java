@@ -36,16 +36,25 @@ class StoredFormatsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"release-2", "release-2-stopped", "release-3", "release-3-stopped"})
+    @ValueSource(
+            strings = {
+                "release-2",
+                "release-2-stopped",
+                "release-3",
+                "release-3-stopped",
+                "release-4",
+                "release-4-stopped"
+            })
     void aFolderOfALaterReleaseOpensWhole(String release) throws Exception {
         try (Program _ = startOn(release, "data")) {
             eventually(StoredFormatsTest::assertAllIsThere);
             eventually(StoredFormatsTest::assertWhatTheFirstReleaseLacked);
+            eventually(() -> assertWhatTheFourthReleaseAdded(release));
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"release-2", "release-3"})
+    @ValueSource(strings = {"release-2", "release-3", "release-4"})
     void aBackupOfALaterReleaseIsRestoredWhole(String release) throws Exception {
         try (Program _ = startOn(release, "empty")) {
             eventually(() -> DriverManager.getConnection(URL, "minitable", "").close());
@@ -54,6 +63,7 @@ class StoredFormatsTest {
             }
             eventually(StoredFormatsTest::assertAllIsThere);
             eventually(StoredFormatsTest::assertWhatTheFirstReleaseLacked);
+            eventually(() -> assertWhatTheFourthReleaseAdded(release));
         }
     }
 
@@ -91,6 +101,21 @@ class StoredFormatsTest {
                     .isEmpty();
             assertThatThrownBy(() -> Sql.execute(bob, "SELECT * FROM draft")).hasMessageContaining("does not exist");
             assertThatThrownBy(() -> Sql.execute(bob, "DROP VIEW sites")).hasMessageContaining("permission denied");
+        }
+    }
+
+    private static void assertWhatTheFourthReleaseAdded(String release) throws SQLException {
+        if (release.compareTo("release-4") < 0) {
+            return;
+        }
+        try (Connection admin = DriverManager.getConnection(URL, "minitable", "")) {
+            Sql.execute(admin, "INSERT INTO hosted (id) VALUES (30) ON CONFLICT DO NOTHING");
+            assertThat(TestCluster.query(admin, "SELECT total FROM weights")).containsExactly(List.of("3100"));
+            assertThat(TestCluster.query(
+                            admin, "SELECT count(DISTINCT host) FROM hosted TABLESAMPLE BERNOULLI (100) BY (host)"))
+                    .containsExactly(List.of("4"));
+            assertThat(TestCluster.query(admin, "SELECT 1 FROM pg_class WHERE 'ttl=9 days' = ANY (reloptions)"))
+                    .hasSize(1);
         }
     }
 
