@@ -114,6 +114,21 @@ class PoolerTest {
     }
 
     @Test
+    void aClientIsNotHeldToTheWatermarkOfTheOneBefore() throws Exception {
+        TestCluster cluster = TestCluster.shared();
+        cluster.execute("CREATE TABLE pooled_apart (id integer PRIMARY KEY)");
+        cluster.createSamples("pooled_apart", "100%");
+        try (Wire session = new Wire(cluster)) {
+            handOver(session, "ISO, MDY||||||||9000000000000000|");
+            handOver(session, "ISO");
+
+            assertThat(session.send(query("SELECT count(*) FROM pooled_apart TABLESAMPLE BERNOULLI (100)"))
+                            .readThrough('Z'))
+                    .contains("D");
+        }
+    }
+
+    @Test
     void aHandOverIsCappedByALoweredCeiling() throws Exception {
         TestCluster cluster = TestCluster.shared();
         cluster.execute("CREATE ROLE pooled_user");

@@ -117,7 +117,7 @@ final class Conversation {
     /** Takes on what the server keeps for a pooler's next client, whose settings are in place. */
     private void takeOver(HandOvers.Belongings client) {
         session.transaction().sentWrites().exchange(client.receipt());
-        client.highestWatermark().ifPresent(session.seenWatermark()::noteFromElsewhere);
+        session.seenWatermark().handOver(client.highestWatermark());
     }
 
     private int runTogether(Iterator<Statement> statements) {

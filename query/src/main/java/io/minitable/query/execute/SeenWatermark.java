@@ -22,10 +22,11 @@ public final class SeenWatermark {
         return highest;
     }
 
-    /** For a watermark that a pooler's client was given on another connection, by tables that are not known. */
-    public void noteFromElsewhere(long watermark) {
-        if (watermark > highest) {
-            note(watermark, Set.of(NO_TABLE));
+    /** Starts afresh for a pooler's next client, who may have been given a watermark by tables that are not known. */
+    public void handOver(OptionalLong watermark) {
+        if (!watermark.equals(OptionalLong.of(highest))) {
+            highest = watermark.orElse(Long.MIN_VALUE);
+            tablesThere = watermark.isPresent() ? Set.of(NO_TABLE) : Set.of();
         }
     }
 
