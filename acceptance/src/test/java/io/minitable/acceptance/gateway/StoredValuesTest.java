@@ -23,6 +23,15 @@ class StoredValuesTest {
     }
 
     @Test
+    void aByteOrderMarkAloneIsNoRow() throws SQLException, IOException {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE TABLE only_marked (line text)");
+
+            assertThat(sql.copy("COPY only_marked FROM STDIN", "\uFEFF")).isZero();
+        }
+    }
+
+    @Test
     void aSavedQueryKeepsEveryDigitAndNoPadding() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
             sql.run("CREATE TABLE to_save (n bigint PRIMARY KEY, a char(2), b char(3))");

@@ -333,6 +333,32 @@ class ImportTest {
         assertThat(output.toString()).containsOnlyOnce("blank rows").contains("gaps.csv: blank rows are skipped: 2");
     }
 
+    @Test
+    void aFirstValueKeepsItsLeadingZeroWidthSpace() throws IOException, SQLException {
+        assertThat(run(write("f.jsonl", "{\"url\": \"\uFEFFa\"}"), "")).isZero();
+
+        assertThat(cluster.value("SELECT url FROM " + table)).isEqualTo("\uFEFFa");
+    }
+
+    @Test
+    void theOrderOfADateHoldsBeforeALineBreak() throws IOException, SQLException {
+        assertThat(run(write("f.csv", "url,seen\na,\"01/02/2024\n\"\n"), "--date-order dmy"))
+                .isZero();
+
+        assertThat(cluster.value("SELECT seen FROM " + table)).isEqualTo("2024-02-01");
+    }
+
+    @Test
+    void withoutAHeaderTheDelimiterIsFoundOrAskedFor() throws IOException, SQLException {
+        String options = "--columns url,score --decimal-comma";
+
+        assertThat(run(write("f.csv", "a;12,5\n"), options)).isNotZero();
+        assertThat(output.toString()).contains("--delimiter");
+        assertThat(run(write("f.csv", ""), options)).as("%s", output).isZero();
+        assertThat(run(write("f.csv", "a;12,5\nb;1\n"), options)).isZero();
+        assertThat(cluster.value("SELECT sum(score) FROM " + table)).isEqualTo("13.5");
+    }
+
     private Path patched(byte[] file, String text, String replacement) throws IOException {
         return Files.writeString(
                 folder.resolve("patched.parquet"), new String(file, ISO_8859_1).replace(text, replacement), ISO_8859_1);

@@ -32,7 +32,7 @@ record Header(long line, CSVFormat format, List<String> names, List<String> note
                         .distinct()
                         .toList();
         if (!options.columns.isEmpty()) {
-            return new Header(options.skipLines, format(options, delimiters.getFirst()), options.columns, List.of());
+            return new Header(options.skipLines, formatOfRows(file, options, delimiters), options.columns, List.of());
         }
         Header best = new Header(0, CSVFormat.DEFAULT, List.of(), List.of());
         try (var text = new TextFile(file, options, options.skipLines)) {
@@ -60,6 +60,36 @@ record Header(long line, CSVFormat format, List<String> names, List<String> note
                             + ".");
         }
         return best;
+    }
+
+    /** Without a header, the delimiter is the one that gives the first rows a value for each column. */
+    private static CSVFormat formatOfRows(Path file, FileOptions options, List<String> delimiters) throws IOException {
+        List<String> fitting = new ArrayList<>();
+        for (String delimiter : options.columns.size() > 1 ? delimiters : List.<String>of()) {
+            if (fitsFirstRows(file, options, format(options, delimiter))) {
+                fitting.add(delimiter);
+            }
+        }
+        if (fitting.size() > 1) {
+            throw RowSource.badFile(
+                    "line " + (options.skipLines + 1),
+                    "the delimiter could be '" + String.join("' or '", fitting) + "'",
+                    "Name it with --delimiter.");
+        }
+        return format(options, (fitting.isEmpty() ? delimiters : fitting).getFirst());
+    }
+
+    private static boolean fitsFirstRows(Path file, FileOptions options, CSVFormat format) throws IOException {
+        try (var text = new TextFile(file, options, options.skipLines)) {
+            return format.builder().setIgnoreEmptyLines(true).get().parse(text.reader()).stream()
+                    .limit(COMPARED_ROWS)
+                    .map(CSVRecord::size)
+                    .distinct()
+                    .toList()
+                    .equals(List.of(options.columns.size()));
+        } catch (UncheckedIOException notThisFormat) {
+            return false;
+        }
     }
 
     /** The file's first lines have been read, and the text goes on after them. */

@@ -51,7 +51,8 @@ final class Import {
                     .copyIn("COPY " + target.sqlName() + " (" + target.sqlColumns()
                             + ") FROM STDIN WITH (DEFAULT '\\D')");
             var spelling = new Spelling(options, target, rows::place);
-            var piece = new StringBuilder();
+            // The gateway skips one byte-order mark, which must not be the start of the first value.
+            var piece = new StringBuilder("\uFEFF");
             for (var row = rows.next(); row != null; row = rows.next()) {
                 append(piece, row, spelling);
                 if (piece.length() > PIECE_CHARACTERS) {

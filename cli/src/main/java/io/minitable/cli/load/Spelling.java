@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Rewrites a value from the way that the options say the file spells it to the way that a gateway reads it. */
 final class Spelling {
-    private static final Pattern YEAR_LAST = Pattern.compile("\\s*(\\d{1,2})[-./](\\d{1,2})[-./](\\d+)(.*)");
+    private static final Pattern YEAR_LAST = Pattern.compile("(?s)\\s*(\\d{1,2})[-./](\\d{1,2})[-./](\\d+)(.*)");
     private static final Pattern WITH_DECIMAL_COMMA =
             Pattern.compile("\\s*[-+]?([1-9]\\d{0,2}([.\\h']\\d{3})+|\\d*)(,\\d*)?([eE][-+]?\\d+)?\\s*");
     private static final Pattern WITH_GROUPED_DIGITS =

@@ -62,6 +62,10 @@ final class DelimitedReader implements RowReader {
         int ending;
         do {
             ending = readField();
+            if (fields.isEmpty() && ending == ByteSource.END && raw.length == 0) {
+                // The input was only a byte-order mark.
+                return null;
+            }
             if (fields.isEmpty() && ending != options.delimiter() && raw.is(END_MARKER)) {
                 return afterEndMarker();
             }
