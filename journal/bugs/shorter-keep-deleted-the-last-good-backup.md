@@ -16,4 +16,4 @@ So does a gateway's taking a drop that is over 15 s old.
 
 **What is left.** A file can still be lost between its verification and the drops that follow at once.
 
-**Test.** The last five tests of `SchedulerTest`.
+**Test.** Five tests of `SchedulerTest`, from `aShorterKeepDoesNotGoByAnOperatorsOldVerification` on.

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Decides what a gateway's request about a job changes in the ledger. */
 final class JobRules {
@@ -73,6 +74,17 @@ final class JobRules {
             ledger.latest(known ->
                             known.getBackupId() != 0 && known.getLocation().equals(asked.getLocation()))
                     .ifPresent(known -> job.setBackupId(known.getBackupId()));
+        }
+        if (asked.getKind() == BackupJob.Kind.DROP) {
+            ledger.jobs().stream()
+                    .filter(earlier -> earlier.getKind() == BackupJob.Kind.BACKUP
+                            && earlier.getEnded()
+                            && earlier.hasFailure()
+                            && earlier.getLocation().equals(asked.getLocation()))
+                    .flatMap(failed ->
+                            Stream.concat(Stream.of(failed.getBackupId()), failed.getAbandonedBackupIdsList().stream()))
+                    .filter(id -> id != 0)
+                    .forEach(job::addAbandonedBackupIds);
         }
         return job;
     }

@@ -277,4 +277,18 @@ class SchedulerTest {
                         .getCancelled())
                 .isTrue();
     }
+
+    @Test
+    void aDropAlsoClearsWhatFailedBackupsHaveLeftAtItsLocation() {
+        end(startByHand(BackupJob.Kind.BACKUP, "/tuesday")
+                .setBackupId(2)
+                .addAbandonedBackupIds(1)
+                .setFailure(Messages.of(SqlState.IO_ERROR.error("the store is down"))));
+        end(startByHand(BackupJob.Kind.BACKUP, "/tuesday").setBackupId(3));
+
+        BackupJob.Builder drop = startByHand(BackupJob.Kind.DROP, "/tuesday");
+
+        assertThat(drop.getBackupId()).isEqualTo(3);
+        assertThat(drop.getAbandonedBackupIdsList()).containsExactlyInAnyOrder(1L, 2L);
+    }
 }

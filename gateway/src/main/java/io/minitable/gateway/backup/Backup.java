@@ -164,20 +164,14 @@ final class Backup implements Work {
     public void cleanUp() {
         discardAbandoned();
         if (!run.job().getCommitting()) {
-            discard(run.job().getBackupId());
+            servers.discard(run.job().getBackupId(), run.tenure());
             run.edit(BackupJob.Builder::clearBackupId);
         }
     }
 
     private void discardAbandoned() {
-        run.job().getAbandonedBackupIdsList().forEach(this::discard);
+        run.job().getAbandonedBackupIdsList().forEach(id -> servers.discard(id, run.tenure()));
         run.edit(BackupJob.Builder::clearAbandonedBackupIds);
-    }
-
-    private void discard(long backupId) {
-        if (backupId != 0) {
-            var _ = servers.runOnAny(task().setBackupId(backupId).setDiscard(Empty.getDefaultInstance()), run.tenure());
-        }
     }
 
     private BackupTask.Builder task() {

@@ -69,6 +69,7 @@ final class StoredBackup {
             }
         }
         run.cancellation().check();
+        run.job().getAbandonedBackupIdsList().forEach(id -> servers.discard(id, run.tenure()));
         var _ = servers.runOnAny(
                 BackupTask.newBuilder().setBackupId(run.job().getBackupId()).setDelete(Empty.getDefaultInstance()),
                 run.tenure());

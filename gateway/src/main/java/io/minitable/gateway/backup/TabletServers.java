@@ -6,6 +6,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupTask;
 import io.minitable.protocol.BackupTaskResult;
+import io.minitable.protocol.Empty;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.NodeRole;
 import io.minitable.query.fetch.Cancellation;
@@ -113,6 +114,14 @@ final class TabletServers {
 
     BackupTaskResult runOnAny(BackupTask.Builder task, Cancellation cancellation) {
         return runFrom(Math.max(0, addresses.indexOf(lastToAnswer)), task, cancellation, _ -> {});
+    }
+
+    /** Deletes the files of the backup with this id, if there is one, unless it is finished. */
+    void discard(long backupId, Cancellation cancellation) {
+        if (backupId != 0) {
+            var _ = runOnAny(
+                    BackupTask.newBuilder().setBackupId(backupId).setDiscard(Empty.getDefaultInstance()), cancellation);
+        }
     }
 
     /** Tries one server after another, from the one with this number, for as long as the failures may pass. */

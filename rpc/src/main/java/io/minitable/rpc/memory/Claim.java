@@ -60,6 +60,12 @@ public final class Claim implements AutoCloseable {
             resize(totalBytes);
             return GRANTED;
         }
+        // Even the largest leaves some room, since it may be held for long.
+        return requestInFull(Math.min(totalBytes, account.limitBytes(use) / 2));
+    }
+
+    /** As {@link #request}, but it may take all of its use. */
+    public CompletableFuture<Boolean> requestInFull(long totalBytes) {
         close();
         return account.request(this, rounded(totalBytes));
     }

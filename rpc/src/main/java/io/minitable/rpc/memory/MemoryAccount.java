@@ -109,8 +109,7 @@ public final class MemoryAccount {
     }
 
     synchronized CompletableFuture<Boolean> request(Claim claim, long bytes) {
-        // Even the largest leaves some room, since it may be held for long.
-        claim.wantedBytes = Math.min(bytes, limitBytes(claim.use) / 2);
+        claim.wantedBytes = bytes;
         claim.grant = new CompletableFuture<>();
         if (grant(claim)) {
             claim.grant.complete(true);

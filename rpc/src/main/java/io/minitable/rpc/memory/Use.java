@@ -32,7 +32,11 @@ public enum Use {
     /** Large rows that a client has yet to take. */
     OUTPUT("the rows to be sent", 8, 256 << 10),
     /** What a server answers to reads, until it is sent. */
-    REPLIES("replies", 4, 0, 40 << 20);
+    REPLIES("replies", 4, 0, 40 << 20),
+    /** The files that backups and verifications read and write. */
+    BACKUPS("backups", 4, 0),
+    /** Those that restores read, and their rows. */
+    RESTORES("restores", 4, 0);
 
     final String what;
     final int smallBytes;

@@ -16,8 +16,8 @@ interface Archive {
     /** Makes the file durably, whole or not at all, and verifies what was stored. Returns false, and changes nothing, if the name is taken. */
     boolean create(String name, ByteString content);
 
-    /** Deletes the file, if it exists, durably. */
-    void delete(String name);
+    /** Deletes the file, if it exists, durably. False if an attempt was given up, which may still reach the store. */
+    boolean delete(String name);
 
     /** The names of the files in a small folder, without the folder's. None if it does not exist. */
     List<String> list(String folder);
@@ -25,8 +25,13 @@ interface Archive {
     /** The names of the folders that are directly in the location. None if it does not exist. */
     List<String> folders();
 
-    /** Removes the location itself, if that is a folder with nothing in it. */
-    default void removeIfEmpty() {}
+    /** Removes a folder, or with no name the location itself, if nothing is in it. */
+    default void removeIfEmpty(String folder) {}
+
+    /** Whether the location is, or would lie under, an empty folder: all that can be seen of a share that is not mounted. */
+    default boolean mayBeUnmounted() {
+        return false;
+    }
 
     /** Has to come before the folder's first file. */
     void createFolder(String name);

@@ -9,12 +9,12 @@ import io.minitable.protocol.BackupManifest;
 import io.minitable.protocol.BackupPart;
 import io.minitable.protocol.BackupPlan;
 import io.minitable.protocol.BackupRange;
+import io.minitable.protocol.BackupRef;
 import io.minitable.rpc.Rpc;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -22,12 +22,12 @@ import java.util.function.UnaryOperator;
  * manifest, which the first to finish gets. Every method blocks, and may be repeated.
  */
 record BackupFiles(Archive archive, String location, long id) {
-    private static final String MANIFEST = "manifest";
+    private static final String CLAIMED = "/claimed";
     private static final String FIRST_PLAN = "/pinned";
     private static final String COMPLETE_PLAN = "/written";
 
     void begin() {
-        if (archive.exists(MANIFEST)) {
+        if (manifest().exists()) {
             throw taken();
         }
         archive.createFolder(folder());
@@ -65,66 +65,65 @@ record BackupFiles(Archive archive, String location, long id) {
     }
 
     /** Fails with 58P02 if another backup has finished here first. */
-    void finish(BackupManifest manifest) throws IOException {
+    void finish(BackupManifest manifest) {
         requireBegun();
-        BackupManifest stored = withBases(manifest, base -> RelativeLocation.of(base, location));
-        if (!archive.create(MANIFEST, ManifestFormat.encode(stored))
-                && readManifest().getId() != id) {
+        if (!manifest().create(withRelativeBases(manifest))) {
             throw taken();
         }
     }
 
     /** Spares a finished backup: controllers that went back in time may believe that its job is still running. */
     void discard() {
-        if (!isFinished()) {
+        if (!manifest().isOwn()) {
             archive.deleteFolder(folder());
         }
     }
 
-    /** From now on the backup cannot be restored, or be the base of a new increment. Another backup's manifest stays. */
-    void deleteManifest() {
-        if (isFinished()) {
-            archive.delete(MANIFEST);
-        }
+    ManifestFile manifest() {
+        return new ManifestFile(this);
     }
 
-    /** A manifest that is too damaged to name its backup is taken for that of the parts beside it. */
-    private boolean isFinished() {
-        try {
-            return hasManifest(manifest -> manifest.getId() == id);
-        } catch (MinitableException failure) {
-            if (!failure.is(SqlState.DATA_CORRUPTED)) {
-                throw failure;
-            }
-            return archive.exists(folder() + COMPLETE_PLAN);
-        }
+    /** Whether all its parts and indexes have been stored. */
+    boolean isWritten() {
+        return archive.exists(folder() + COMPLETE_PLAN);
     }
 
     /** Whether the location has a finished backup that uses parts of the one with this id. */
     boolean namesAsBase(long baseId) {
-        return archive.exists(MANIFEST)
-                && hasManifest(manifest -> manifest.getBasesList().stream().anyMatch(base -> base.getId() == baseId));
+        return manifest().exists()
+                && manifest().find().stream()
+                        .flatMap(found -> found.getBasesList().stream())
+                        .anyMatch(base -> base.getId() == baseId);
     }
 
-    private boolean hasManifest(Predicate<BackupManifest> which) {
-        try {
-            return findManifest().filter(which).isPresent();
-        } catch (IOException failure) {
-            throw MinitableException.ofDisk("could not read a manifest", failure);
-        }
+    /** Notes which backups it claims. */
+    void writeClaimed(List<BackupRef> bases) {
+        BackupManifest claimed = BackupManifest.newBuilder().addAllBases(bases).build();
+        boolean _ = create(folder() + CLAIMED, ManifestFormat.encode(withRelativeBases(claimed)));
+    }
+
+    List<BackupRef> readClaimed() throws IOException {
+        return withAbsoluteBases(
+                        find(folder() + CLAIMED, BackupManifest.parser()).orElse(BackupManifest.getDefaultInstance()))
+                .getBasesList();
     }
 
     /** With absolute locations, and with ranges whatever its format. */
-    BackupManifest readManifest() throws IOException {
-        BackupManifest stored = findManifest()
+    BackupManifest readManifest() {
+        BackupManifest stored = manifest()
+                .find()
                 .orElseThrow(() -> SqlState.UNDEFINED_FILE.error(
                         "there is no finished backup at \"" + location + "\"",
                         "A backup that failed, or is still running, has no manifest and cannot be restored."));
-        return withBases(FirstFormat.withRanges(stored), base -> RelativeLocation.resolve(base, location));
+        return withAbsoluteBases(FirstFormat.withRanges(stored));
     }
 
-    private Optional<BackupManifest> findManifest() throws IOException {
-        return find(MANIFEST, BackupManifest.parser());
+    private BackupManifest withRelativeBases(BackupManifest manifest) {
+        return withBases(manifest, base -> RelativeLocation.of(base, location));
+    }
+
+    private BackupManifest withAbsoluteBases(BackupManifest manifest) {
+        return withBases(manifest, base -> RelativeLocation.resolve(base, location));
     }
 
     private static BackupManifest withBases(BackupManifest manifest, UnaryOperator<String> respell) {
@@ -154,7 +153,7 @@ record BackupFiles(Archive archive, String location, long id) {
         return index.getPartsList();
     }
 
-    private <M extends MessageLite> Optional<M> find(String name, Parser<M> parser) throws IOException {
+    <M extends MessageLite> Optional<M> find(String name, Parser<M> parser) throws IOException {
         Optional<ByteString> file = archive.read(name, Rpc.MAX_MESSAGE_BYTES);
         return file.isEmpty() ? Optional.empty() : Optional.of(ManifestFormat.decode(file.get(), parser, path(name)));
     }

@@ -10,6 +10,7 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.memory.Use;
 import io.minitable.rpc.methods.BackupMethods;
 import io.minitable.tablet.api.LocalTablets;
 import io.minitable.tablet.api.TabletView;
@@ -48,7 +49,10 @@ public final class BackupService {
         Running(BackupTask task) {
             this.task = task;
             boolean restores = task.getReadRange().hasTable();
-            tally = new Tally(restores ? _ -> {} : pace::await, cancellation);
+            tally = new Tally(
+                    restores ? _ -> {} : bytes -> pace.await(bytes, cancellation),
+                    new TaskMemory(environment.memory(), restores ? Use.RESTORES : Use.BACKUPS, cancellation),
+                    cancellation);
             if (task.hasWriteRange()) {
                 result = writeRange(task.getWriteRange());
             } else if (task.hasReadRange()) {
@@ -90,7 +94,10 @@ public final class BackupService {
         private <T> CompletableFuture<T> run(Worker worker, Work<T> work) {
             return worker.call(() -> {
                 cancellation.check();
-                return work.on(new Chain(locations::open, task.getLocation(), task.getBackupId(), task.getBasesList()));
+                try (TaskMemory _ = tally.memory()) {
+                    return work.on(
+                            new Chain(locations::open, task.getLocation(), task.getBackupId(), task.getBasesList()));
+                }
             });
         }
     }
@@ -103,7 +110,7 @@ public final class BackupService {
         this.environment = environment;
         this.tablets = tablets;
         this.locations = new Locations(environment.settings());
-        this.pace = new Pace(environment);
+        this.pace = new Pace(environment.settings(), environment.meters());
         this.loader = new PartLoader(environment, cluster);
         this.pacedWorker = environment.newBackgroundWorker("backup-parts", THREADS);
         this.restoreWorker = environment.newBackgroundWorker("restore-parts", THREADS);
@@ -152,7 +159,7 @@ public final class BackupService {
             case WRITE_PLAN -> files.writePlan(task.getWritePlan());
             case READ_PLAN -> files.findPlan().ifPresent(result::setPlan);
             case FINISH -> files.finish(task.getFinish());
-            case DISCARD -> files.discard();
+            case DISCARD -> chain.discard();
             case DELETE -> chain.delete();
             case READ_MANIFEST -> result.setManifest(files.readManifest());
             case WRITE_RANGE, READ_RANGE, TASK_NOT_SET ->

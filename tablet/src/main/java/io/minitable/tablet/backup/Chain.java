@@ -1,14 +1,19 @@
 package io.minitable.tablet.backup;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupManifest;
 import io.minitable.protocol.BackupRef;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A backup among those that it builds on, and those that build on it. Every method blocks, and may be repeated. */
 final class Chain {
+    private static final Logger LOG = LoggerFactory.getLogger(Chain.class);
+
     private final Function<String, Archive> archives;
     private final BackupFiles own;
     private final List<BackupRef> bases;
@@ -29,13 +34,13 @@ final class Chain {
                 : bases.stream()
                         .filter(base -> base.getId() == id)
                         .findAny()
-                        .map(base -> open(base.getLocation(), id))
+                        .map(this::open)
                         .orElseThrow(
                                 () -> ManifestFormat.damaged("an index names a backup that its manifest does not"));
     }
 
     /** Claims the backup at the location and all whose parts it uses, and gives its manifest. */
-    BackupManifest claimBase(String location) throws IOException {
+    BackupManifest claimBase(String location) {
         BackupFiles base = open(location, open(location, 0).readManifest().getId());
         new Claims(archives, base).add(own);
         // Either this read misses the manifest, or the second look of a deletion finds the claim.
@@ -44,9 +49,12 @@ final class Chain {
             throw SqlState.UNDEFINED_FILE.error("the backup at \"" + location + "\" has just been replaced");
         }
         manifest.getBasesList().stream()
-                .map(earlier -> open(earlier.getLocation(), earlier.getId()))
+                .map(this::open)
                 .filter(BackupFiles::isBegun)
                 .forEach(earlier -> new Claims(archives, earlier).add(own));
+        own.writeClaimed(manifest.toBuilder()
+                .addBases(BackupRef.newBuilder().setId(base.id()).setLocation(location))
+                .getBasesList());
         return manifest;
     }
 
@@ -54,11 +62,28 @@ final class Chain {
     void delete() {
         var claims = new Claims(archives, own);
         claims.requireNone();
-        own.deleteManifest();
+        own.manifest().delete();
         claims.requireNone();
-        own.discard();
+        discard();
         claims.delete();
-        own.archive().removeIfEmpty();
+        own.archive().removeIfEmpty("");
+    }
+
+    /** Ends the claims of a backup that is not finished, and deletes its parts. */
+    void discard() {
+        if (own.manifest().isOwn()) {
+            return;
+        }
+        try {
+            own.readClaimed().forEach(base -> new Claims(archives, open(base)).end(own));
+        } catch (IOException | MinitableException failure) {
+            LOG.warn("The claims of the backup at {} stay: {}", own.location(), failure.getMessage());
+        }
+        own.discard();
+    }
+
+    private BackupFiles open(BackupRef backup) {
+        return open(backup.getLocation(), backup.getId());
     }
 
     private BackupFiles open(String location, long id) {

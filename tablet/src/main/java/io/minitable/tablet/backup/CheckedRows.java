@@ -1,11 +1,13 @@
 package io.minitable.tablet.backup;
 
+import io.minitable.protocol.BackupPart;
 import io.minitable.protocol.BackupRange;
 import io.minitable.protocol.BackupTask;
 import io.minitable.protocol.StoredRow;
 import io.minitable.rpc.Messages;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a backup has for some keys of a range. Any damage fails with XX001. */
@@ -24,13 +26,13 @@ final class CheckedRows implements Closeable {
         this.tally = tally;
         this.isWhole = request.getKeys().equals(request.getRange().getKeys());
         this.location = chain.own().location();
-        this.versions = new LayeredRows(
-                LayeredRows.within(
-                        Messages.range(request.getKeys()), chain.own().partsOf(request.getRange())),
-                part -> {
-                    tally.countFile(part.getFileBytes());
-                    return chain.backup(part.getBackupId()).read(part);
-                });
+        List<BackupPart> parts = LayeredRows.within(
+                Messages.range(request.getKeys()), chain.own().partsOf(request.getRange()));
+        tally.memory().obtain(LayeredRows.bytesToRead(parts) + (request.hasTable() ? PartLoader.MAX_HELD_BYTES : 0));
+        this.versions = new LayeredRows(parts, part -> {
+            tally.countFile(part.getFileBytes());
+            return chain.backup(part.getBackupId()).read(part);
+        });
     }
 
     /** The next in key order, or null after the last. */

@@ -18,19 +18,32 @@ import java.util.stream.Stream;
  * kept with the files, it also protects an increment that another cluster took, or that the controllers have forgotten.
  *
  * <p>A claim that leads nowhere proves nothing. Its increment may have been renamed, or have had increments of its own, which
- * before 0.5 claimed only their nearest base. So the manifests of the neighbouring locations then decide.
+ * before 0.5 claimed only their nearest base. So the manifests of the neighbouring locations then decide. Its share may also not be
+ * mounted, so a claim that leads into an empty folder holds unless its increment has ended it.
  */
 record Claims(Function<String, Archive> archives, BackupFiles base) {
     private static final int MAX_CLAIM_BYTES = 16 << 10;
     private static final int MANIFESTS_AT_ONCE = 4;
+    private static final String ENDED = ".ended";
     private static final Pattern ID = Pattern.compile("[0-9a-f]{16}");
 
     void add(BackupFiles increment) {
         base.archive().createFolder(folder());
         boolean _ = base.archive()
                 .create(
-                        folder() + "/" + HexFormat.of().toHexDigits(increment.id()),
+                        claimOf(increment),
                         ByteString.copyFromUtf8(RelativeLocation.of(increment.location(), base.location())));
+    }
+
+    /** Says that the increment is going for good. Its claim stays, as copies of it may be left. */
+    void end(BackupFiles increment) {
+        if (base.archive().exists(claimOf(increment))) {
+            boolean _ = base.archive().create(claimOf(increment) + ENDED, ByteString.EMPTY);
+        }
+    }
+
+    private String claimOf(BackupFiles increment) {
+        return folder() + "/" + HexFormat.of().toHexDigits(increment.id());
     }
 
     /** Fails with 2BP01 if an increment, running or finished, needs the base. */
@@ -48,6 +61,15 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
             throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
                     "the backup at \"%s\" is the base of the one at \"%s\"".formatted(base.location(), increment.get()),
                     "Drop that one first.");
+        }
+        for (BackupFiles claimant : claimants) {
+            if (claimant.archive().mayBeUnmounted() && !base.archive().exists(claimOf(claimant) + ENDED)) {
+                throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
+                        "the backup at \"%s\" may be the base of one at \"%s\", whose share seems not to be mounted"
+                                .formatted(base.location(), claimant.location()),
+                        "If that one is gone for good, delete the file %s/%s."
+                                .formatted(base.location(), claimOf(claimant)));
+            }
         }
     }
 

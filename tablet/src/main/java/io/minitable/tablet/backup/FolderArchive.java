@@ -59,15 +59,20 @@ final class FolderArchive implements Archive {
 
     /** The end of the path need not exist. Empty if a link in it leads nowhere. */
     private static Optional<Path> withoutLinks(Path path) {
-        Path existing = path;
-        while (!Files.exists(existing, LinkOption.NOFOLLOW_LINKS)) {
-            existing = Objects.requireNonNull(existing.getParent());
-        }
+        Path existing = nearestExisting(path);
         try {
             return Optional.of(existing.toRealPath().resolve(existing.relativize(path)));
         } catch (IOException unresolved) {
             return Optional.empty();
         }
+    }
+
+    private static Path nearestExisting(Path path) {
+        Path existing = path;
+        while (!Files.exists(existing, LinkOption.NOFOLLOW_LINKS)) {
+            existing = Objects.requireNonNull(existing.getParent());
+        }
+        return existing;
     }
 
     private <T> T use(String verb, String name, Action<T> action) {
@@ -123,8 +128,8 @@ final class FolderArchive implements Archive {
     }
 
     @Override
-    public void delete(String name) {
-        var _ = use("delete", name, _ -> {
+    public boolean delete(String name) {
+        return use("delete", name, _ -> {
             // If it is a link, its target is not this location's to delete.
             if (Files.deleteIfExists(folder.resolve(name))) {
                 DurableFiles.sync(Objects.requireNonNull(folder.resolve(name).getParent()));
@@ -152,10 +157,21 @@ final class FolderArchive implements Archive {
     }
 
     @Override
-    public void removeIfEmpty() {
-        var _ = use("delete", "", whole -> {
+    public boolean mayBeUnmounted() {
+        return use("list", "", whole -> {
+            try (Stream<Path> files = Files.list(nearestExisting(whole))) {
+                return files.findAny().isEmpty();
+            }
+        });
+    }
+
+    @Override
+    public void removeIfEmpty(String name) {
+        var _ = use("delete", name, whole -> {
             try {
-                return !allowed.contains(canonical()) && Files.isDirectory(whole) && Files.deleteIfExists(whole);
+                return !(name.isEmpty() && allowed.contains(canonical()))
+                        && Files.isDirectory(whole)
+                        && Files.deleteIfExists(whole);
             } catch (DirectoryNotEmptyException others) {
                 return false;
             }

@@ -48,15 +48,16 @@ final class LayeredRows implements Closeable {
                 .toList();
     }
 
-    /** The most memory that reading the parts can take. */
+    /** The most memory that reading the parts can take. A file takes twice its size while it arrives. */
     static long bytesToRead(List<BackupPart> parts) {
-        return byLayer(parts).stream()
-                .mapToLong(layer -> LAYER_OVERHEAD_BYTES
-                        + layer.stream()
-                                .mapToLong(BackupPart::getFileBytes)
-                                .max()
-                                .orElse(0))
-                .sum();
+        return largestFileBytes(parts)
+                + byLayer(parts).stream()
+                        .mapToLong(layer -> LAYER_OVERHEAD_BYTES + largestFileBytes(layer))
+                        .sum();
+    }
+
+    private static long largestFileBytes(List<BackupPart> parts) {
+        return parts.stream().mapToLong(BackupPart::getFileBytes).max().orElse(0);
     }
 
     /** Indexes list each layer's parts in key order. */

@@ -29,6 +29,9 @@ final class PartLoader {
     private static final int BATCH_BYTES = 512 << 10;
     private static final int BATCHES_IN_FLIGHT = 4;
 
+    /** The batches in flight, each of which may end with a large row, and their copies in requests. */
+    static final long MAX_HELD_BYTES = 16 << 20;
+
     private final MinitableClient client;
     private final Counter rowsRestored;
 

@@ -75,12 +75,19 @@ final class RangeWriter {
             parts.addAll(
                     LayeredRows.within(keys, chain.backup(request.getBaseId()).partsOf(range)));
         }
-        return LayeredRows.bytesToRead(parts) > MAX_BYTES_TO_READ ? List.of() : parts;
+        long maxBytes = Math.min(MAX_BYTES_TO_READ, tally.memory().maxBytes() - bytesToWrite());
+        return LayeredRows.bytesToRead(parts) > maxBytes ? List.of() : parts;
+    }
+
+    /** A part that does not compress, and the copy that is read back or the buffer's spare room. */
+    private long bytesToWrite() {
+        return 2 * request.getPartBytes();
     }
 
     private BackupTaskResult.Builder writeOver(List<BackupPart> baseParts) throws IOException {
         int layer =
                 baseParts.stream().mapToInt(part -> part.getLayer() + 1).max().orElse(0);
+        tally.memory().obtain(LayeredRows.bytesToRead(baseParts) + bytesToWrite());
         try (RowCursor rows = tablet.get();
                 var base = new LayeredRows(baseParts, this::readBase);
                 var added = new NewLayer(chain.own(), layer, request.getPartBytes(), tally)) {

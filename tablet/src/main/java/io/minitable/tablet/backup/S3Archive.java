@@ -1,5 +1,6 @@
 package io.minitable.tablet.backup;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -115,8 +116,10 @@ record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implement
     }
 
     @Override
-    public void delete(String name) {
+    public boolean delete(String name) {
+        Stopwatch watch = Stopwatch.createStarted();
         var _ = use("delete", name, () -> deleteKey(path.key(name)));
+        return watch.elapsed().compareTo(timeAMegabyte.multipliedBy(SPARE_MEGABYTES)) < 0;
     }
 
     private DeleteObjectResponse deleteKey(String key) {

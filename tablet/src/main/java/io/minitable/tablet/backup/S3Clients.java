@@ -18,7 +18,6 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -84,9 +83,12 @@ final class S3Clients {
             return AwsCredentialsProviderChain.of(
                     EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create());
         }
+        // The file is read for each request. A new one may well have an older date than the SDK's last look.
         return ProfileCredentialsProvider.builder()
-                .profileFile(ProfileFileSupplier.reloadWhenModified(
-                        Path.of(settings.credentialsFile()), ProfileFile.Type.CREDENTIALS))
+                .profileFile(() -> ProfileFile.builder()
+                        .content(Path.of(settings.credentialsFile()))
+                        .type(ProfileFile.Type.CREDENTIALS)
+                        .build())
                 .build();
     }
 

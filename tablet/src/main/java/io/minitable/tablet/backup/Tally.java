@@ -5,11 +5,12 @@ import io.minitable.query.fetch.Cancellation;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 
-/** Counts the work of one task, holds it to a pace, and stops it once it is cancelled. One thread counts, and any may ask. */
+/** Counts the work of one task, holds it to a pace and to its memory, and stops it once it is cancelled. One thread counts, and any may ask. */
 final class Tally {
     private static final int STEP_BYTES = 32 << 10;
 
     private final IntConsumer pace;
+    private final TaskMemory memory;
     private final Cancellation cancellation;
     private final AtomicLong rows = new AtomicLong();
     private final AtomicLong fileBytes = new AtomicLong();
@@ -17,9 +18,14 @@ final class Tally {
     private int stepBytes;
 
     /** @param pace blocks for as long as so many bytes of rows are to take */
-    Tally(IntConsumer pace, Cancellation cancellation) {
+    Tally(IntConsumer pace, TaskMemory memory, Cancellation cancellation) {
+        this.memory = memory;
         this.pace = pace;
         this.cancellation = cancellation;
+    }
+
+    TaskMemory memory() {
+        return memory;
     }
 
     void countRow(int bytes) {

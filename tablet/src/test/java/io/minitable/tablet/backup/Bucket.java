@@ -11,6 +11,8 @@ import java.util.TreeMap;
 final class Bucket {
     final NavigableMap<String, ByteString> objects = new TreeMap<>();
     Runnable duringUpload = () -> {};
+
+    /** Runs before the next delete takes effect. */
     Runnable duringDelete = () -> {};
 
     SortedMap<String, ByteString> under(String folder) {
@@ -36,9 +38,12 @@ final class Bucket {
             }
 
             @Override
-            public void delete(String name) {
-                duringDelete.run();
+            public boolean delete(String name) {
+Runnable once = duringDelete;
+duringDelete = () -> {};
+once.run();
                 objects.remove(location + "/" + name);
+                return true;
             }
 
             @Override

@@ -17,6 +17,8 @@ import io.minitable.protocol.BackupTask;
 import io.minitable.protocol.BackupTaskResult;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.memory.MemoryAccount;
+import io.minitable.rpc.memory.Use;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
 import java.io.IOException;
@@ -40,9 +42,14 @@ class ChainTest {
     private final Bucket bucket = new Bucket();
     private final Random random = new Random(1);
     private NavigableMap<Key, StoredRow> table = new TreeMap<>();
+    private TaskMemory memory = memoryOfHeap(512 << 20);
     private long clock;
     private long partBytes = 1_000;
     private final List<String> notices = new ArrayList<>();
+
+    private static TaskMemory memoryOfHeap(long bytes) {
+        return new TaskMemory(new MemoryAccount(bytes), Use.BACKUPS, new Cancellation());
+    }
 
     private void put(int key) {
         byte[] value = new byte[random.nextInt(40)];
@@ -73,8 +80,8 @@ class ChainTest {
         };
     }
 
-    private static Tally unpaced() {
-        return new Tally(_ -> {}, new Cancellation());
+    private Tally unpaced() {
+        return new Tally(_ -> {}, memory, new Cancellation());
     }
 
     private Chain chainAt(String location, List<BackupRef> bases) {
@@ -232,6 +239,21 @@ class ChainTest {
     }
 
     @Test
+    void aChainThatIsTooDeepForTheHeapIsNotReadButWrittenWhole() throws IOException {
+        fill(KEYS);
+        backUp("/0", null);
+        for (int step = 1; step <= 10; step++) {
+            put(step);
+            backUp("/" + step, "/" + (step - 1));
+        }
+        memory = memoryOfHeap(32 << 20);
+
+        assertFails(SqlState.OUT_OF_MEMORY, () -> assertHolds("/10", table));
+        backUp("/11", "/10");
+        assertHolds("/11", table);
+    }
+
+    @Test
     void anIncrementOverADamagedBaseCopiesThatTabletWhole() throws IOException {
         for (String ending : List.of(".zst", ".index")) {
             bucket.objects.clear();
@@ -360,5 +382,24 @@ class ChainTest {
 
             assertMondayStaysFor(name);
         }
+    }
+
+    @Test
+    void aBackupOutlivesALateDeleteOfTheManifestBeforeIt() throws IOException {
+        fill(KEYS);
+        var earlier = new Chain(bucket::at, "/monday", 99, List.of());
+        earlier.own().begin();
+        earlier.own().finish(BackupManifest.newBuilder().setId(99).build());
+        bucket.duringDelete = () -> {
+            earlier.delete();
+            assertDoesNotThrow(() -> backUp("/monday", null));
+        };
+
+        earlier.delete();
+
+        assertHolds("/monday", table);
+        assertFails(SqlState.DUPLICATE_FILE, earlier.own()::begin);
+        chainAt("/monday", List.of()).delete();
+        assertThat(bucket.objects).isEmpty();
     }
 }

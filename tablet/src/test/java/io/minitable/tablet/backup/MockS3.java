@@ -34,6 +34,7 @@ final class MockS3 implements AutoCloseable {
 
     final Map<String, byte[]> objects = new ConcurrentHashMap<>();
     final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+    volatile String lastAuthorization = "";
     private final HttpServer server;
 
     MockS3() throws IOException {
@@ -50,6 +51,7 @@ final class MockS3 implements AutoCloseable {
     private void serve(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();
         byte[] stored = objects.get(path);
+        lastAuthorization = exchange.getRequestHeaders().getFirst("Authorization");
         if (exchange.getRequestMethod().equals("PUT")) {
             put(exchange, path, faults.isEmpty() ? Fault.NONE : faults.remove());
         } else if (exchange.getRequestMethod().equals("DELETE")) {

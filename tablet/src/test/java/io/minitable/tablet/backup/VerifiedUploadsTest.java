@@ -11,6 +11,7 @@ import io.minitable.tablet.backup.MockS3.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
@@ -115,5 +116,16 @@ class VerifiedUploadsTest {
         assertThat(ReadBack.matches(file, CONTENT)).isTrue();
         assertThat(ReadBack.matches(file, ByteString.copyFrom(altered))).isFalse();
         assertThat(ReadBack.matches(file, CONTENT.substring(0, 1 << 20))).isFalse();
+    }
+
+    @Test
+    void newKeysAreUsedThoughTheirFileHasAnOlderDate() throws IOException {
+        Path rotated = Files.writeString(
+                folder.resolve("credentials"), "[default]\naws_access_key_id = next\naws_secret_access_key = key\n");
+        Files.setLastModifiedTime(rotated, FileTime.fromMillis(0));
+
+        assertThat(files.isBegun()).isTrue();
+
+        assertThat(store.lastAuthorization).contains("Credential=next/");
     }
 }
