@@ -12,9 +12,11 @@ import io.minitable.core.SqlState;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.type.SqlType;
+import io.minitable.vector.heap.Claimant;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.relational.Dataflow;
 import io.minitable.vector.scan.ShapeCache;
+import io.minitable.vector.scan.Unsupported;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -91,7 +93,7 @@ final class Dataflows {
         Page result(Relation query) {
             isSound = false;
             try {
-                Page page = slot.dataflow.result(query);
+                Page page = Claimant.run(() -> slot.dataflow.result(query), () -> new Unsupported("memory"));
                 isSound = true;
                 return page;
             } catch (MinitableException failure) {

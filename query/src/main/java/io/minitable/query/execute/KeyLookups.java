@@ -2,6 +2,7 @@ package io.minitable.query.execute;
 
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.query.fetch.SourceReader;
 import io.minitable.sql.bind.BoundQuery;
@@ -14,6 +15,7 @@ import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Table;
+import io.minitable.vector.heap.Claimant;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -236,9 +238,15 @@ final class KeyLookups {
                 KeySelection keys = lookup.keysOf(row);
                 isPoints &= keys.isPoints();
                 for (KeyRange range : keys.ranges()) {
-                    bytes += ranges.add(range)
+                    long moreBytes = ranges.add(range)
                             ? RANGE_OVERHEAD_BYTES + 2L * range.start().bytes().length
                             : 0;
+                    if (!Claimant.mayGrow(bytes, moreBytes)) {
+                        throw SqlState.OUT_OF_MEMORY.error(
+                                "the gateway has no memory left for the keys of a join",
+                                "Try again, or use another gateway.");
+                    }
+                    bytes += moreBytes;
                 }
                 if (++count + (isPoints ? 0 : RANGE_COST * ranges.size()) > budget
                         || ranges.size() > KeySelection.MAX_RANGES

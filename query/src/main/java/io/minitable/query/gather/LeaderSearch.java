@@ -47,6 +47,14 @@ record LeaderSearch(int fewRows, Function<Fragment, Feed> ask) {
 
     /** The groups that may be used, or nothing if all have to be fetched. */
     Optional<Chosen> choose(Fragment fragment, Gathering.Leaders leaders) {
+        try {
+            return search(fragment, leaders);
+        } catch (Round.TooLarge _) {
+            return Optional.empty();
+        }
+    }
+
+    private Optional<Chosen> search(Fragment fragment, Gathering.Leaders leaders) {
         int named = candidatesFor(leaders);
         Optional<Chosen> byRank = switch (leaders.rank()) {
             case Rank.Total _ -> new LeadingGroups(fragment, leaders, ask).find(named);

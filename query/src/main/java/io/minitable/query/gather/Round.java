@@ -1,6 +1,7 @@
 package io.minitable.query.gather;
 
 import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.Rows;
 import io.minitable.sql.emit.EngineValues;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
@@ -13,6 +14,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
+import io.minitable.vector.heap.Claimant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,6 +36,11 @@ import org.jspecify.annotations.Nullable;
 final class Round {
     /** More make a list that costs as much as all the groups do. */
     private static final int MAX_NAMED_GROUPS = 10_000;
+
+    private static final int GROUP_BYTES = 200;
+
+    /** The chosen groups are copied twice more on their way to the final step. */
+    private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
     private final Fragment request;
     private final Function<Fragment, Feed> shards;
@@ -65,6 +72,13 @@ final class Round {
         }
     }
 
+    /** The gateway has no room for a round's groups, so it has to spool them all. */
+    static final class TooLarge extends RuntimeException {
+        TooLarge() {
+            super(null, null, false, false);
+        }
+    }
+
     private Round(Fragment request, Function<Fragment, Feed> shards) {
         this.request = request;
         this.shards = shards;
@@ -77,9 +91,18 @@ final class Round {
     /** Empty if the shards send more groups than that. */
     static Optional<Round> askForAtMost(int groupCount, Fragment request, Function<Fragment, Feed> shards) {
         var round = new Round(request, shards);
+        long bytes = 0;
         try (Feed feed = shards.apply(request)) {
             for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {
-                round.add(feed.part(), chunk.rows());
+                List<@Nullable Object[]> rows = chunk.rows();
+                long moreBytes = rows.stream()
+                        .mapToLong(row -> GROUP_BYTES + Rows.heapBytesOf(row))
+                        .sum();
+                if (bytes + moreBytes > MAX_BYTES || !Claimant.mayGrow(bytes, moreBytes)) {
+                    throw new TooLarge();
+                }
+                bytes += moreBytes;
+                round.add(feed.part(), rows);
                 if (round.groups.size() > groupCount) {
                     return Optional.empty();
                 }

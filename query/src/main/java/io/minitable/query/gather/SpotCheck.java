@@ -92,9 +92,14 @@ final class SpotCheck {
         if (memory.hasProvedNothing || sampleRows < manyRows) {
             return false;
         }
-        // The copies that a join makes of a row would all be picked together.
-        boolean isProved = picksAreThin(sampleRows / rowsToPickAmong)
-                && sizes.joins().stream().allMatch(Step.Join::matchesOnce);
+        boolean isProved;
+        try {
+            // The copies that a join makes of a row would all be picked together.
+            isProved = picksAreThin(sampleRows / rowsToPickAmong)
+                    && sizes.joins().stream().allMatch(Step.Join::matchesOnce);
+        } catch (Round.TooLarge _) {
+            isProved = false;
+        }
         memory.hasProvedNothing = !isProved;
         return isProved;
     }

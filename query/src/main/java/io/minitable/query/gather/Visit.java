@@ -18,6 +18,7 @@ import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.vector.heap.Claimant;
 import io.minitable.vector.scan.ShapeCache;
 import io.minitable.vector.scan.Unsupported;
 import io.minitable.vector.standing.RowsAsChanges;
@@ -185,16 +186,12 @@ final class Visit implements AutoCloseable {
             List<GroupChanges> answers = IntStream.range(0, copy.parts.size())
                     .mapToObj(shard -> changesOf(replies.of(shard), fragment))
                     .toList();
-            copy.groups.apply(answers, this::makeRoom);
-            if (copy.groups.hasChanges() && copy.loan.hasReaders()) {
-                long bytes = copy.groups.page().sizeBytes();
-                makeRoom(bytes);
-                copy.loan.disown(bytes);
-                copy.loan = new Loan(owner.memory());
-                copy.groups.detach();
-            }
-            copy.groups.settle(shards::check);
-            isMerged = true;
+            isMerged = Claimant.run(
+                    () -> {
+                        apply(answers, copy);
+                        return true;
+                    },
+                    Visit::noRoom);
         } finally {
             answerBytes = 0;
             pairBytes = 0;
@@ -205,6 +202,22 @@ final class Visit implements AutoCloseable {
         copy.latest = replies.shardsWhose(Reply::isRows).findAny().isPresent()
                 ? null
                 : new Fetch(read.table(), fragment, shards.watermark(), System.nanoTime());
+    }
+
+    private void apply(List<GroupChanges> answers, Copy copy) {
+        copy.groups.apply(answers, this::makeRoom);
+        if (copy.groups.hasChanges() && copy.loan.hasReaders()) {
+            long bytes = copy.groups.page().sizeBytes();
+            makeRoom(bytes);
+            copy.loan.disown(bytes);
+            copy.loan = new Loan(owner.memory());
+            copy.groups.detach();
+        }
+        copy.groups.settle(shards::check);
+    }
+
+    private static Rounds.NoRoom noRoom() {
+        return new Rounds.NoRoom(ValueCounts.tooLarge());
     }
 
     private GroupChanges changesOf(Reply reply, Fragment fragment) {
@@ -241,7 +254,7 @@ final class Visit implements AutoCloseable {
             shards.check();
         }
         if ((isLarge && !isLargeBuild) || !growth.tryResize(bytes)) {
-            throw new Rounds.NoRoom(ValueCounts.tooLarge());
+            throw noRoom();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.vector.block;
 
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.simd.Packing;
 import java.util.Arrays;
 
@@ -12,7 +13,7 @@ public final class Bitmaps {
     }
 
     public static long[] none(int rowCount) {
-        return new long[words(rowCount)];
+        return Heap.longs(words(rowCount));
     }
 
     public static long[] all(int rowCount) {
@@ -56,7 +57,7 @@ public final class Bitmaps {
 
     /** A new bitmap of the rows that only the first has. */
     public static long[] without(long[] bitmap, long[] others) {
-        long[] rest = new long[bitmap.length];
+        long[] rest = Heap.longs(bitmap.length);
         for (int index = 0; index < rest.length; index++) {
             rest[index] = bitmap[index] & ~others[index];
         }
@@ -65,7 +66,7 @@ public final class Bitmaps {
 
     /** The rows of the set, in order. */
     public static int[] rows(long[] bitmap) {
-        int[] rows = new int[count(bitmap)];
+        int[] rows = Heap.ints(count(bitmap));
         int found = 0;
         for (int index = 0; index < bitmap.length; index++) {
             Packing.list(bitmap[index], index * Long.SIZE, rows, found);

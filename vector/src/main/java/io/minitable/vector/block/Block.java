@@ -10,6 +10,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.BlockFooter;
 import io.minitable.protocol.BlockSection;
+import io.minitable.vector.heap.Heap;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -90,7 +91,7 @@ public final class Block {
         if (length <= 0 || length > end) {
             throw shard.damaged("a block has no footer");
         }
-        byte[] footer = new byte[length];
+        byte[] footer = Heap.bytes(length);
         new CheckedSection(
                         bytes.asSlice(end - length, length),
                         bytes.get(INT, end + Integer.BYTES),
@@ -169,7 +170,7 @@ public final class Block {
     private BlockColumn defaultColumn(int columnId) {
         TableSchema schema = shard.schema();
         if (schema.columns().get(columnId).isGenerated()) {
-            return parse(columnId, ColumnLayout.of(GeneratedCells.of(this, schema, columnId)), null);
+            return new GeneratedCells(this, schema, columnId).column();
         }
         byte[] constant = ColumnBuilder.constant(shard.schema().columns().get(columnId), rowCount());
         return parse(columnId, ColumnLayout.of(constant), shard.defaultOf(columnId));

@@ -4,12 +4,15 @@ import com.google.common.collect.Comparators;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
+import io.minitable.vector.heap.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +43,12 @@ public final class BlockMerger {
         var merger = new BlockMerger(shard, sources);
         List<Row> rows = merger.sortedRows();
         int from = 0;
-        for (int to : BlockWriter.ends(rows.stream().mapToLong(Row::weight).toArray())) {
-            List<Move> moves = merger.moves(rows.subList(from, to));
-            blocks.accept(merger.block(rows.subList(from, to), moves), moves);
+        long[] weights = rows.stream().mapToLong(Row::weight).toArray();
+        for (int to : BlockWriter.ends(weights)) {
+            List<Row> some = rows.subList(from, to);
+            List<Move> moves = merger.moves(some);
+            BlockMaking.inTurn(
+                    Arrays.copyOfRange(weights, from, to), () -> blocks.accept(merger.block(some, moves), moves));
             from = to;
         }
     }
@@ -54,9 +60,12 @@ public final class BlockMerger {
             IntegerColumn weights = (IntegerColumn) block.column(Block.WEIGHT);
             List<Column> added = schema.columns()
                     .subList(block.storedColumns(), schema.columns().size());
-            int addedWeight = BlockWriter.overheadBytes(added) / BlockWriter.WEIGHT_BYTES;
+            int defaultBytes = BlockWriter.overheadBytes(added);
+            ToLongFunction<Supplier<Key>> addedBytes = GeneratedCells.stringBytes(schema, block.storedColumns());
+            IntFunction<Key> ownKeys = keys.get(source);
             for (int row : Bitmaps.rows(sources.get(source).rows())) {
-                rows.add(new Row(source, row, weights.get(row) + addedWeight));
+                long moreBytes = defaultBytes + addedBytes.applyAsLong(() -> ownKeys.apply(row));
+                rows.add(new Row(source, row, weights.get(row) + moreBytes / BlockWriter.WEIGHT_BYTES));
             }
         }
         return areInOrder()
@@ -83,10 +92,10 @@ public final class BlockMerger {
     }
 
     private List<Move> moves(List<Row> rows) {
-        int[] counts = new int[sources.size()];
+        int[] counts = Heap.ints(sources.size());
         rows.forEach(row -> counts[row.source]++);
         Move[] moves = new Move[counts.length];
-        Arrays.setAll(moves, i -> new Move(sources.get(i).block(), new int[counts[i]], new int[counts[i]]));
+        Arrays.setAll(moves, i -> new Move(sources.get(i).block(), Heap.ints(counts[i]), Heap.ints(counts[i])));
         for (int to = rows.size() - 1; to >= 0; to--) {
             Row row = rows.get(to);
             int place = --counts[row.source];
@@ -136,7 +145,7 @@ public final class BlockMerger {
     }
 
     private static ColumnBuilder.Integers integers(int columnId, List<Move> moves, int rowCount) {
-        return copy(new ColumnBuilder.Integers(new long[rowCount], Bitmaps.all(rowCount)), columnId, moves);
+        return copy(new ColumnBuilder.Integers(Heap.longs(rowCount), Bitmaps.all(rowCount)), columnId, moves);
     }
 
     private static <B extends ColumnBuilder> B copy(B column, int columnId, List<Move> moves) {

@@ -9,6 +9,7 @@ import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.BlockFooter;
 import io.minitable.protocol.BlockSection;
+import io.minitable.vector.heap.Heap;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.nio.ByteBuffer;
@@ -120,7 +121,7 @@ public final class BlockWriter {
 
     /** Most numerics with room for over 18 digits have fewer, and are then stored as integers. */
     private static byte[] encodeNumerics(ByteValues cells) {
-        long[] numbers = new long[cells.rowCount()];
+        long[] numbers = Heap.longs(cells.rowCount());
         for (int row = 0; row < numbers.length; row++) {
             if (cells.lengths[row] > Long.BYTES) {
                 return PlainColumn.encode(cells, false);
@@ -150,7 +151,7 @@ public final class BlockWriter {
                 .setLength(column.length)
                 .setChecksum(Block.checksum(ByteBuffer.wrap(column)));
         addPiece(column);
-        addPiece(new byte[Math.floorMod(-sizeBytes, Long.BYTES)]);
+        addPiece(Heap.bytes(Math.floorMod(-sizeBytes, Long.BYTES)));
         return section;
     }
 

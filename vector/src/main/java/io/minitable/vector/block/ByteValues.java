@@ -1,5 +1,7 @@
 package io.minitable.vector.block;
 
+import io.minitable.vector.heap.Heap;
+
 /** The values of a {@link BytesColumn} in the making. Rows are set in any order, once each. The others are NULL. */
 public final class ByteValues {
     /** Small enough that the collector treats it as an ordinary object. */
@@ -14,8 +16,8 @@ public final class ByteValues {
 
     public ByteValues(int rowCount) {
         this.arrays = new byte[rowCount][];
-        this.offsets = new int[rowCount];
-        this.lengths = new int[rowCount];
+        this.offsets = Heap.ints(rowCount);
+        this.lengths = Heap.ints(rowCount);
         this.nulls = Bitmaps.all(rowCount);
     }
 
@@ -29,7 +31,7 @@ public final class ByteValues {
 
     public void set(int row, byte[] source, int offset, int length) {
         if (length > chunk.length - usedBytes) {
-            chunk = new byte[Math.max(length, Math.clamp(chunk.length * 4L, 256, MAX_CHUNK_BYTES))];
+            chunk = Heap.bytes(Math.max(length, Math.clamp(chunk.length * 4L, 256, MAX_CHUNK_BYTES)));
             usedBytes = 0;
         }
         System.arraycopy(source, offset, chunk, usedBytes, length);

@@ -2,6 +2,7 @@ package io.minitable.vector.block;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.minitable.vector.heap.Heap;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Objects;
@@ -38,8 +39,8 @@ final class CheckedSection {
         final byte[] copies;
 
         Recent(int chunks) {
-            this.ids = new long[chunks];
-            this.copies = new byte[chunks * CHUNK_BYTES];
+            this.ids = Heap.longs(chunks);
+            this.copies = Heap.bytes(chunks * CHUNK_BYTES);
         }
     }
 
@@ -47,9 +48,9 @@ final class CheckedSection {
     CheckedSection(MemorySegment stored, int checksum, Function<String, RuntimeException> onDamage) {
         this.stored = stored;
         this.onDamage = onDamage;
-        this.checksums = new int[Math.ceilDiv(size(), CHUNK_BYTES)];
+        this.checksums = Heap.ints(Math.ceilDiv(size(), CHUNK_BYTES));
         this.firstChunkId = NEXT_CHUNK_ID.getAndAdd(checksums.length);
-        byte[] copy = new byte[Math.min(size(), AHEAD_CHUNKS * CHUNK_BYTES)];
+        byte[] copy = Heap.bytes(Math.min(size(), AHEAD_CHUNKS * CHUNK_BYTES));
         var whole = new CRC32C();
         try {
             for (int first = 0; first < checksums.length; first += AHEAD_CHUNKS) {

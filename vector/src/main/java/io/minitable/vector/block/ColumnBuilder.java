@@ -2,6 +2,7 @@ package io.minitable.vector.block;
 
 import io.minitable.core.Cells;
 import io.minitable.core.Column;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 sealed interface ColumnBuilder {
     static ColumnBuilder of(Form form, int rowCount) {
         return switch (form) {
-            case INTEGER -> new Integers(new long[rowCount], Bitmaps.all(rowCount));
-            case REAL -> new Floats(new double[rowCount], Bitmaps.all(rowCount), Float.BYTES);
-            case DOUBLE -> new Floats(new double[rowCount], Bitmaps.all(rowCount), Double.BYTES);
+            case INTEGER -> new Integers(Heap.longs(rowCount), Bitmaps.all(rowCount));
+            case REAL -> new Floats(Heap.doubles(rowCount), Bitmaps.all(rowCount), Float.BYTES);
+            case DOUBLE -> new Floats(Heap.doubles(rowCount), Bitmaps.all(rowCount), Double.BYTES);
             case BYTES -> new Strings(new ByteValues(rowCount));
         };
     }
@@ -22,7 +23,7 @@ sealed interface ColumnBuilder {
         long[] nulls = cell == null ? Bitmaps.all(rowCount) : null;
         Form form = Form.of(column.type());
         if (form == Form.REAL || form == Form.DOUBLE) {
-            double[] numbers = new double[rowCount];
+            double[] numbers = Heap.doubles(rowCount);
             Arrays.fill(numbers, column.defaultValue() instanceof Number number ? number.doubleValue() : 0);
             return FloatColumn.encode(numbers, nulls, rowCount, form == Form.REAL ? Float.BYTES : Double.BYTES);
         }

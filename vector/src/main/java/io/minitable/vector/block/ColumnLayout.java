@@ -1,5 +1,6 @@
 package io.minitable.vector.block;
 
+import io.minitable.vector.heap.Heap;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,8 @@ record ColumnLayout(int rowCount, int width, long min, long max, Nulls nulls, By
     static ByteBuffer begin(int rowCount, long @Nullable [] nulls, int width, long min, long max, int valueBytes) {
         int nullCount = nulls == null ? 0 : Bitmaps.count(nulls);
         int bitmapBytes = bitmapBytes(rowCount, nullCount);
-        ByteBuffer out =
-                ByteBuffer.allocate(HEADER_BYTES + bitmapBytes + valueBytes).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer out = ByteBuffer.wrap(Heap.bytes(HEADER_BYTES + bitmapBytes + valueBytes))
+                .order(ByteOrder.LITTLE_ENDIAN);
         out.putInt(rowCount)
                 .putInt(nullCount)
                 .putInt(width)

@@ -1,5 +1,7 @@
 package io.minitable.vector.block;
 
+import io.minitable.vector.heap.Heap;
+
 /** A reader that puts each value at the start of one array. */
 abstract class CopyingReader implements BytesColumn.Reader {
     /** So that a value can be written and searched by whole words up to its end. */
@@ -17,7 +19,7 @@ abstract class CopyingReader implements BytesColumn.Reader {
 
     /** The array, or a new one if it is too short. */
     static byte[] withRoom(byte[] array, int bytes) {
-        return bytes + SPARE_BYTES <= array.length ? array : new byte[bytes + bytes / 2 + SPARE_BYTES];
+        return bytes + SPARE_BYTES <= array.length ? array : Heap.bytes(bytes + bytes / 2 + SPARE_BYTES);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.minitable.vector.block;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.primitives.Ints;
+import io.minitable.vector.heap.Heap;
 import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -70,7 +71,7 @@ public final class Dictionary {
     }
 
     public byte[] get(int code) {
-        byte[] value = new byte[length(code)];
+        byte[] value = Heap.bytes(length(code));
         copy(code, value, 0);
         return value;
     }
@@ -164,7 +165,7 @@ public final class Dictionary {
 
     /** The code of each row. It takes the lock for a few rows at a time, so that nobody waits long. */
     long[] addAll(ByteValues values) {
-        long[] codes = new long[values.rowCount()];
+        long[] codes = Heap.longs(values.rowCount());
         var batch = new StringBatch();
         for (int row = 0; row < codes.length; row++) {
             if (!Bitmaps.get(values.nulls, row)) {
@@ -180,7 +181,7 @@ public final class Dictionary {
 
     /** The code here of each entry of another, which is added if it is new. */
     public long[] addAll(Dictionary other) {
-        long[] codes = new long[other.size];
+        long[] codes = Heap.longs(other.size);
         var batch = new StringBatch();
         for (int code = 0; code < codes.length; code++) {
             batch.add(code, other, code);
@@ -199,12 +200,14 @@ public final class Dictionary {
             return known;
         }
         int code = size;
+        if (2L * (code + 1) > slots.size() / Long.BYTES) {
+            // This comes first, so that a refusal of memory never leaves the slots too full.
+            doubleSlots();
+            slot = slotOf(hash, source, offset, length);
+        }
         append(code, source, offset, length);
         slots.setLong(slot, (long) hash << Integer.SIZE | (code + 1));
         size = code + 1;
-        if (2L * size > slots.size() / Long.BYTES) {
-            doubleSlots();
-        }
         return code;
     }
 

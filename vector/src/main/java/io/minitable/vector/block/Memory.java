@@ -1,11 +1,13 @@
 package io.minitable.vector.block;
 
+import io.minitable.vector.heap.Heap;
+
 /** Where dictionaries take their memory from. Any thread may use it. */
 public interface Memory {
     Memory HEAP = new Memory() {
         @Override
         public Bytes allocate(int size) {
-            return Bytes.of(new byte[size]);
+            return Bytes.of(Heap.bytes(size));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.minitable.vector.block;
 
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ public final class Nulls {
     public long[] bitmap() {
         long[] known = bitmap;
         if (known == null) {
-            known = new long[words.size() / Long.BYTES];
+            known = Heap.longs(words.size() / Long.BYTES);
             Unpacker.read(words, Long.BYTES, 0, 0, known.length, known);
             bitmap = known;
         }

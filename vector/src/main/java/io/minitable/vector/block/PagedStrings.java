@@ -2,6 +2,7 @@ package io.minitable.vector.block;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.minitable.vector.heap.Heap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -63,7 +64,7 @@ final class PagedStrings implements PlainColumn.Stored {
             int length = values.lengths[to++];
             size += CodedOutputStream.computeUInt32SizeNoTag(length) + length;
         }
-        byte[] page = new byte[size];
+        byte[] page = Heap.bytes(size);
         CodedOutputStream out = CodedOutputStream.newInstance(page);
         try {
             for (int row = from; row < to; row++) {
@@ -113,7 +114,7 @@ final class PagedStrings implements PlainColumn.Stored {
 
     /** Holds the page of the last row sought. */
     private final class PageReader implements BytesColumn.Reader {
-        private final int[] starts = new int[Math.min(rowCount, MAX_PAGE_ROWS) + 1];
+        private final int[] starts = Heap.ints(Math.min(rowCount, MAX_PAGE_ROWS) + 1);
         private byte[] packed = {};
         private byte[] page = {};
         private int firstRow;
@@ -146,7 +147,7 @@ final class PagedStrings implements PlainColumn.Stored {
         }
 
         private static byte[] withRoom(byte[] buffer, int size) {
-            return buffer.length >= size ? buffer : new byte[size + size / 4];
+            return buffer.length >= size ? buffer : Heap.bytes(size + size / 4);
         }
 
         private void findStarts(int rows, int plainBytes) {

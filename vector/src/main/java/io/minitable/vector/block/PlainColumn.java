@@ -4,7 +4,7 @@ package io.minitable.vector.block;
 public final class PlainColumn implements BytesColumn {
     static final int WIDTH_OF_SYMBOLS = 1;
 
-    public sealed interface Stored permits PagedStrings, SymbolStrings {
+    public sealed interface Stored permits PagedStrings, SymbolStrings, GeneratedCells {
         Reader reader();
     }
 
@@ -12,9 +12,14 @@ public final class PlainColumn implements BytesColumn {
     private final Stored stored;
 
     PlainColumn(ColumnLayout layout) {
+        this(
+                layout,
+                layout.width() == WIDTH_OF_SYMBOLS ? new SymbolStrings(layout.values()) : new PagedStrings(layout));
+    }
+
+    PlainColumn(ColumnLayout layout, Stored stored) {
         this.layout = layout;
-        this.stored =
-                layout.width() == WIDTH_OF_SYMBOLS ? new SymbolStrings(layout.values()) : new PagedStrings(layout);
+        this.stored = stored;
     }
 
     public static PlainColumn of(ByteValues values, boolean compressed) {

@@ -7,10 +7,13 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.StoredRow;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.sampling.SamplingHash;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns rows as the source sends them into blocks. */
@@ -35,13 +38,20 @@ public final class RowEncoder {
     public static void encode(ShardColumns shard, Sampling by, List<StoredRow> rows, Consumer<BlockWriter> blocks) {
         TableSchema schema = shard.schema();
         int overheadBytes = BlockWriter.overheadBytes(schema.columns());
+        ToLongFunction<Supplier<Key>> generatedBytes = GeneratedCells.stringBytes(schema, 0);
         long[] weights = rows.stream()
                 .mapToLong(row -> Math.ceilDiv(
-                        overheadBytes + row.getKey().size() + row.getValue().size(), BlockWriter.WEIGHT_BYTES))
+                        overheadBytes
+                                + row.getKey().size()
+                                + row.getValue().size()
+                                + generatedBytes.applyAsLong(() -> Key.from(row.getKey())),
+                        BlockWriter.WEIGHT_BYTES))
                 .toArray();
         int from = 0;
         for (int to : BlockWriter.ends(weights)) {
-            blocks.accept(block(shard, schema, by, rows.subList(from, to), Arrays.copyOfRange(weights, from, to)));
+            List<StoredRow> some = rows.subList(from, to);
+            long[] theirWeights = Arrays.copyOfRange(weights, from, to);
+            BlockMaking.inTurn(theirWeights, () -> blocks.accept(block(shard, schema, by, some, theirWeights)));
             from = to;
         }
     }
@@ -63,10 +73,10 @@ public final class RowEncoder {
         byte[][] defaults = schema.valueColumns().stream()
                 .map(position -> ShardColumns.defaultCell(schema.columns().get(position)))
                 .toArray(byte[][]::new);
-        long[] hashes = new long[rows.size()];
-        long[] commits = new long[rows.size()];
+        long[] hashes = Heap.longs(rows.size());
+        long[] commits = Heap.longs(rows.size());
         SamplingHash siteHash = SamplingHash.by(by);
-        long[] siteHashes = by.isRows() ? null : new long[rows.size()];
+        long[] siteHashes = by.isRows() ? null : Heap.longs(rows.size());
         Key previous = Key.EMPTY;
         for (int row = 0; row < rows.size(); row++) {
             StoredRow stored = rows.get(row);

@@ -1,6 +1,6 @@
 package io.minitable.vector.block;
 
-import java.util.Arrays;
+import io.minitable.vector.heap.Heap;
 
 /** Strings that one thread has hashed for a {@link Dictionary}, which looks many up faster than one after another. */
 public final class StringBatch {
@@ -29,7 +29,7 @@ public final class StringBatch {
 
     private byte[] withRoom(int length) {
         int end = starts[count] + length;
-        bytes = end <= bytes.length ? bytes : Arrays.copyOf(bytes, end + Math.min(end, FULL_BYTES));
+        bytes = end <= bytes.length ? bytes : Heap.copyOf(bytes, end + Math.min(end, FULL_BYTES));
         return bytes;
     }
 

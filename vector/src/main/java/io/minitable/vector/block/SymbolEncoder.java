@@ -1,5 +1,6 @@
 package io.minitable.vector.block;
 
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -105,7 +106,7 @@ final class SymbolEncoder {
 
     /** The tokens of pieces of random rows, each followed by {@link Symbols#ESCAPE}. */
     private int[] sample(ByteValues values, int[] rows, int bytes, SplittableRandom random) {
-        int[] tokens = new int[2 * (bytes + MAX_PIECE_BYTES)];
+        int[] tokens = Heap.ints(2 * (bytes + MAX_PIECE_BYTES));
         int count = 0;
         for (int left = bytes; left > 0; ) {
             int row = rows[random.nextInt(rows.length)];
@@ -119,7 +120,7 @@ final class SymbolEncoder {
             tokens[count++] = Symbols.ESCAPE;
             left -= length;
         }
-        return Arrays.copyOf(tokens, count);
+        return Heap.copyOf(tokens, count);
     }
 
     /** A single byte counts several times, because without a code it takes two, and a branch to decode. */

@@ -1,6 +1,7 @@
 package io.minitable.vector.block;
 
 import io.minitable.sql.text.Utf8Bytes;
+import io.minitable.vector.heap.Heap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -49,14 +50,14 @@ public final class SymbolStrings implements PlainColumn.Stored {
             return null;
         }
         SymbolEncoder encoder = SymbolEncoder.learn(values);
-        long[] counts = new long[rowCount];
+        long[] counts = Heap.longs(rowCount);
         byte[] codes = new byte[TRIAL_BYTES];
         int end = 0;
         long encodedBytes = 0;
         for (int row = 0; row < rowCount; row++) {
             int length = values.lengths[row];
             if (end + 2 * length > codes.length) {
-                codes = Arrays.copyOf(codes, 2 * length + end + end / 2);
+                codes = Heap.copyOf(codes, 2 * length + end + end / 2);
             }
             counts[row] = length == 0
                     ? 0
@@ -73,7 +74,7 @@ public final class SymbolStrings implements PlainColumn.Stored {
 
     private static byte[] layOut(ByteValues values, Symbols symbols, long[] counts, ByteBuffer codes) {
         byte[] countColumn = IntegerColumn.encode(counts, null, counts.length);
-        long[] characters = new long[counts.length];
+        long[] characters = Heap.longs(counts.length);
         Arrays.setAll(
                 characters,
                 row -> counts[row] == 0

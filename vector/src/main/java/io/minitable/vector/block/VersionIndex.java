@@ -1,5 +1,6 @@
 package io.minitable.vector.block;
 
+import io.minitable.vector.heap.Heap;
 import java.util.function.IntConsumer;
 
 /**
@@ -12,7 +13,7 @@ final class VersionIndex {
     private VersionIndex() {}
 
     static long[] build(long[] hashes, long[] commits) {
-        long[] slots = new long[hashes.length + hashes.length / 4 + 1];
+        long[] slots = Heap.longs(hashes.length + hashes.length / 4 + 1);
         for (int row = 0; row < hashes.length; row++) {
             int slot = firstSlot(hashes[row], commits[row], slots.length);
             while (slots[slot] != 0) {

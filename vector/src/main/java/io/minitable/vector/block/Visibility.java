@@ -1,5 +1,6 @@
 package io.minitable.vector.block;
 
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 
 /**
@@ -46,8 +47,8 @@ public final class Visibility {
     /** Adds the death of a kept row that has none. The result shares arrays with this, so call it only once on each. */
     public Visibility withDeath(int row, long timestamp) {
         int capacity = deathCount + deathCount / 2 + 4;
-        char[] rows = deathCount < deadRows.length ? deadRows : Arrays.copyOf(deadRows, capacity);
-        long[] times = deathCount < deathTimes.length ? deathTimes : Arrays.copyOf(deathTimes, capacity);
+        char[] rows = deathCount < deadRows.length ? deadRows : Heap.copyOf(deadRows, capacity);
+        long[] times = deathCount < deathTimes.length ? deathTimes : Heap.copyOf(deathTimes, capacity);
         rows[deathCount] = (char) row;
         times[deathCount] = timestamp;
         long latest = Math.max(latestDeath, timestamp);
@@ -103,7 +104,7 @@ public final class Visibility {
 
     /** A new bitmap of the rows that died after {@code from}, up to {@code to}. */
     long[] diedBetween(long from, long to) {
-        long[] rows = new long[kept.length];
+        long[] rows = Heap.longs(kept.length);
         for (int death = deathCount - 1; mayFollow(death, from); death--) {
             if (from < deathTimes[death] && deathTimes[death] <= to) {
                 Bitmaps.set(rows, deadRows[death]);

@@ -6,6 +6,7 @@ import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.scan.Grain;
 import java.util.Optional;
 
@@ -63,9 +64,9 @@ record Axis(Scale scale, long first, long last) {
 
     /** Adds each row's slot, times the stride, to its entry of the index. */
     void addSlots(BlockColumn column, Selection selection, int stride, int[] index) {
-        long[] words = new long[Math.min(selection.count, Words.BATCH)];
+        long[] words = Heap.longs(Math.min(selection.count, Words.BATCH));
         long beforeFirst = (first - 1) * scale.grain;
-        byte[] isNull = new byte[words.length];
+        byte[] isNull = Heap.bytes(words.length);
         int lastSlot = (int) slots() - 1;
         for (int from = 0; from < selection.count; from += words.length) {
             int count = Math.min(words.length, selection.count - from);
@@ -93,7 +94,7 @@ record Axis(Scale scale, long first, long last) {
 
     /** A column like the given one, with a value of each slot's cell. */
     BlockColumn valuesAt(int[] slots, BlockColumn like, SqlType type) {
-        long[] words = new long[slots.length];
+        long[] words = Heap.longs(slots.length);
         long[] nulls = Bitmaps.none(slots.length);
         long limit = greatest(type);
         long least = type.isInteger() ? -limit - 1 : -limit;

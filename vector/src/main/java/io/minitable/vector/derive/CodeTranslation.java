@@ -1,7 +1,7 @@
 package io.minitable.vector.derive;
 
 import io.minitable.vector.block.Dictionary;
-import java.util.Arrays;
+import io.minitable.vector.heap.Heap;
 
 /** For each code of a growing dictionary, one more than its value's code in a finished one, or 0 if that lacks it. */
 final class CodeTranslation implements DerivedCache.Entry {
@@ -29,7 +29,7 @@ final class CodeTranslation implements DerivedCache.Entry {
     private synchronized void extend(Dictionary from, Dictionary to) {
         int start = translated;
         int end = from.size();
-        int[] extended = end < codes.length ? codes : Arrays.copyOf(codes, end + end / 4 + 1);
+        int[] extended = end < codes.length ? codes : Heap.copyOf(codes, end + end / 4 + 1);
         if (end - start <= to.size()) {
             for (int code = start; code < end; code++) {
                 extended[code] = to.find(from.get(code)) + 1;

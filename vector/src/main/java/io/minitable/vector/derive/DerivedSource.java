@@ -7,6 +7,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.scan.Computed;
 import io.minitable.vector.scan.Source;
 
@@ -34,7 +35,7 @@ abstract class DerivedSource implements Source {
             case Variable variable -> Computed.of(variable(variable, rows));
             case Constant constant -> {
                 var wanted = new Selection(rowCount(), rows);
-                yield Computed.of(Gather.of(SideColumns.of(constant), new int[wanted.count], wanted, scratch));
+                yield Computed.of(Gather.of(SideColumns.of(constant), Heap.ints(wanted.count), wanted, scratch));
             }
             case Cast cast when keepsValues(cast.value().type(), cast.type()) -> column(cast.value(), rows);
             default -> deriver.compute(expression, this, rows);

@@ -6,7 +6,7 @@ import io.minitable.sql.text.Terms;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Dictionary;
-import java.util.Arrays;
+import io.minitable.vector.heap.Heap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +94,6 @@ final class ElementLists {
     }
 
     private static int[] withRoom(int[] array, int index) {
-        return index < array.length ? array : Arrays.copyOf(array, 2 * array.length);
+        return index < array.length ? array : Heap.copyOf(array, 2 * array.length);
     }
 }

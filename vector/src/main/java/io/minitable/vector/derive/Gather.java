@@ -10,6 +10,7 @@ import io.minitable.vector.block.Form;
 import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.Nulls;
 import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.scan.Unsupported;
 import java.util.Arrays;
 
@@ -40,10 +41,10 @@ final class Gather {
 
     /** One row of a source of words, so many times. Integers and codes then take no memory. */
     static BlockColumn repeated(BlockColumn source, int row, int rowCount) {
-        long[] words = new long[source instanceof FloatColumn ? rowCount : 1];
+        long[] words = Heap.longs(source instanceof FloatColumn ? rowCount : 1);
         Words.read(source, new int[] {row}, 0, 1, words);
         Arrays.fill(words, words[0]);
-        var out = new ColumnWriter(formOf(source), rowCount, words[0], words[0], byte[]::new);
+        var out = new ColumnWriter(formOf(source), rowCount, words[0], words[0], Heap::bytes);
         out.write(Selection.ALL_ROWS, 0, words.length, words);
         if (source.nulls().get(row)) {
             out.addNulls(Bitmaps.all(rowCount));
@@ -85,7 +86,7 @@ final class Gather {
         if (selection.isDense) {
             return byRow;
         }
-        int[] chosen = new int[selection.count];
+        int[] chosen = Heap.ints(selection.count);
         for (int i = 0; i < chosen.length; i++) {
             chosen[i] = byRow[selection.rows[i]];
         }
@@ -113,7 +114,7 @@ final class Gather {
     private static void copyWords(
             BlockColumn source, boolean withNulls, int[] from, int[] to, int count, ColumnWriter out) {
         Nulls nulls = source.nulls();
-        long[] words = new long[Math.min(count, Words.BATCH)];
+        long[] words = Heap.longs(Math.min(count, Words.BATCH));
         byte[] isNull = new byte[Words.BATCH];
         for (int start = 0; start < count; start += words.length) {
             int batch = Math.min(words.length, count - start);

@@ -19,6 +19,7 @@ import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.Nulls;
 import io.minitable.vector.block.PlainColumn;
 import io.minitable.vector.block.SymbolStrings;
+import io.minitable.vector.heap.Heap;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -188,7 +189,7 @@ final class InPlace {
     private final class Integers extends Term {
         private final RowNulls nulls;
         private final IntegerColumn column;
-        private final long[] batch = new long[Math.min(rows.length, Words.BATCH)];
+        private final long[] batch = Heap.longs(Math.min(rows.length, Words.BATCH));
         private int batchStart;
         private int batchEnd;
 
@@ -217,7 +218,7 @@ final class InPlace {
 
         private final Integers codes;
         private final Dictionary dictionary;
-        private final long[] fetched = new long[Math.min(rows.length, FETCHED)];
+        private final long[] fetched = Heap.longs(Math.min(rows.length, FETCHED));
         private int fetchedEnd;
         private byte[] entry = {};
 
@@ -237,7 +238,7 @@ final class InPlace {
                 dictionary.prefetch(fetched, fetchedEnd - position);
             }
             int length = dictionary.length((int) codes.number);
-            entry = length + SPARE_BYTES <= entry.length ? entry : new byte[length + length / 2 + SPARE_BYTES];
+            entry = length + SPARE_BYTES <= entry.length ? entry : Heap.bytes(length + length / 2 + SPARE_BYTES);
             dictionary.copy((int) codes.number, entry, 0);
             return set(entry, 0, length);
         }

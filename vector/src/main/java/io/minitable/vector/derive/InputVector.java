@@ -6,9 +6,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.protocol.EngineVector;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;
+import io.minitable.vector.heap.Heap;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +33,9 @@ final class InputVector {
         this.carrier = carrier;
         this.column = column;
         this.cells = column instanceof BytesColumn strings ? strings.reader() : null;
-        this.valueBytes = new byte[maxRows * carrier.width()];
+        this.valueBytes = Heap.bytes(maxRows * carrier.width());
         this.values = ByteBuffer.wrap(valueBytes).order(ByteOrder.LITTLE_ENDIAN);
-        this.words = new long[cells == null ? Math.min(maxRows, Words.BATCH) : 0];
+        this.words = Heap.longs(cells == null ? Math.min(maxRows, Words.BATCH) : 0);
     }
 
     /** Adds the rows from position {@code from}, at most {@link Words#BATCH} of them. */
@@ -98,7 +98,7 @@ final class InputVector {
     private void addText(byte[] source, int offset, int length) {
         if (textBytes + length > text.length) {
             int needed = textBytes + length;
-            text = Arrays.copyOf(text, Math.max(2 * needed, Math.min(8 * needed, MAX_SPARE_BYTES)));
+            text = Heap.copyOf(text, Math.max(2 * needed, Math.min(8 * needed, MAX_SPARE_BYTES)));
         }
         System.arraycopy(source, offset, text, textBytes, length);
         textBytes += length;

@@ -9,6 +9,7 @@ import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.scan.Source;
 import io.minitable.vector.scan.Unsupported;
 import java.util.List;
@@ -109,14 +110,14 @@ final class Joining {
 
     private void matchRepeatedly(
             DerivedSource input, Selection selection, int[] groups, BiConsumer<Source, long[]> output) {
-        int[] times = new int[groups.length];
+        int[] times = Heap.ints(groups.length);
         for (int i = 0; i < groups.length; i++) {
             groups[i] = side.sizeOf(groups[i]) == 0 ? 0 : groups[i];
             times[i] = selection.wants(i) && (groups[i] != 0 || step.keepsUnmatched()) ? side.sizeOf(groups[i]) : 0;
         }
         for (var repeats = new Repeats(times); repeats.hasNext(); ) {
             Repeats.Part part = repeats.next(selection.rows);
-            int[] matches = new int[part.count()];
+            int[] matches = Heap.ints(part.count());
             for (int i = 0; i < matches.length; i++) {
                 matches[i] = side.rows[side.starts[groups[part.positions()[i]]] + part.places()[i]];
             }

@@ -1,5 +1,7 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.heap.Heap;
+
 /** Numbers distinct {@code long}s from 1, in the order in which they come. Any thread may read it once it is full. */
 final class LongIds {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
@@ -14,8 +16,8 @@ final class LongIds {
 
     LongIds(int maxKeys) {
         int slots = Math.max(MIN_SLOTS, Integer.highestOneBit(maxKeys) * 4);
-        this.keys = new long[slots];
-        this.ids = new int[slots];
+        this.keys = Heap.longs(slots);
+        this.ids = Heap.ints(slots);
         this.shift = Long.numberOfLeadingZeros(slots - 1);
     }
 

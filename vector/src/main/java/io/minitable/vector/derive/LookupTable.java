@@ -8,6 +8,7 @@ import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.scan.Computed;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -72,9 +73,9 @@ final class LookupTable {
     LookupTable(Derivation derivation, List<Axis> axes) {
         this.derivation = derivation;
         this.axes = axes;
-        this.strides = new int[axes.size()];
+        this.strides = Heap.ints(axes.size());
         Arrays.setAll(strides, i -> (int) entriesOf(axes.subList(0, i)));
-        this.states = new int[(int) entriesOf(axes)];
+        this.states = Heap.ints((int) entriesOf(axes));
         Arrays.fill(states, UNKNOWN);
     }
 
@@ -99,7 +100,7 @@ final class LookupTable {
             return state;
         }
         if (largeWords.length == 0) {
-            largeWords = new long[states.length];
+            largeWords = Heap.longs(states.length);
         }
         largeWords[entry] = word;
         return LARGE;
@@ -158,7 +159,7 @@ final class LookupTable {
             return Computed.of(finish(translated, nulls));
         }
         var selection = new Selection(first.rowCount(), present);
-        int[] index = new int[selection.count];
+        int[] index = Heap.ints(selection.count);
         for (int i = 0; i < strides.length; i++) {
             axes.get(i).addSlots(inputs.get(i), selection, strides[i], index);
         }
@@ -219,19 +220,19 @@ final class LookupTable {
 
     /** The wanted entries that are not filled, some of them twice. A branch here would be guessed wrongly, and wait for memory each time. */
     private int[] lacking(int[] index, Selection selection) {
-        int[] entries = new int[index.length];
+        int[] entries = Heap.ints(index.length);
         int count = 0;
         for (int i = 0; i < index.length; i++) {
             int row = selection.rows[i];
             entries[count] = index[i];
             count += (-(states[index[i]] & MISSING) >>> 31) & (int) (selection.wanted[row >>> 6] >>> row);
         }
-        return Arrays.copyOf(entries, count);
+        return Heap.copyOf(entries, count);
     }
 
     private ColumnWriter column(int[] index, Selection selection, Scratch memory) {
         var column = new ColumnWriter(derivation.result.form(), selection.rowCount, min, max, memory::allocate);
-        long[] batch = new long[Math.min(index.length, Words.BATCH)];
+        long[] batch = Heap.longs(Math.min(index.length, Words.BATCH));
         byte[] isNull = new byte[Words.BATCH];
         long[] large = largeWords;
         for (int from = 0; from < index.length; from += batch.length) {
@@ -351,7 +352,7 @@ final class LookupTable {
     }
 
     private void compute(Claim claim, List<BlockColumn> values, Evaluator evaluator) {
-        int[] all = new int[claim.entries.length()];
+        int[] all = Heap.ints(claim.entries.length());
         for (int i = 0; i < all.length; i++) {
             all[i] = i;
         }
@@ -359,7 +360,7 @@ final class LookupTable {
         Optional<Outcomes> lucky =
                 guesses ? evaluator.attempt(derivation, values, all, derivation.strings) : Optional.empty();
         Outcomes outcomes = lucky.orElseGet(
-                () -> evaluator.evaluate(derivation, values, Arrays.copyOf(all, claim.wanted), derivation.strings));
+                () -> evaluator.evaluate(derivation, values, Heap.copyOf(all, claim.wanted), derivation.strings));
         lock.lock();
         try {
             failedGuesses += guesses && lucky.isEmpty() ? 1 : 0;
@@ -373,7 +374,7 @@ final class LookupTable {
     private void publish(ImmutableIntArray entries, Outcomes outcomes) {
         long least = min;
         long greatest = max;
-        int[] filled = new int[outcomes.words.length];
+        int[] filled = Heap.ints(outcomes.words.length);
         for (int i = 0; i < filled.length; i++) {
             filled[i] = NULL;
             if (!outcomes.isNull(i)) {

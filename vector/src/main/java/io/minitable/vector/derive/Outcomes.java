@@ -7,6 +7,7 @@ import io.minitable.vector.block.ByteValues;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Form;
 import io.minitable.vector.block.StringBatch;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.scan.Unsupported;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -49,7 +50,7 @@ final class Outcomes {
 
     /** Strings are added to the dictionary. */
     Outcomes(int count, Carrier carrier, Dictionary strings) {
-        this.words = new long[count];
+        this.words = Heap.longs(count);
         this.carrier = carrier;
         this.strings = strings;
         this.nulls = Bitmaps.none(count);

@@ -9,6 +9,7 @@ import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.scan.Computed;
 import io.minitable.vector.scan.Deriver;
 import io.minitable.vector.scan.Source;
@@ -158,7 +159,7 @@ public final class QueryDeriver implements Deriver, QuerySession {
         BlockResult result = cache.get(
                 key,
                 BlockResult.class,
-                () -> new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes(), byte[]::new));
+                () -> new BlockResult(derivation, source.rowCount(), cache.maxEntryBytes(), Heap::bytes));
         return result.get(inputs, wanted, evaluator, () -> resized(derivation, key, result));
     }
 

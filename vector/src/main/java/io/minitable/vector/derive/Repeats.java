@@ -1,5 +1,7 @@
 package io.minitable.vector.derive;
 
+import io.minitable.vector.heap.Heap;
+
 /** Counts through positions that are each repeated some number of times, a part at a time. */
 final class Repeats {
     private final int[] times;
@@ -25,7 +27,7 @@ final class Repeats {
     /** No more repeats than a source may have rows. */
     Part next(int[] rowsByPosition) {
         int count = (int) Math.min(left, Selection.ALL_ROWS.length);
-        var part = new Part(count, new int[count], new int[count], new int[count]);
+        var part = new Part(count, Heap.ints(count), Heap.ints(count), Heap.ints(count));
         for (int i = 0; i < count; i++) {
             while (place == times[position]) {
                 position++;

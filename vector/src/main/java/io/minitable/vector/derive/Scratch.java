@@ -2,6 +2,7 @@ package io.minitable.vector.derive;
 
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.WrappedColumns;
+import io.minitable.vector.heap.Heap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingDeque;
@@ -47,10 +48,10 @@ final class Scratch {
     byte[] allocate(int bytes) {
         int sizeClass = classOf(bytes);
         if (sizeClass == SIZES.length || taken.size() == MAX_TAKEN) {
-            return new byte[bytes];
+            return Heap.bytes(bytes);
         }
         byte[] idle = pool.idle.get(sizeClass).pollFirst();
-        taken.add(idle == null ? new byte[SIZES[sizeClass]] : idle);
+        taken.add(idle == null ? Heap.bytes(SIZES[sizeClass]) : idle);
         return taken.getLast();
     }
 

@@ -1,6 +1,7 @@
 package io.minitable.vector.derive;
 
 import io.minitable.vector.block.Bytes;
+import io.minitable.vector.heap.Heap;
 
 /** A small cache from a few bytes to a number. A key is compared as three words, and takes the slot of any other that has its hash. */
 final class ShortKeys {
@@ -21,8 +22,8 @@ final class ShortKeys {
     private int slot;
 
     ShortKeys(int expectedKeys) {
-        this.numbers = new int[Math.clamp(Integer.highestOneBit(expectedKeys), 1, MAX_SLOTS)];
-        this.keys = new long[WORDS * numbers.length];
+        this.numbers = Heap.ints(Math.clamp(Integer.highestOneBit(expectedKeys), 1, MAX_SLOTS));
+        this.keys = Heap.longs(WORDS * numbers.length);
     }
 
     /** A key is read as whole words, so its array must go on that far. */

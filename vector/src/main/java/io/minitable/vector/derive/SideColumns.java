@@ -15,6 +15,7 @@ import io.minitable.vector.block.FloatColumn;
 import io.minitable.vector.block.Form;
 import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.Memory;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.scan.Unsupported;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -38,7 +39,7 @@ final class SideColumns {
     private SideColumns(SqlType type, int rowCount) {
         this.type = type;
         this.form = Carrier.of(type).form();
-        this.words = new long[rowCount];
+        this.words = Heap.longs(rowCount);
         this.nulls = Bitmaps.all(rowCount);
     }
 

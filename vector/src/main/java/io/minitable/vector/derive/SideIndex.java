@@ -2,6 +2,7 @@ package io.minitable.vector.derive;
 
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;
+import io.minitable.vector.heap.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,7 +50,7 @@ final class SideIndex implements DerivedCache.Entry {
             groupCount = i == 0 ? keys.getFirst().count() : pairs.getLast().count();
         }
         this.starts = startsOf(groups, groupCount);
-        this.rows = new int[starts[groupCount + 1]];
+        this.rows = Heap.ints(starts[groupCount + 1]);
         rows[0] = rowCount;
         int[] next = starts.clone();
         for (int row = 0; row < rowCount; row++) {
@@ -64,7 +65,7 @@ final class SideIndex implements DerivedCache.Entry {
     }
 
     private static int[] oneGroup(int rowCount) {
-        int[] groups = new int[rowCount];
+        int[] groups = Heap.ints(rowCount);
         Arrays.fill(groups, 1);
         return groups;
     }
@@ -74,7 +75,7 @@ final class SideIndex implements DerivedCache.Entry {
     }
 
     private static int[] startsOf(int[] groups, int groupCount) {
-        int[] starts = new int[groupCount + 2];
+        int[] starts = Heap.ints(groupCount + 2);
         for (int group : groups) {
             starts[group + 1]++;
         }

@@ -7,6 +7,7 @@ import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.scan.Unsupported;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -35,7 +36,7 @@ final class SideKey {
         if (column instanceof IntegerColumn numbers) {
             var ids = new LongIds(numbers.rowCount());
             boolean isDirect = span >= 0 && span < Math.max(MAX_DIRECT_SPAN, 4L * numbers.rowCount());
-            this.byOffset = new int[isDirect ? (int) span + 2 : 0];
+            this.byOffset = Heap.ints(isDirect ? (int) span + 2 : 0);
             for (int row = 0; row < numbers.rowCount(); row++) {
                 int id = numbers.nulls().get(row) ? 0 : ids.add(numbers.get(row));
                 if (isDirect && id != 0) {
@@ -66,7 +67,7 @@ final class SideKey {
     /** The number of the value at each of the side's own rows. */
     int[] ownIds(int rowCount) {
         int[] rows = IntStream.range(0, rowCount).toArray();
-        int[] ids = new int[rowCount];
+        int[] ids = Heap.ints(rowCount);
         if (column instanceof CodedColumn coded) {
             Arrays.setAll(ids, row -> (int) coded.codes().get(row) + 1);
         } else {
@@ -79,7 +80,7 @@ final class SideKey {
     /** The number of the value at each of the selected rows, of which those not wanted may be nonsense. */
     int[] idsOf(BlockColumn values, Selection selection, DerivedCache cache) {
         int[] rows = selection.rows;
-        int[] ids = new int[selection.count];
+        int[] ids = Heap.ints(selection.count);
         if (values instanceof IntegerColumn && column instanceof IntegerColumn side) {
             findWords(values, rows, ids, byOffset, side.min(), byHash);
         } else if (values instanceof CodedColumn coded && column instanceof CodedColumn side) {
@@ -95,7 +96,7 @@ final class SideKey {
 
     private static void findWords(
             BlockColumn values, int[] rows, int[] ids, int[] direct, long first, @Nullable LongIds hashed) {
-        long[] words = new long[Math.min(ids.length, Words.BATCH)];
+        long[] words = Heap.longs(Math.min(ids.length, Words.BATCH));
         int outside = direct.length - 1;
         boolean isNear = hashed == null
                 && Gather.least(values) >= first

@@ -3,6 +3,7 @@ package io.minitable.vector.derive;
 import io.minitable.sql.pattern.ByteAutomaton;
 import io.minitable.vector.block.SymbolStrings;
 import io.minitable.vector.block.Symbols;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 
 /**
@@ -71,7 +72,7 @@ final class SymbolSearch {
         this.symbols = strings.symbols();
         this.cursor = strings.new Cursor();
         this.rows = rows;
-        this.renumbered = new char[automaton.stateCount()];
+        this.renumbered = Heap.chars(automaton.stateCount());
         Arrays.fill(steps, LOST);
     }
 
@@ -114,8 +115,8 @@ final class SymbolSearch {
                     && next < cursor.endRow()
                     && starts[count] < BATCH_CODES);
             if (starts[count] + SPARE_CODES > codes.length) {
-                codes = Arrays.copyOf(codes, 2 * starts[count] + SPARE_CODES);
-                states = new char[codes.length];
+                codes = Heap.copyOf(codes, 2 * starts[count] + SPARE_CODES);
+                states = Heap.chars(codes.length);
             }
             cursor.copy(first, next, codes, at);
         }
@@ -157,7 +158,7 @@ final class SymbolSearch {
             if (pairCount == MAX_PAIRS) {
                 return LOST;
             } else if (pairCount * PAIR == steps.length) {
-                steps = Arrays.copyOf(steps, 2 * steps.length);
+                steps = Heap.copyOf(steps, 2 * steps.length);
                 Arrays.fill(steps, steps.length / 2, steps.length, LOST);
             }
             originals[pairCount] = original;

@@ -14,6 +14,7 @@ import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.Form;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.scan.Source;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -59,7 +60,7 @@ final class Unnesting {
         List<Spans> spans = arrays.stream()
                 .map(array -> spansOf(array, input, wanted, rows))
                 .toList();
-        int[] lengths = new int[rows.length];
+        int[] lengths = Heap.ints(rows.length);
         for (Spans each : spans) {
             for (int i = 0; i < rows.length; i++) {
                 lengths[i] = Math.max(lengths[i], each.ends[i] - each.starts[i]);
@@ -76,7 +77,7 @@ final class Unnesting {
 
     private Spans spansOf(Array array, DerivedSource input, long[] wanted, int[] rows) {
         BlockColumn packed = Failures.raise(input.column(array.packed, wanted));
-        long[] numbers = new long[rows.length];
+        long[] numbers = Heap.longs(rows.length);
         long before = array.elements.sizeBytes();
         ElementLists lists;
         if (packed instanceof CodedColumn coded) {
@@ -96,7 +97,7 @@ final class Unnesting {
         if (array.elements.sizeBytes() != before) {
             cache.resized(array.key, array.elements);
         }
-        var spans = new Spans(new int[rows.length], new int[rows.length], lists.codes);
+        var spans = new Spans(Heap.ints(rows.length), Heap.ints(rows.length), lists.codes);
         for (int i = 0; i < rows.length; i++) {
             if (!packed.nulls().get(rows[i])) {
                 spans.starts[i] = lists.starts[(int) numbers[i]];
@@ -109,7 +110,7 @@ final class Unnesting {
     private BlockColumn texts(int array, Spans spans, Repeats.Part part, Selection selection, DerivedSource source) {
         var texts = arrays.get(array).elements.texts;
         var column = new ColumnWriter(Form.BYTES, selection.rowCount, 0, texts.size() - 1, source.scratch::allocate);
-        long[] words = new long[Math.min(selection.count, Words.BATCH)];
+        long[] words = Heap.longs(Math.min(selection.count, Words.BATCH));
         for (int from = 0; from < selection.count; from += words.length) {
             int count = Math.min(words.length, selection.count - from);
             for (int i = 0; i < count; i++) {
@@ -125,7 +126,7 @@ final class Unnesting {
 
     /** A part may start in the middle of an array. */
     private static BlockColumn marks(Spans spans, Repeats.Part part) {
-        long[] marks = new long[part.count()];
+        long[] marks = Heap.longs(part.count());
         Set<Integer> seen = new HashSet<>();
         int first = spans.starts[part.positions()[0]];
         Arrays.stream(spans.codes, first, first + part.places()[0]).forEach(seen::add);

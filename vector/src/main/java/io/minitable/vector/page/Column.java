@@ -13,6 +13,7 @@ import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.FloatColumn;
 import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.heap.Heap;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -51,7 +52,7 @@ public record Column(
         return switch (stored) {
             case IntegerColumn numbers -> ofNumbers(type, rowCount, numbersOf(numbers), nulls);
             case FloatColumn numbers -> {
-                long[] bits = new long[rowCount];
+                long[] bits = Heap.longs(rowCount);
                 Arrays.setAll(bits, row -> Double.doubleToRawLongBits(numbers.get(row)));
                 yield ofNumbers(type, rowCount, bits, nulls);
             }
@@ -63,7 +64,7 @@ public record Column(
     }
 
     private static long[] numbersOf(IntegerColumn column) {
-        long[] numbers = new long[column.rowCount()];
+        long[] numbers = Heap.longs(column.rowCount());
         Arrays.setAll(numbers, column::get);
         return numbers;
     }
@@ -104,7 +105,7 @@ public record Column(
 
     /** The values of the first {@code count} of some rows, in that order. A negative row gives NULL. */
     public Column take(int[] rows, int count) {
-        long[] taken = new long[count];
+        long[] taken = Heap.longs(count);
         int signs = 0;
         for (int i = 0; i < count; i++) {
             signs |= rows[i];
@@ -128,7 +129,7 @@ public record Column(
             return alike.equals(type) ? this : new Column(alike, rowCount, values, nulls, highs, dictionary);
         }
         Dictionary own = requireNonNull(dictionary);
-        long[] recoded = new long[rowCount];
+        long[] recoded = Heap.longs(rowCount);
         long[] translation = own.size() <= rowCount ? codes.addAll(own) : null;
         for (int row = 0; row < rowCount; row++) {
             if (translation != null && !isNull(row)) {
@@ -143,7 +144,7 @@ public record Column(
 
     /** A copy in the form that a block would store, which is what expressions read. */
     public BlockColumn toBlockColumn() {
-        long[] absent = nulls == null ? null : Arrays.copyOf(nulls, Bitmaps.words(rowCount));
+        long[] absent = nulls == null ? null : Heap.copyOf(nulls, Bitmaps.words(rowCount));
         if (absent != null) {
             Bitmaps.keepBetween(absent, 0, rowCount);
         }
@@ -156,7 +157,7 @@ public record Column(
             }
             return PlainColumn.of(cells, false);
         } else if (Encoding.of(type) == Encoding.FLOAT) {
-            double[] numbers = new double[rowCount];
+            double[] numbers = Heap.doubles(rowCount);
             Arrays.setAll(numbers, row -> Double.longBitsToDouble(values[row]));
             return FloatColumn.of(numbers, absent, rowCount, type.is(PgType.FLOAT4) ? Float.BYTES : Double.BYTES);
         }

@@ -6,11 +6,11 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Memory;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.scan.Unsupported;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a {@link Column}, row after row. For one thread. */
@@ -27,7 +27,7 @@ public final class ColumnAppender {
         this.type = type;
         this.encoding = Encoding.of(type);
         this.dictionary = encoding == Encoding.CODE ? new Dictionary(Memory.HEAP) : null;
-        this.values = new long[expectedRows];
+        this.values = Heap.longs(expectedRows);
     }
 
     /** Adds a value in the form of SQL or of DuckDB. One that is not of the type is {@link Unsupported}. */
@@ -65,9 +65,9 @@ public final class ColumnAppender {
     /** Adds a row's {@code long} as it is. */
     public void addNumber(long number) {
         if (rowCount == values.length) {
-            values = Arrays.copyOf(values, Math.max(8, 2 * rowCount));
-            nulls = nulls == null ? null : Arrays.copyOf(nulls, Bitmaps.words(values.length));
-            highs = highs == null ? null : Arrays.copyOf(highs, values.length);
+            values = Heap.copyOf(values, Math.max(8, 2 * rowCount));
+            nulls = nulls == null ? null : Heap.copyOf(nulls, Bitmaps.words(values.length));
+            highs = highs == null ? null : Heap.copyOf(highs, values.length);
         }
         values[rowCount++] = number;
     }
@@ -85,7 +85,7 @@ public final class ColumnAppender {
         long low = unscaled.longValue();
         addNumber(low);
         if (unscaled.bitLength() >= Long.SIZE) {
-            highs = highs == null ? new long[values.length] : highs;
+            highs = highs == null ? Heap.longs(values.length) : highs;
             highs[rowCount - 1] = Halves.highOf(unscaled);
         }
     }

@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.StringBatch;
+import io.minitable.vector.heap.Heap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -90,7 +91,7 @@ public final class PageCodec {
     }
 
     private static ByteBuffer buffer(int bytes) {
-        return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        return ByteBuffer.wrap(Heap.bytes(bytes)).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     private static ByteString run(long @Nullable [] numbers, int count) {
@@ -121,8 +122,8 @@ public final class PageCodec {
         if (dictionary == null) {
             return run(null, 0);
         }
-        long[] lengths = new long[dictionary.size()];
-        byte[] bytes = new byte[dictionary.valueBytes()];
+        long[] lengths = Heap.longs(dictionary.size());
+        byte[] bytes = Heap.bytes(dictionary.valueBytes());
         for (int code = 0, at = 0; code < lengths.length; at += dictionary.length(code++)) {
             lengths[code] = dictionary.length(code);
             dictionary.copy(code, bytes, at);
@@ -143,7 +144,7 @@ public final class PageCodec {
      * @param like gives, for each position, a column of the right type. Strings are added to its dictionary, and get their codes there
      */
     public static Page decode(ByteString encoded, IntFunction<Column> like) {
-        byte[] bytes = new byte[encoded.size() + Long.BYTES];
+        byte[] bytes = Heap.bytes(encoded.size() + Long.BYTES);
         encoded.copyTo(bytes, 0);
         ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         int rowCount = in.getInt();
@@ -170,7 +171,7 @@ public final class PageCodec {
     }
 
     private static long[] readRun(ByteBuffer in, byte[] bytes) {
-        long[] numbers = new long[in.getInt()];
+        long[] numbers = Heap.longs(in.getInt());
         if (numbers.length > 0) {
             int width = in.get();
             long least = in.getLong();
@@ -186,7 +187,7 @@ public final class PageCodec {
     }
 
     private static long[] readEntries(ByteBuffer in, byte[] bytes, long[] lengths, Dictionary into) {
-        long[] codes = new long[lengths.length];
+        long[] codes = Heap.longs(lengths.length);
         var batch = new StringBatch();
         for (int entry = 0; entry < lengths.length; entry++) {
             batch.add(entry, bytes, in.position(), (int) lengths[entry]);

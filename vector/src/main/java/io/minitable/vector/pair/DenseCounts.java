@@ -1,5 +1,6 @@
 package io.minitable.vector.pair;
 
+import io.minitable.vector.heap.Heap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -25,7 +26,7 @@ final class DenseCounts {
 
     DenseCounts(int length) {
         this.length = length;
-        this.lows = new byte[Math.ceilDiv(length, Long.BYTES) * Long.BYTES];
+        this.lows = Heap.bytes(Math.ceilDiv(length, Long.BYTES) * Long.BYTES);
         this.carries = new int[Math.ceilDiv(length, STRETCH)][];
         Arrays.fill(carries, NO_CARRIES);
     }
@@ -51,7 +52,7 @@ final class DenseCounts {
     private void carry(int place, int more) {
         int stretch = place / STRETCH;
         if (carries[stretch].length == 0) {
-            carries[stretch] = new int[Math.min(STRETCH, length - stretch * STRETCH)];
+            carries[stretch] = Heap.ints(Math.min(STRETCH, length - stretch * STRETCH));
         }
         carries[stretch][place % STRETCH] += more;
     }

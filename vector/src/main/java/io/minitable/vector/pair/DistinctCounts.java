@@ -1,8 +1,8 @@
 package io.minitable.vector.pair;
 
 import com.google.common.base.Preconditions;
-import com.google.common.primitives.Ints;
 import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.pair.PairPile.Span;
 import io.minitable.vector.parallel.Workers;
 import java.util.Arrays;
@@ -84,7 +84,7 @@ public final class DistinctCounts {
         if (Math.max(needed, (scopeCount + 1L) << partBits) >> PairTable.OWNER_BITS != 0) {
             throw ValueCounts.tooLarge();
         }
-        figures = Ints.ensureCapacity(figures, (int) needed, figures.length / 4);
+        figures = Heap.ensureCapacity(figures, (int) needed, figures.length / 4);
     }
 
     /** Applies some changes, in the order of their pages. No count may fall below 0. The checkpoint may throw. */
@@ -93,7 +93,7 @@ public final class DistinctCounts {
             cells = Span.covering(pile.pairCount()).stream().map(Cell::new).toList();
         }
         if (isWorthThreads(pile)) {
-            for (Updater updater : workers.run(cells, () -> new Updater(pile, new int[figures.length], checkpoint))) {
+            for (Updater updater : workers.run(cells, () -> new Updater(pile, Heap.ints(figures.length), checkpoint))) {
                 Arrays.setAll(figures, i -> figures[i] + updater.ownFigures[i]);
             }
         } else {
@@ -120,7 +120,7 @@ public final class DistinctCounts {
         private final PairTable scratch = newTable();
         private final PairList list = new PairList(isWide);
         /** For each pair of a batch, what its value had in each part. */
-        private final long[] before = new long[PairPile.BATCH_PAIRS << partBits];
+        private final long[] before = Heap.longs(PairPile.BATCH_PAIRS << partBits);
 
         Updater(PairPile pile, int[] ownFigures, Runnable checkpoint) {
             this.pile = pile;

@@ -1,6 +1,7 @@
 package io.minitable.vector.pair;
 
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.heap.Heap;
 
 /**
  * A {@link PairTable} without its free slots: a bit for each slot, and a page of the pairs in their slots' order. A search visits the same
@@ -22,7 +23,7 @@ final class FrozenPairs {
         this.homes = homes;
         this.isTaken = isTaken;
         this.page = page;
-        this.ranks = new int[isTaken.length];
+        this.ranks = Heap.ints(isTaken.length);
         for (int word = 1; word < ranks.length; word++) {
             ranks[word] = ranks[word - 1] + Long.bitCount(isTaken[word - 1]);
         }

@@ -1,6 +1,6 @@
 package io.minitable.vector.pair;
 
-import java.util.Arrays;
+import io.minitable.vector.heap.Heap;
 
 /** Some pairs with their counts, unpacked. */
 public final class PairList {
@@ -53,10 +53,10 @@ public final class PairList {
     void makeRoom(int more) {
         if (size + more > owners.length) {
             int length = Math.max(size + more, 2 * owners.length);
-            owners = Arrays.copyOf(owners, length);
-            counts = Arrays.copyOf(counts, length);
-            codes = Arrays.copyOf(codes, length);
-            secondHalves = isWide ? Arrays.copyOf(secondHalves, length) : codes;
+            owners = Heap.copyOf(owners, length);
+            counts = Heap.copyOf(counts, length);
+            codes = Heap.copyOf(codes, length);
+            secondHalves = isWide ? Heap.copyOf(secondHalves, length) : codes;
         }
     }
 

@@ -2,6 +2,7 @@ package io.minitable.vector.pair;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.minitable.vector.heap.Heap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -68,7 +69,7 @@ public final class PairPage {
 
     /** The pairs in the order of their partitions. */
     public static PairPage of(PairList pairs) {
-        long[] partitions = new long[pairs.size];
+        long[] partitions = Heap.longs(pairs.size);
         int[] starts = new int[PARTITIONS + 1];
         for (int i = 0; i < partitions.length; i++) {
             partitions[i] = partitionOf(pairs.codes[i], pairs.secondHalves[i]);
@@ -77,7 +78,7 @@ public final class PairPage {
         for (int i = 1; i < starts.length; i++) {
             starts[i] += starts[i - 1];
         }
-        int[] order = new int[pairs.size];
+        int[] order = Heap.ints(pairs.size);
         for (int i = 0; i < order.length; i++) {
             order[starts[(int) partitions[i]]++] = i;
         }
@@ -86,8 +87,8 @@ public final class PairPage {
 
     /** The pairs in their own order, and all marked as of one partition. */
     static PairPage of(PairList pairs, int partition) {
-        long[] partitions = new long[pairs.size];
-        int[] order = new int[pairs.size];
+        long[] partitions = Heap.longs(pairs.size);
+        int[] order = Heap.ints(pairs.size);
         Arrays.fill(partitions, partition);
         for (int i = 0; i < order.length; i++) {
             order[i] = i;
@@ -114,7 +115,7 @@ public final class PairPage {
                 + describe(header, pairs.counts, size)
                 + describe(header, pairs.codes, size)
                 + describe(header, pairs.secondHalves, pairs.isWide ? size : 0);
-        byte[] out = Arrays.copyOf(header.array(), HEADER_BYTES + Math.multiplyExact(size, pairBytes) + Long.BYTES);
+        byte[] out = Heap.copyOf(header.array(), HEADER_BYTES + Math.multiplyExact(size, pairBytes) + Long.BYTES);
         var page = new PairPage(ByteBuffer.wrap(out));
         int ownerAt = page.owner.offset;
         int countAt = page.count.offset;

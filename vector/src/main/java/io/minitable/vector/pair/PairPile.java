@@ -1,5 +1,6 @@
 package io.minitable.vector.pair;
 
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.parallel.Workers;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,8 +86,8 @@ public final class PairPile {
 
     /** The pairs of a span. */
     final class Part {
-        private final int[] starts = new int[entries.size()];
-        private final int[] ends = new int[entries.size()];
+        private final int[] starts = Heap.ints(entries.size());
+        private final int[] ends = Heap.ints(entries.size());
         private long size;
 
         Part(Span span) {
@@ -143,7 +144,7 @@ public final class PairPile {
         final List<PairPage> pages = new ArrayList<>();
         private final PairTable table = new PairTable(isWide, 0, PairTable.RANDOM_SEEDS);
         private final PairList list = new PairList(isWide);
-        private final long[] unread = new long[(int) Math.min(BATCH_PAIRS, pairCount)];
+        private final long[] unread = Heap.longs((int) Math.min(BATCH_PAIRS, pairCount));
 
         PairList sum(Part part) {
             table.clear(part.size);

@@ -1,6 +1,7 @@
 package io.minitable.vector.pair;
 
 import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
@@ -33,7 +34,7 @@ final class PairTable {
     /** The slot at which the search for each pair starts. */
     record Homes(long seed, long factor, int partBits, int capacity) {
         int[] of(PairList pairs) {
-            int[] found = new int[pairs.size];
+            int[] found = Heap.ints(pairs.size);
             for (int i = 0; i < found.length; i++) {
                 long first = pairs.codes[i] ^ seed;
                 long second =
@@ -63,7 +64,7 @@ final class PairTable {
         if (capacity > MAX_SLOTS) {
             throw ValueCounts.tooLarge();
         } else if (capacity * stride > slots.length) {
-            slots = new long[(int) capacity * stride];
+            slots = Heap.longs((int) capacity * stride);
         } else {
             Arrays.fill(slots, 0, (int) capacity * stride, 0);
         }
@@ -73,7 +74,7 @@ final class PairTable {
 
     private void rebuild(PairList pairs, long capacity) {
         reset(capacity);
-        add(pairs, new long[pairs.size << partBits]);
+        add(pairs, Heap.longs(pairs.size << partBits));
     }
 
     int taken() {
@@ -159,7 +160,7 @@ final class PairTable {
             rebuild(scratch, homes.capacity);
             var _ = list(scratch);
         }
-        long[] isTaken = new long[homes.capacity / Long.SIZE + 1];
+        long[] isTaken = Heap.longs(homes.capacity / Long.SIZE + 1);
         for (int word = 0; word < isTaken.length; word++) {
             long bits = 0;
             for (int slot = Math.min(homes.capacity, (word + 1) * Long.SIZE) - 1; slot >= word * Long.SIZE; slot--) {

@@ -1,5 +1,6 @@
 package io.minitable.vector.pair;
 
+import io.minitable.vector.heap.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -77,9 +78,9 @@ final class Runs {
     /** Makes room for the missed pairs of each owner that is worth it, and takes those out of the list. */
     void learnFrom(PairList missed, int ownerCount) {
         int known = Math.min(ownerCount, MAX_OWNERS);
-        misses = misses.length < known ? Arrays.copyOf(misses, known) : misses;
-        long[] least = new long[known];
-        long[] greatest = new long[known];
+        misses = misses.length < known ? Heap.copyOf(misses, known) : misses;
+        long[] least = Heap.longs(known);
+        long[] greatest = Heap.longs(known);
         Arrays.fill(least, Long.MAX_VALUE);
         Arrays.fill(greatest, Long.MIN_VALUE);
         for (int i = 0; i < missed.size; i++) {
@@ -135,7 +136,7 @@ final class Runs {
         sizeBytes += run.counts.length() - runOf(owner).counts.length();
         if (owner >= runs.length) {
             int before = runs.length;
-            runs = Arrays.copyOf(runs, Math.min(2 * owner + 1, MAX_OWNERS));
+            runs = Heap.copyOf(runs, Math.min(2 * owner + 1, MAX_OWNERS));
             Arrays.fill(runs, before, runs.length, Run.NONE);
         }
         runs[owner] = run;

@@ -2,6 +2,7 @@ package io.minitable.vector.parallel;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.minitable.vector.heap.Claimant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -33,10 +34,10 @@ public final class SpareCores implements Workers {
         var job = new Job<>(new ConcurrentLinkedQueue<>(units), maker);
         List<Thread> helpers = new ArrayList<>();
         while (helpers.size() < Math.min(MAX_THREADS, units.size()) - 1 && free.tryAcquire()) {
-            helpers.add(Thread.startVirtualThread(() -> {
+            helpers.add(Thread.startVirtualThread(Claimant.shared(() -> {
                 job.work();
                 free.release();
-            }));
+            })));
         }
         job.work();
         helpers.forEach(Uninterruptibles::joinUninterruptibly);

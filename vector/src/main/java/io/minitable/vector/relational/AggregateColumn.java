@@ -1,6 +1,7 @@
 package io.minitable.vector.relational;
 
 import io.minitable.sql.type.SqlType;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.scan.KeyTable;
 import java.util.List;
@@ -52,7 +53,7 @@ abstract class AggregateColumn extends ComputedColumn {
         Column places = integers(all.places());
         var pairs = new KeyTable(List.of(SqlType.INTEGER, operands.argument.type));
         int[] numbers = pairs.numbersOf(List.of(places, operands.argument.at(all.rows())), count);
-        int[] firsts = new int[pairs.size()];
+        int[] firsts = Heap.ints(pairs.size());
         for (int i = count - 1; i >= 0; i--) {
             firsts[numbers[i]] = i;
         }

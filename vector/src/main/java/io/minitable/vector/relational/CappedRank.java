@@ -5,6 +5,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import java.util.Arrays;
 import java.util.List;
@@ -50,7 +51,7 @@ final class CappedRank extends ComputedColumn {
     Column compute(int[] rows) {
         int[] leading = RowSets.list(RowSets.both(RowSets.of(rows), leaders.rows()));
         long[] theirRanks = amongLeaders.at(leading).values();
-        long[] ranks = new long[rows.length];
+        long[] ranks = Heap.longs(rows.length);
         Arrays.fill(ranks, ceiling);
         for (int i = 0; i < leading.length; i++) {
             ranks[Arrays.binarySearch(rows, leading[i])] = Math.min(theirRanks[i], ceiling);

@@ -3,6 +3,7 @@ package io.minitable.vector.relational;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import java.util.Arrays;
 import java.util.List;
@@ -63,7 +64,7 @@ final class Collation extends Node {
             return;
         }
         int[] added = IntStream.range(sortedCodes.length, entries).toArray();
-        int[] merged = new int[entries];
+        int[] merged = Heap.ints(entries);
         int taken = 0;
         int count = 0;
         for (int code : sorted(dictionary, added).arranged(added)) {
@@ -99,7 +100,7 @@ final class Collation extends Node {
         byte[][] cells = new byte[codes.length][];
         Arrays.setAll(cells, item -> dictionary.get(codes[item]));
         var sorter = new Sorter(codes.length, codes.length);
-        long[] chunks = new long[codes.length];
+        long[] chunks = Heap.longs(codes.length);
         for (int offset = 0; sorter.hasTies(); offset += CHUNK_BYTES) {
             for (int item : sorter.tied()) {
                 chunks[item] = chunk(cells[item], offset);

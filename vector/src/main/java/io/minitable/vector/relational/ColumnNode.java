@@ -3,6 +3,7 @@ package io.minitable.vector.relational;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.ColumnAppender;
 import io.minitable.vector.page.Page;
@@ -100,7 +101,7 @@ abstract class ColumnNode extends Node {
 
         @Override
         Column at(int[] rows) {
-            return value.take(new int[rows.length], rows.length);
+            return value.take(Heap.ints(rows.length), rows.length);
         }
 
         @Override
@@ -165,7 +166,7 @@ abstract class ColumnNode extends Node {
         @Override
         Column at(int[] rows) {
             int[] found = sources.get(rows);
-            int[] places = new int[rows.length];
+            int[] places = Heap.ints(rows.length);
             int count = 0;
             for (int i = 0; i < found.length; i++) {
                 int source = found[i];
@@ -174,7 +175,7 @@ abstract class ColumnNode extends Node {
             }
             return count == rows.length
                     ? column.at(found)
-                    : column.at(Arrays.copyOf(found, count)).take(places, places.length);
+                    : column.at(Heap.copyOf(found, count)).take(places, places.length);
         }
 
         @Override

@@ -3,8 +3,8 @@ package io.minitable.vector.relational;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +21,9 @@ final class ColumnStore {
     /** Gives each of the rows, all of which are below {@code rowLimit}, the value at its place in the column. */
     void set(int[] rows, int rowLimit, Column column) {
         if (rowLimit > lowerWords.length) {
-            lowerWords = Arrays.copyOf(lowerWords, lowerWords.length == 0 ? rowLimit : rowLimit + rowLimit / 8);
-            upperWords = upperWords == null ? null : Arrays.copyOf(upperWords, lowerWords.length);
-            highs = highs == null ? null : Arrays.copyOf(highs, lowerWords.length);
+            lowerWords = Heap.copyOf(lowerWords, lowerWords.length == 0 ? rowLimit : rowLimit + rowLimit / 8);
+            upperWords = upperWords == null ? null : Heap.copyOf(upperWords, lowerWords.length);
+            highs = highs == null ? null : Heap.copyOf(highs, lowerWords.length);
         }
         long[] values = column.values();
         long excess = 0;
@@ -31,12 +31,12 @@ final class ColumnStore {
             lowerWords[rows[i]] = (int) values[i];
             excess |= values[i] - (int) values[i];
         }
-        upperWords = upperWords == null && excess != 0 ? new int[lowerWords.length] : upperWords;
+        upperWords = upperWords == null && excess != 0 ? Heap.ints(lowerWords.length) : upperWords;
         for (int i = 0; upperWords != null && i < rows.length; i++) {
             upperWords[rows[i]] = (int) ((values[i] - (int) values[i]) >> Integer.SIZE);
         }
         long[] newHighs = column.highs();
-        highs = highs == null && newHighs != null ? new long[lowerWords.length] : highs;
+        highs = highs == null && newHighs != null ? Heap.longs(lowerWords.length) : highs;
         for (int i = 0; highs != null && i < rows.length; i++) {
             highs[rows[i]] = newHighs == null ? 0 : newHighs[i];
         }
@@ -47,7 +47,7 @@ final class ColumnStore {
 
     /** The values of rows that were set. */
     Column take(int[] rows, SqlType type, @Nullable Dictionary dictionary) {
-        long[] values = new long[rows.length];
+        long[] values = Heap.longs(rows.length);
         long[] takenNulls = nulls.isEmpty() ? null : Bitmaps.none(rows.length);
         long[] takenHighs = null;
         for (int i = 0; i < rows.length; i++) {
@@ -56,7 +56,7 @@ final class ColumnStore {
             if (takenNulls != null && nulls.get(row)) {
                 Bitmaps.set(takenNulls, i);
             } else if (highs != null && highs[row] != 0) {
-                takenHighs = takenHighs == null ? new long[rows.length] : takenHighs;
+                takenHighs = takenHighs == null ? Heap.longs(rows.length) : takenHighs;
                 takenHighs[i] = highs[row];
             }
         }

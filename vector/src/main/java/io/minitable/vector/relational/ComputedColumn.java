@@ -3,6 +3,7 @@ package io.minitable.vector.relational;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Memory;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
 import java.util.Arrays;
@@ -93,7 +94,7 @@ abstract class ComputedColumn extends ColumnNode {
             if (Arrays.equals(missing, rows)) {
                 return computed;
             } else if (stored.isEmpty()) {
-                int[] places = new int[rows.length];
+                int[] places = Heap.ints(rows.length);
                 Arrays.setAll(places, i -> Arrays.binarySearch(missing, rows[i]));
                 return computed.take(places, places.length);
             }

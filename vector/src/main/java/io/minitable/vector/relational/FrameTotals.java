@@ -3,6 +3,7 @@ package io.minitable.vector.relational;
 import com.google.common.math.LongMath;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.ColumnAppender;
 import io.minitable.vector.page.Encoding;
@@ -16,7 +17,7 @@ record FrameTotals(WindowFrame frame, Dataflow flow) {
 
     /** The values are those of the layout's rows. */
     long[] counts(Partitions.Layout layout, Column values) {
-        int[] before = new int[values.rowCount() + 1];
+        int[] before = Heap.ints(values.rowCount() + 1);
         for (int place = 0; place < values.rowCount(); place++) {
             before[place + 1] = before[place] + (values.isNull(place) ? 0 : 1);
         }
@@ -42,7 +43,7 @@ record FrameTotals(WindowFrame frame, Dataflow flow) {
 
     /** Differences of running sums would lose digits. So a frame that only grows is carried on, and any other is added up anew. */
     private long[] floatSums(Partitions.Layout layout, Column values) {
-        long[] bits = new long[values.rowCount()];
+        long[] bits = Heap.longs(values.rowCount());
         long additions = 0;
         double sum = 0;
         int start = 0;
@@ -64,7 +65,7 @@ record FrameTotals(WindowFrame frame, Dataflow flow) {
 
     private Column exactSums(Partitions.Layout layout, Column values, long[] empty) {
         SqlType type = SqlType.numeric(SqlType.MAX_DIGITS, values.type().scale());
-        long[] before = new long[values.rowCount() + 1];
+        long[] before = Heap.longs(values.rowCount() + 1);
         boolean isNarrow = values.highs() == null;
         for (int place = 0; place < values.rowCount(); place++) {
             long sum = LongMath.saturatedAdd(before[place], values.isNull(place) ? 0 : values.values()[place]);

@@ -2,8 +2,8 @@ package io.minitable.vector.relational;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.scan.KeyTable;
 import java.util.Arrays;
@@ -179,12 +179,12 @@ final class GroupNumbers extends Node {
         if ((long) DENSITY * groups.length < groupLimit()) {
             return chained(groups, mask);
         }
-        int[] placeOfGroup = new int[groupLimit()];
+        int[] placeOfGroup = Heap.ints(groupLimit());
         for (int place = 0; place < groups.length; place++) {
             placeOfGroup[groups[place]] = place + 1;
         }
         int[] rows = RowSets.list(mask);
-        int[] places = new int[rows.length];
+        int[] places = Heap.ints(rows.length);
         int count = 0;
         for (int row : rows) {
             int place = placeOfGroup[groupOfRow.get(row)] - 1;
@@ -194,7 +194,7 @@ final class GroupNumbers extends Node {
         }
         return count == rows.length
                 ? new Members(rows, places, groups.length)
-                : new Members(Arrays.copyOf(rows, count), Arrays.copyOf(places, count), groups.length);
+                : new Members(Heap.copyOf(rows, count), Heap.copyOf(places, count), groups.length);
     }
 
     private Members chained(int[] groups, BitSet mask) {
@@ -212,7 +212,7 @@ final class GroupNumbers extends Node {
             }
         }
         long[] sorted = found.build().sorted().toArray();
-        var members = new Members(new int[sorted.length], new int[sorted.length], groups.length);
+        var members = new Members(Heap.ints(sorted.length), Heap.ints(sorted.length), groups.length);
         for (int i = 0; i < sorted.length; i++) {
             members.rows[i] = (int) (sorted[i] >>> Integer.SIZE);
             members.places[i] = (int) sorted[i];
@@ -273,12 +273,12 @@ final class GroupNumbers extends Node {
             Changes changes = changesOf(inputs);
             BitSet occupied = changes.isAll() ? new BitSet() : (BitSet) rows().clone();
             if (changes.isAll()) {
-                rowsOfGroup = new int[numbers.groupLimit()];
+                rowsOfGroup = Heap.ints(numbers.groupLimit());
             } else {
                 for (int group : numbers.groupsBefore(RowSets.list(changes.among(counted)), changesOf(numbers))) {
                     occupied.set(group, --rowsOfGroup[group] > 0);
                 }
-                rowsOfGroup = Ints.ensureCapacity(rowsOfGroup, numbers.groupLimit(), numbers.groupLimit() / 8);
+                rowsOfGroup = Heap.ensureCapacity(rowsOfGroup, numbers.groupLimit(), numbers.groupLimit() / 8);
             }
             for (int row : RowSets.list(changes.among(input.rows()))) {
                 if (rowsOfGroup[numbers.groupAt(row)]++ == 0) {

@@ -2,6 +2,7 @@ package io.minitable.vector.relational;
 
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
 import io.minitable.vector.scan.Tally;
@@ -20,9 +21,9 @@ final class NarrowTotals {
         if (kind != Tally.Kind.COUNT && (Encoding.of(values.type()) == Encoding.FLOAT || values.highs() != null)) {
             return Optional.empty();
         }
-        long[] totals = new long[members.groupCount()];
+        long[] totals = Heap.longs(members.groupCount());
         Arrays.fill(totals, kind == Tally.Kind.MIN ? Long.MAX_VALUE : kind == Tally.Kind.MAX ? Long.MIN_VALUE : 0);
-        boolean[] hasValue = new boolean[totals.length];
+        boolean[] hasValue = Heap.booleans(totals.length);
         try {
             fold(kind, members.places(), values, totals, hasValue);
         } catch (ArithmeticException _) {

@@ -1,5 +1,6 @@
 package io.minitable.vector.relational;
 
+import io.minitable.vector.heap.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -28,7 +29,7 @@ abstract class Node {
     Node(Dataflow flow, List<? extends Node> inputs) {
         this.flow = flow;
         this.inputs = List.copyOf(inputs);
-        this.seenVersions = new long[inputs.size()];
+        this.seenVersions = Heap.longs(inputs.size());
         Arrays.fill(seenVersions, UNSEEN);
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.engine.EngineInterval;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.value.PgType;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
 import io.minitable.vector.scan.Unsupported;
@@ -65,7 +66,7 @@ record OrderKey(
     private void refine(Sorter sorter, int[] rows) {
         int[] tied = sorter.tied();
         Column values = column.at(Sorter.pick(rows, tied));
-        long[] ranks = new long[rows.length];
+        long[] ranks = Heap.longs(rows.length);
         if (values.nulls() != null) {
             for (int i = 0; i < tied.length; i++) {
                 ranks[tied[i]] = values.isNull(i) == nullsFirst ? 0 : 1;

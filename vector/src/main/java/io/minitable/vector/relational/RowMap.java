@@ -1,5 +1,6 @@
 package io.minitable.vector.relational;
 
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ final class RowMap {
     }
 
     int[] get(int[] rows) {
-        int[] found = new int[rows.length];
+        int[] found = Heap.ints(rows.length);
         for (int i = 0; i < found.length; i++) {
             found[i] = get(rows[i]);
         }
@@ -34,7 +35,7 @@ final class RowMap {
 
     void set(int row, int target) {
         if (row >= targets.length) {
-            targets = Arrays.copyOf(targets, row + row / 4 + 16);
+            targets = Heap.copyOf(targets, row + row / 4 + 16);
             Arrays.fill(targets, size, targets.length, NONE);
         }
         targets[row] = target;

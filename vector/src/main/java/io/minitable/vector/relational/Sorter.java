@@ -1,6 +1,7 @@
 package io.minitable.vector.relational;
 
 import com.google.common.math.LongMath;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -28,7 +29,7 @@ final class Sorter {
         this.needed = (int) Math.min(needed, count);
         this.size = needed == 0 ? 0 : count;
         this.items = IntStream.range(0, size).toArray();
-        this.keys = new long[size];
+        this.keys = Heap.longs(size);
         starts.set(0);
         starts.set(size);
     }
@@ -36,14 +37,14 @@ final class Sorter {
     /** The items that tie with some other, in their order so far. */
     int[] tied() {
         // Each item that starts no run ties with the one before it.
-        int[] tied = new int[(int) Math.min(size, 2L * (size + 1 - starts.cardinality()))];
+        int[] tied = Heap.ints((int) Math.min(size, 2L * (size + 1 - starts.cardinality())));
         int count = 0;
         for (int from = nextRun(0), to; from < size; from = nextRun(to)) {
             to = starts.nextSetBit(from + 1);
             System.arraycopy(items, from, tied, count, to - from);
             count += to - from;
         }
-        return count == tied.length ? tied : Arrays.copyOf(tied, count);
+        return count == tied.length ? tied : Heap.copyOf(tied, count);
     }
 
     boolean hasTies() {
@@ -147,8 +148,8 @@ final class Sorter {
     }
 
     private void radixSort(int from, int to, long min, int bits) {
-        long[] movedKeys = new long[to - from];
-        int[] movedItems = new int[to - from];
+        long[] movedKeys = Heap.longs(to - from);
+        int[] movedItems = Heap.ints(to - from);
         for (int shift = 0; shift < bits; shift += Byte.SIZE) {
             int[] places = new int[DIGITS + 1];
             for (int i = from; i < to; i++) {
@@ -178,7 +179,7 @@ final class Sorter {
 
     /** The needed items in order, each replaced by its entry in an array. */
     int[] arranged(int[] byItem) {
-        return pick(byItem, Arrays.copyOf(items, needed));
+        return pick(byItem, Heap.copyOf(items, needed));
     }
 
     /** The place of each item, if all are needed. */
@@ -187,7 +188,7 @@ final class Sorter {
     }
 
     static int[] inverse(int[] permutation) {
-        int[] inverse = new int[permutation.length];
+        int[] inverse = Heap.ints(permutation.length);
         for (int i = 0; i < inverse.length; i++) {
             inverse[permutation[i]] = i;
         }
@@ -195,7 +196,7 @@ final class Sorter {
     }
 
     static int[] pick(int[] values, int[] places) {
-        int[] picked = new int[places.length];
+        int[] picked = Heap.ints(places.length);
         for (int i = 0; i < picked.length; i++) {
             picked[i] = values[places[i]];
         }

@@ -4,6 +4,7 @@ import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.SubqueryKind;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.ColumnAppender;
 import io.minitable.vector.scan.KeyTable;
@@ -58,7 +59,7 @@ final class SubqueryColumn extends ComputedColumn {
         if (kind == SubqueryKind.ANY) {
             return among(columns.getLast().at(rows));
         }
-        int[] places = new int[rows.length];
+        int[] places = Heap.ints(rows.length);
         if (kind == SubqueryKind.EXISTS) {
             return Column.ofNumbers(type, 1, new long[] {innerRows.rows().isEmpty() ? 0 : 1}, null)
                     .take(places, places.length);

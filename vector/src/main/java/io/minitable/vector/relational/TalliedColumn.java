@@ -6,6 +6,7 @@ import com.google.common.math.LongMath;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
 import io.minitable.vector.scan.Tally;
@@ -171,7 +172,7 @@ final class TalliedColumn extends AggregateColumn {
             }
             return totals;
         }
-        long[] bits = new long[totals.rowCount()];
+        long[] bits = Heap.longs(totals.rowCount());
         for (int row = 0; row < bits.length; row++) {
             bits[row] =
                     totals.isNull(row) ? 0 : Double.doubleToRawLongBits(quotient(totals, row, counts.applyAsLong(row)));

@@ -3,6 +3,7 @@ package io.minitable.vector.relational;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,7 +24,7 @@ final class Union extends Node {
     private Union(List<Mask> branches) {
         super(branches.getFirst().flow, branches);
         this.branches = branches;
-        this.starts = new int[branches.size() + 1];
+        this.starts = Heap.ints(branches.size() + 1);
     }
 
     static Union of(List<Mask> branches) {
@@ -74,7 +75,7 @@ final class Union extends Node {
     }
 
     private BitSet renumbered(IntFunction<BitSet> rowsByBranch) {
-        long[] all = new long[starts[branches.size()]];
+        long[] all = Heap.longs(starts[branches.size()]);
         for (int branch = 0; branch < branches.size(); branch++) {
             long[] words = rowsByBranch.apply(branch).toLongArray();
             System.arraycopy(

@@ -4,6 +4,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.type.SqlType;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.scan.Tally;
 import io.minitable.vector.scan.Unsupported;
@@ -148,7 +149,7 @@ final class WindowColumn extends ComputedColumn {
     private static Function<Partitions.Layout, Column> picked(
             ColumnNode argument, WindowFrame frame, ToLongFunction<WindowCursor> wanted) {
         return layout -> {
-            int[] places = new int[layout.rows().length];
+            int[] places = Heap.ints(layout.rows().length);
             for (var at = new WindowCursor(layout); at.advance(); ) {
                 long place = wanted.applyAsLong(at);
                 boolean isInside = place >= frame.start().applyAsInt(at)
@@ -165,8 +166,8 @@ final class WindowColumn extends ComputedColumn {
         var sorter = new Sorter(count, count);
         OrderKey.refine(sorter, layout.rows(), key);
         int[] ranks = sorter.ranks();
-        int[] best = new int[count];
-        int[] queue = new int[count];
+        int[] best = Heap.ints(count);
+        int[] queue = Heap.ints(count);
         int head = 0;
         int tail = 0;
         int next = 0;

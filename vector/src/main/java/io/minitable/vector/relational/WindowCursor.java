@@ -1,5 +1,6 @@
 package io.minitable.vector.relational;
 
+import io.minitable.vector.heap.Heap;
 import java.util.function.ToLongFunction;
 
 /** A place among the sorted rows of a window, which moves from the first to the last. Every end is the place after a last row. */
@@ -21,7 +22,7 @@ final class WindowCursor {
 
     /** A number for each place. */
     static long[] map(Partitions.Layout layout, ToLongFunction<WindowCursor> function) {
-        long[] numbers = new long[layout.rows().length];
+        long[] numbers = Heap.longs(layout.rows().length);
         for (var cursor = new WindowCursor(layout); cursor.advance(); ) {
             numbers[cursor.place] = function.applyAsLong(cursor);
         }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds rows to groups, or removes them, for one thread. */
 final class Aggregator implements Sink {
+    /** About the most that a row adds to counted values. */
+    private static final int STATE_BYTES_A_ROW = 24;
+
     private final Groups groups;
     private final Grouping grouping;
     private final List<Lane> lanes;
@@ -157,6 +160,9 @@ final class Aggregator implements Sink {
                     state.remove(counted, arguments);
                 } else if (x.hasNulls || updates.only() != Updates.SEVERAL || !smallSums.takes(state, x)) {
                     state.add(counted, arguments);
+                }
+                if (state instanceof ValueTallies) {
+                    rows.frame().noteGrowth(STATE_BYTES_A_ROW * counted.count());
                 }
             }
         }

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.parallel.Workers;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,14 +36,14 @@ final class BulkNumbering {
         this.keyCount = keyCount;
         this.stride = keyCount + 1;
         this.partitionCount = Math.clamp(Long.highestOneBit(rowCount / PARTITION_ROWS), 1, MAX_PARTITIONS);
-        this.firstIds = new int[partitionCount + 1];
+        this.firstIds = Heap.ints(partitionCount + 1);
         List<Chunk> chunks = workers.map(sources, source -> new Chunk(source.get()));
         workers.run(IntStream.range(0, partitionCount).boxed().toList(), () -> new PartitionReader(chunks));
         for (int partition = 0; partition < partitionCount; partition++) {
             firstIds[partition + 1] += firstIds[partition];
         }
-        this.numbersById = new int[size()];
-        this.distinct = new long[GroupTable.roomFor(size() + size() / 16 + 1, stride)];
+        this.numbersById = Heap.ints(size());
+        this.distinct = Heap.longs(GroupTable.roomFor(size() + size() / 16 + 1, stride));
         List<Runnable> countings = new ArrayList<>();
         int next = 0;
         for (Chunk chunk : chunks) {
@@ -73,16 +74,16 @@ final class BulkNumbering {
         /** In the order of their partitions. */
         private long[] sorted;
 
-        private final int[] starts = new int[partitionCount + 1];
+        private final int[] starts = Heap.ints(partitionCount + 1);
         private final int[] placeOfRow;
         /** By place, the number in the partition and later the id. It is complemented where the tuple comes first. */
         private final int[] ids;
 
         Chunk(long[] tuples) {
             int count = tuples.length / stride;
-            this.sorted = new long[tuples.length];
-            this.placeOfRow = new int[count];
-            this.ids = new int[count];
+            this.sorted = Heap.longs(tuples.length);
+            this.placeOfRow = Heap.ints(count);
+            this.ids = Heap.ints(count);
             GroupTable.hash(tuples, count, keyCount, seed, ids);
             for (int hash : ids) {
                 starts[(hash & (partitionCount - 1)) + 1]++;
@@ -116,7 +117,7 @@ final class BulkNumbering {
                     ids[place] += (1 | (ids[place] >> 31)) * firstIds[partition];
                 }
             }
-            int[] places = new int[ids.length];
+            int[] places = Heap.ints(ids.length);
             int count = 0;
             for (int place : placeOfRow) {
                 places[count] = place;
@@ -148,7 +149,7 @@ final class BulkNumbering {
     private final class PartitionReader implements Consumer<Integer> {
         private final List<Chunk> chunks;
         private final GroupTable table = new GroupTable(keyCount);
-        private final long[] batch = new long[Selection.BATCH_ROWS * stride];
+        private final long[] batch = Heap.longs(Selection.BATCH_ROWS * stride);
         private final int[] found = new int[Selection.BATCH_ROWS];
 
         PartitionReader(List<Chunk> chunks) {

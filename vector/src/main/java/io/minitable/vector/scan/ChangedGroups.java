@@ -11,6 +11,7 @@ import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageCodec;
@@ -127,7 +128,7 @@ final class ChangedGroups {
     }
 
     private static Column integers(int count, IntToLongFunction number) {
-        long[] numbers = new long[count];
+        long[] numbers = Heap.longs(count);
         Arrays.setAll(numbers, number);
 
         return Column.ofNumbers(SqlType.BIGINT, count, numbers, null);

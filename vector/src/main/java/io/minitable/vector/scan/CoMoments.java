@@ -3,6 +3,7 @@ package io.minitable.vector.scan;
 import static java.lang.Double.longBitsToDouble;
 
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 
 /**
@@ -27,7 +28,7 @@ final class CoMoments implements Accumulator {
 
     @Override
     public void grow(int groupCount) {
-        states = Arrays.copyOf(states, Math.multiplyExact(STRIDE, groupCount));
+        states = Heap.copyOf(states, Math.multiplyExact(STRIDE, groupCount));
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.ByteValues;
 import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Boxing;
 import io.minitable.vector.page.Column;
 import java.util.HashMap;
@@ -31,7 +32,7 @@ final class ComputedInPlace {
         this.type = scalar.type();
         this.expression = new Compiler().value(scalar);
         this.cells = Domain.of(type).isNumber() ? null : new ByteValues(rowCount);
-        this.values = new long[cells == null ? rowCount : 0];
+        this.values = Heap.longs(cells == null ? rowCount : 0);
         this.nulls = Bitmaps.all(rowCount);
     }
 
@@ -79,7 +80,7 @@ final class ComputedInPlace {
     }
 
     private void put(Vector vector, int[] rows) {
-        highs = vector.isWide && highs.length == 0 ? new long[values.length] : highs;
+        highs = vector.isWide && highs.length == 0 ? Heap.longs(values.length) : highs;
         for (int i = 0; i < vector.count; i++) {
             if (vector.isNull(i)) {
                 continue;

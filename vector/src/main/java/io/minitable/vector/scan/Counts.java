@@ -1,8 +1,8 @@
 package io.minitable.vector.scan;
 
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.simd.Ranges;
-import java.util.Arrays;
 
 /** How many rows each group has. */
 sealed class Counts implements Accumulator {
@@ -41,7 +41,7 @@ sealed class Counts implements Accumulator {
     }
 
     long[] of(int[] groups) {
-        long[] some = new long[groups.length];
+        long[] some = Heap.longs(groups.length);
         for (int i = 0; i < groups.length; i++) {
             some[i] = counts[groups[i]];
         }
@@ -81,7 +81,7 @@ sealed class Counts implements Accumulator {
 
     @Override
     public void grow(int groupCount) {
-        counts = Arrays.copyOf(counts, groupCount);
+        counts = Heap.copyOf(counts, groupCount);
     }
 
     @Override

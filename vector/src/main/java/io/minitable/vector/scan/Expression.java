@@ -1,6 +1,7 @@
 package io.minitable.vector.scan;
 
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,7 @@ interface Expression {
             if (low < -MAX_KNOWN || high > MAX_KNOWN || high - low - known.length > 8L * vector.count) {
                 return false;
             }
-            long[] more = new long[(int) (high - low + 1)];
+            long[] more = Heap.longs((int) (high - low + 1));
             Arrays.setAll(
                     more,
                     i -> low + i >= first && low + i < first + known.length

@@ -1,6 +1,7 @@
 package io.minitable.vector.scan;
 
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 
 /** The least or the greatest number of each group. */
@@ -33,8 +34,8 @@ final class Extremes extends RunnersUp {
     public void grow(int groupCount) {
         super.grow(groupCount);
         int before = floors.length;
-        floors = Arrays.copyOf(floors, groupCount);
-        ranks = Arrays.copyOf(ranks, holders.length);
+        floors = Heap.copyOf(floors, groupCount);
+        ranks = Heap.copyOf(ranks, holders.length);
         Arrays.fill(floors, before, groupCount, Long.MIN_VALUE);
     }
 

@@ -3,6 +3,7 @@ package io.minitable.vector.scan;
 import static java.lang.Double.longBitsToDouble;
 
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 
 /**
@@ -25,8 +26,8 @@ final class FloatSums implements Accumulator {
 
     @Override
     public void grow(int groupCount) {
-        sums = Arrays.copyOf(sums, 2 * groupCount);
-        removed = Arrays.copyOf(removed, groupCount);
+        sums = Heap.copyOf(sums, 2 * groupCount);
+        removed = Heap.copyOf(removed, groupCount);
     }
 
     @Override

@@ -153,8 +153,8 @@ final class Frame {
         accountant = counter;
     }
 
-    /** Notes that a string was read, of which the sink may keep a copy. It fails if the query's memory is used up. */
-    void noteString(int bytes) {
+    /** Notes that the sink may keep so many bytes more, such as a copy of a string. It fails if the query's memory is used up. */
+    void noteGrowth(int bytes) {
         uncountedBytes += bytes;
         if (uncountedBytes > UNCOUNTED_STRING_BYTES && accountant != null) {
             uncountedBytes = 0;

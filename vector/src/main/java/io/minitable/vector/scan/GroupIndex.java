@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import com.google.common.math.LongMath;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import java.util.List;
 
@@ -45,8 +46,8 @@ final class GroupIndex {
         this.numbers = numbers.stream().distinct().toList();
         this.finder = finder;
         this.vectors = new Vector[this.numbers.size()];
-        this.origins = new long[vectors.length];
-        this.extents = new long[vectors.length];
+        this.origins = Heap.longs(vectors.length);
+        this.extents = Heap.longs(vectors.length);
     }
 
     /** Gives each row its group. If it returns false, as the numbers have spread too far, or if it throws, it is of no more use. */
@@ -87,8 +88,8 @@ final class GroupIndex {
     /** Has the first row of each empty cell found. Meanwhile that cell has the complement of the row's place among those. */
     private void fill(long[] located, Selection batch, int count, int[] groups) {
         if (places.length < count) {
-            places = new int[Selection.roomFor(count)];
-            found = new int[places.length];
+            places = Heap.ints(Selection.roomFor(count));
+            found = Heap.ints(places.length);
         }
         Arrays.fill(mask, 0);
         int misses = 0;
@@ -141,7 +142,7 @@ final class GroupIndex {
         if (grown) {
             int[] old = cells;
             credit = 0;
-            cells = new int[(int) cellCount];
+            cells = Heap.ints((int) cellCount);
             // With one number the cells only move. A large dictionary grows block after block.
             if (vectors.length == 1 && old.length > 0) {
                 cells[0] = old[0];

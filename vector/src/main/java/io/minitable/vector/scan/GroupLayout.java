@@ -15,6 +15,7 @@ import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.heap.Heap;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -156,7 +157,9 @@ final class GroupLayout {
         Scalar start = isBetweenColumns(result) ? columnOf(result.children().getLast()) : null;
         Source times = Source.of(
                 held.rowCount(),
-                time -> time.equals(start) ? IntegerColumn.of(new long[held.rowCount()], null, held.rowCount()) : held);
+                time -> time.equals(start)
+                        ? IntegerColumn.of(Heap.longs(held.rowCount()), null, held.rowCount())
+                        : held);
         return new Frame(times, null, present).column(result, Bitmaps.rows(present));
     }
 

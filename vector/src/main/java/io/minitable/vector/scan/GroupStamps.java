@@ -1,8 +1,7 @@
 package io.minitable.vector.scan;
 
-import com.google.common.primitives.Ints;
+import io.minitable.vector.heap.Heap;
 import java.security.SecureRandom;
-import java.util.Arrays;
 
 /**
  * When each group last changed, on a clock that ticks whenever a version is handed out. So any number of readers, each with the stamp
@@ -39,8 +38,8 @@ final class GroupStamps {
             return;
         }
         if (group >= stamps.length) {
-            spans = Arrays.copyOf(spans, (group + group / 4) / SPAN + 1);
-            stamps = Arrays.copyOf(stamps, spans.length * SPAN);
+            spans = Heap.copyOf(spans, (group + group / 4) / SPAN + 1);
+            stamps = Heap.copyOf(stamps, spans.length * SPAN);
         }
         stamps[group] = sealed + 1;
         spans[group / SPAN] = sealed + 1;
@@ -76,14 +75,14 @@ final class GroupStamps {
         int count = 0;
         for (int span = 0; span < spans.length; span++) {
             if (spans[span] > stamp) {
-                changed = Ints.ensureCapacity(changed, count + SPAN, count);
+                changed = Heap.ensureCapacity(changed, count + SPAN, count);
                 for (int group = span * SPAN; group < (span + 1) * SPAN; group++) {
                     changed[count] = group;
                     count += stamps[group] > stamp ? 1 : 0;
                 }
             }
         }
-        return Arrays.copyOf(changed, count);
+        return Heap.copyOf(changed, count);
     }
 
     long sizeBytes() {

@@ -1,6 +1,7 @@
 package io.minitable.vector.scan;
 
 import com.google.common.primitives.Ints;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.parallel.Workers;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,7 +42,7 @@ final class GroupTable {
         }
         this.keyCount = keyCount;
         this.stride = keyCount + 1;
-        this.tuples = new long[8 * stride];
+        this.tuples = Heap.longs(8 * stride);
         this.size = keyCount == 0 ? 1 : 0;
     }
 
@@ -104,7 +105,7 @@ final class GroupTable {
 
     /** Makes the slots, which a query that is asked only once never needs. */
     private void index() {
-        slots = new long[4 * Integer.highestOneBit(size + size / 16 + 4)];
+        slots = Heap.longs(4 * Integer.highestOneBit(size + size / 16 + 4));
         int[] hashes = new int[Selection.BATCH_ROWS];
         for (int from = 0; from < size; from += hashes.length) {
             int count = Math.min(hashes.length, size - from);
@@ -174,7 +175,7 @@ final class GroupTable {
 
     private int add(long[] sought, int at, int hash, int slot) {
         if ((size + 1) * stride > tuples.length) {
-            tuples = Arrays.copyOf(tuples, roomFor(2L * size, stride));
+            tuples = Heap.copyOf(tuples, roomFor(2L * size, stride));
         }
         System.arraycopy(sought, at, tuples, size * stride, stride);
         slots[slot] = (long) hash << Integer.SIZE | ++size;
@@ -186,7 +187,7 @@ final class GroupTable {
 
     private void doubleSlots() {
         long[] old = slots;
-        slots = new long[old.length * 2];
+        slots = Heap.longs(old.length * 2);
         for (long entry : old) {
             if (entry != 0) {
                 place(entry);
@@ -236,8 +237,8 @@ final class GroupTable {
     }
 
     private int[] findAll(long[] chunk) {
-        int[] groups = new int[chunk.length / stride];
-        int[] some = new int[Math.min(groups.length, Selection.BATCH_ROWS)];
+        int[] groups = Heap.ints(chunk.length / stride);
+        int[] some = Heap.ints(Math.min(groups.length, Selection.BATCH_ROWS));
         for (int from = 0; from < groups.length; from += some.length) {
             int count = Math.min(some.length, groups.length - from);
             findAll(from == 0 ? chunk : Arrays.copyOfRange(chunk, from * stride, (from + count) * stride), count, some);

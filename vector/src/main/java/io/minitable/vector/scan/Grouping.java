@@ -4,6 +4,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.value.PgType;
+import io.minitable.vector.heap.Heap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +37,7 @@ final class Grouping {
         this.keys = new Expression[scalars.size()];
         Arrays.setAll(keys, key -> compiler.key(scalars.get(key), pools.get(key)));
 
-        this.tuples = new long[keys.length == 0 ? 0 : Selection.BATCH_ROWS * table.stride()];
+        this.tuples = Heap.longs(keys.length == 0 ? 0 : Selection.BATCH_ROWS * table.stride());
         long cells = Math.clamp(2 * expectedRows, MIN_CELLS, MAX_CELLS);
         List<Expression> indexes = Arrays.stream(keys).map(Expression::index).toList();
         List<Expression> columns = new ArrayList<>(indexes);

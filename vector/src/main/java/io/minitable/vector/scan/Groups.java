@@ -10,6 +10,7 @@ import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.IndirectColumn;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.parallel.Workers;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -279,7 +280,7 @@ final class Groups {
             GroupLayout.Result result = layout.results().get(aggregate);
             Accumulator state = state(result.state());
             boolean anyRow = isDecidedByAnyRow.test(layout.held(aggregate));
-            int[] into = new int[here.length];
+            int[] into = Heap.ints(here.length);
             for (int group = 0; group < here.length; group++) {
                 boolean isProved = doubtful.get(here[group])
                         && twin.rowsOf(group, result) >= (anyRow ? 1 : rowsOf(here[group], result));
@@ -358,7 +359,7 @@ final class Groups {
         List<Frame> frames = new ArrayList<>();
         for (int from = 0; from < count; from += Block.MAX_ROWS) {
             int first = from;
-            int[] groups = new int[Math.min(Block.MAX_ROWS, count - from)];
+            int[] groups = Heap.ints(Math.min(Block.MAX_ROWS, count - from));
             Arrays.setAll(groups, i -> groupAt.applyAsInt(first + i));
             frames.add(frame(groups, memory));
         }

@@ -3,7 +3,7 @@ package io.minitable.vector.scan;
 import com.google.common.math.LongMath;
 import io.minitable.sql.function.Arguments;
 import io.minitable.vector.block.BlockColumn;
-import java.util.Arrays;
+import io.minitable.vector.heap.Heap;
 import org.jspecify.annotations.Nullable;
 
 /** Exact sums of whole numbers. A sum is a signed {@code long} plus a carry times 2 to the 64th. */
@@ -24,8 +24,8 @@ final class IntegerSums implements Accumulator {
 
     @Override
     public void grow(int groupCount) {
-        sums = Arrays.copyOf(sums, groupCount);
-        carries = Arrays.copyOf(carries, groupCount);
+        sums = Heap.copyOf(sums, groupCount);
+        carries = Heap.copyOf(carries, groupCount);
     }
 
     /** The sums by group, to which the caller will add a vector; or null if one of them could overflow. */

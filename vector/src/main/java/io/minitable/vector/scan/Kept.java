@@ -9,6 +9,7 @@ import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Shape;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
+import io.minitable.vector.heap.Claimant;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -101,8 +102,12 @@ abstract sealed class Kept<T> permits KeptGroups, KeptRows {
     /** Brings the result to a view with the parameters that it has. One that would have to be built is dropped. */
     void keepUp(Scan scan, ShardView view) {
         try {
-            trim(refreshed(scan, shape, view));
-            mark = view.mark();
+            mark = Claimant.run(
+                    () -> {
+                        trim(refreshed(scan, shape, view));
+                        return view.mark();
+                    },
+                    MemoryBudget::exhausted);
         } catch (Rescan | Unsupported | MinitableException _) {
             result = null;
         }

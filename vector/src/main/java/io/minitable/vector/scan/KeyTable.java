@@ -5,6 +5,7 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
 import io.minitable.vector.page.Page;
@@ -25,7 +26,7 @@ public final class KeyTable {
 
     public KeyTable(List<SqlType> types) {
         this.types = types;
-        this.positions = new int[types.size()];
+        this.positions = Heap.ints(types.size());
         int width = 0;
         for (int key = 0; key < positions.length; key++) {
             if (!canHold(types.get(key))) {
@@ -64,13 +65,13 @@ public final class KeyTable {
             }
         }
         return types.isEmpty()
-                ? new int[rowCount]
+                ? Heap.ints(rowCount)
                 : Ints.concat(table.findAll(chunks, rowCount, SpareCores.forRows(rowCount))
                         .toArray(int[][]::new));
     }
 
     private long[] tuplesOf(List<Column> keys, int first, int rowCount) {
-        long[] tuples = new long[rowCount * table.stride()];
+        long[] tuples = Heap.longs(rowCount * table.stride());
         var vector = new Vector();
         for (int done = 0; done < rowCount; done += Selection.BATCH_ROWS) {
             int count = Math.min(Selection.BATCH_ROWS, rowCount - done);
@@ -105,7 +106,7 @@ public final class KeyTable {
     public Column key(int key, int[] numbers, @Nullable Dictionary dictionary) {
         int position = positions[key];
         boolean isWide = Limits.isWide(types.get(key));
-        long[] values = new long[numbers.length];
+        long[] values = Heap.longs(numbers.length);
         long[] nulls = null;
         long[] highs = null;
         for (int i = 0; i < numbers.length; i++) {
@@ -114,7 +115,7 @@ public final class KeyTable {
                 nulls = nulls == null ? Bitmaps.none(numbers.length) : nulls;
                 Bitmaps.set(nulls, i);
             } else if (isWide && table.key(numbers[i], position + 1) != 0) {
-                highs = highs == null ? new long[numbers.length] : highs;
+                highs = highs == null ? Heap.longs(numbers.length) : highs;
                 highs[i] = table.key(numbers[i], position + 1);
             }
         }

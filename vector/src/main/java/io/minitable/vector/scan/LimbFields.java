@@ -13,6 +13,7 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
+import io.minitable.vector.heap.Heap;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -61,7 +62,7 @@ final class LimbFields {
         this.dividendScale = operands.isEmpty() ? 0 : operands.getFirst().type().scale();
         this.divisorScale = operands.isEmpty() ? 0 : operands.getLast().type().scale();
         this.fields = Stream.generate(Vector::new).limit(1L + whole + fraction).toArray(Vector[]::new);
-        this.row = new long[fields.length];
+        this.row = Heap.longs(fields.length);
     }
 
     /** The field that would start at this position of the limbs' text. */

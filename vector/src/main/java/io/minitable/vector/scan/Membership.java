@@ -9,6 +9,7 @@ import io.minitable.vector.block.Bytes;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.FloatColumn;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.simd.Ranges;
 import java.util.Arrays;
 
@@ -124,7 +125,7 @@ final class Membership extends BatchCondition {
 
     private byte[] listUpTo(int end) {
         if (list.length < end) {
-            list = new byte[2 * end];
+            list = Heap.bytes(2 * end);
             ValueSet listed = set.within(0, list.length - 1);
             for (int run = 0; run < listed.runs(); run++) {
                 Arrays.fill(list, (int) listed.first(run), (int) listed.last(run) + 1, (byte) 1);

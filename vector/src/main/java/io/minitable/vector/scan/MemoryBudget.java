@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.vector.heap.Heap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -59,6 +60,12 @@ final class MemoryBudget {
             }
         }
 
+        /** Notes that the query has run short, and gives its error. */
+        MinitableException shortage() {
+            ranShort = true;
+            return exhausted();
+        }
+
         boolean ranShort() {
             return ranShort;
         }
@@ -114,9 +121,9 @@ final class MemoryBudget {
                 long used = usedBytes.addAndGet(bytes);
                 boolean fits = hasReserve ? held <= limitBytes && used <= 2 * limitBytes : used <= limitBytes;
                 if (!fits && bytes > 0 && held > SMALL_BYTES) {
-                    ranShort = true;
-                    throw exhausted();
+                    throw shortage();
                 }
+                Heap.claim(bytes);
             }
         }
 

@@ -6,6 +6,7 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ final class Outsiders {
     /** The ceiling is NaN if nothing is known of the outsiders. */
     Outsiders(long[] leaderHashes, double ceiling) {
         this.ceiling = ceiling;
-        this.leaders = new long[16 * Integer.highestOneBit(leaderHashes.length + 1)];
+        this.leaders = Heap.longs(16 * Integer.highestOneBit(leaderHashes.length + 1));
         for (long hash : leaderHashes) {
             leaders[placeOf(hash)] = hash | 1;
         }

@@ -6,6 +6,7 @@ import io.minitable.sql.compute.Bodies;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Boxing;
 import io.minitable.vector.page.Column;
 
@@ -58,7 +59,7 @@ final class PageValues implements Expression {
     private void decode(Dictionary dictionary) {
         out.box();
         held.clear();
-        earlier = earlier.length < out.count ? new short[out.values.length] : earlier;
+        earlier = earlier.length < out.count ? Heap.shorts(out.values.length) : earlier;
         for (int i = 0; i < out.count; i++) {
             if (out.isNull(i)) {
                 continue;

@@ -16,6 +16,7 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Memory;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Boxing;
 import io.minitable.vector.page.Column;
 import java.util.ArrayList;
@@ -119,7 +120,7 @@ public final class Projection {
 
         Output(SqlType type, int rowCount) {
             this.type = type;
-            this.values = new long[rowCount];
+            this.values = Heap.longs(rowCount);
             this.dictionary = Domain.of(type).isNumber() ? null : new Dictionary(Memory.HEAP);
         }
 
@@ -130,7 +131,7 @@ public final class Projection {
             vector.replaceNulls(0);
             System.arraycopy(vector.values, 0, values, start, vector.count);
             if (vector.isWide) {
-                highs = highs == null ? new long[values.length] : highs;
+                highs = highs == null ? Heap.longs(values.length) : highs;
                 System.arraycopy(vector.highs, 0, highs, start, vector.count);
             }
             for (int i = 0; vector.hasNulls && i < Selection.MASK_WORDS; i++) {

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.value.PgType;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Halves;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -120,7 +121,7 @@ final class Ranking implements Comparator<Ranking.Row> {
     }
 
     Row row(Selection batch, int position) {
-        long[] ranks = new long[keys.size()];
+        long[] ranks = Heap.longs(keys.size());
         long nulls = 0;
         for (int key = 0; key < ranks.length; key++) {
             if (strings[key] != null) {

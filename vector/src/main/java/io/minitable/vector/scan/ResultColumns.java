@@ -6,6 +6,7 @@ import io.minitable.vector.block.ByteValues;
 import io.minitable.vector.block.FloatColumn;
 import io.minitable.vector.block.IntegerColumn;
 import io.minitable.vector.block.PlainColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Halves;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -15,7 +16,7 @@ final class ResultColumns {
     private ResultColumns() {}
 
     static IntegerColumn integers(int[] groups, long[] nulls, IntToLongFunction number) {
-        long[] numbers = new long[groups.length];
+        long[] numbers = Heap.longs(groups.length);
         for (int i = 0; i < groups.length; i++) {
             numbers[i] = Bitmaps.get(nulls, i) ? 0 : number.applyAsLong(groups[i]);
         }
@@ -37,7 +38,7 @@ final class ResultColumns {
     }
 
     static FloatColumn floats(int[] groups, long[] nulls, IntToLongFunction bits) {
-        double[] numbers = new double[groups.length];
+        double[] numbers = Heap.doubles(groups.length);
         for (int i = 0; i < groups.length; i++) {
             numbers[i] = Bitmaps.get(nulls, i) ? 0 : Double.longBitsToDouble(bits.applyAsLong(groups[i]));
         }

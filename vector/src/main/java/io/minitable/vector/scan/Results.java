@@ -3,9 +3,12 @@ package io.minitable.vector.scan;
 import com.google.protobuf.ByteString;
 import io.minitable.protocol.RowBatch;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.vector.heap.Claimant;
+import io.minitable.vector.heap.Heap;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The rows of a fragment's result, a page at a time. The view must stay open until the last. */
 public final class Results {
@@ -25,11 +28,19 @@ public final class Results {
     }
 
     public boolean hasMore() {
-        return pieces.hasNext();
+        return claiming(pieces::hasNext);
+    }
+
+    private static <T> T claiming(Supplier<T> work) {
+        return Claimant.run(work, () -> new Unsupported("memory"));
     }
 
     /** The next rows, up to about a size. */
     public RowBatch next(int pageBytes) {
+        return claiming(() -> gather(pageBytes));
+    }
+
+    private RowBatch gather(int pageBytes) {
         List<ByteString> cells = new ArrayList<>();
         var page = RowBatch.newBuilder().addAllTypes(types);
         for (long bytes = 0; bytes < pageBytes && pieces.hasNext(); ) {
@@ -41,6 +52,7 @@ public final class Results {
             page.setRowCount(page.getRowCount() + piece.getRowCount());
             bytes += piece.getCells().size() + piece.getChanges().getSerializedSize();
         }
+        Heap.claim(cells.stream().mapToLong(ByteString::size).sum());
         return page.setCells(ByteString.copyFrom(cells)).build();
     }
 }

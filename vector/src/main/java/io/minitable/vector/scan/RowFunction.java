@@ -11,6 +11,7 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.ValueOrder;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Boxing;
 import io.minitable.vector.page.Halves;
 import java.math.BigDecimal;
@@ -61,7 +62,7 @@ final class RowFunction implements Expression, Arguments {
         this.domains = new Domain[types.length];
         this.operands = new Expression[types.length];
         this.vectors = new Vector[types.length];
-        this.positionMasks = new int[types.length];
+        this.positionMasks = Heap.ints(types.length);
         int varying = 0;
         for (int i = 0; i < types.length; i++) {
             types[i] = scalars.get(i).type();

@@ -6,6 +6,7 @@ import io.minitable.engine.function.Regions;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.vector.heap.Heap;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +72,7 @@ final class RowZones implements Expression {
     /** Sorts the rows by their zones, by counting, and moves those of each together. */
     private Vector shiftByZone(Vector vector) {
         int[] numbers = zoneOfRow.groups();
-        int[] starts = new int[zones.size() + 2];
+        int[] starts = Heap.ints(zones.size() + 2);
         vector.replaceNullsByAValue();
         for (int i = 0; i < vector.count; i++) {
             starts[numbers[i] + 2]++;

@@ -1,5 +1,6 @@
 package io.minitable.vector.scan;
 
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 
 /**
@@ -40,7 +41,7 @@ abstract class RunnersUp implements Accumulator {
 
     @Override
     public void grow(int groupCount) {
-        holders = Arrays.copyOf(holders, Math.multiplyExact(PLACES, groupCount));
+        holders = Heap.copyOf(holders, Math.multiplyExact(PLACES, groupCount));
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.block.Slice;
+import io.minitable.vector.heap.Claimant;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -187,7 +188,7 @@ public final class ScanExecutor {
             claim.value().lock(checkpoint);
             try {
                 isScanned = false;
-                return switch (claim.value()) {
+                Supplier<Results> work = () -> switch (claim.value()) {
                     case KeptGroups kept -> {
                         Groups groups = kept.get(scan, shape, view, this::noteScan);
                         if (leaders == null && groups.size() >= GroupLimit.MANY_GROUPS && !cache.hasRoomFor(kept)) {
@@ -203,6 +204,10 @@ public final class ScanExecutor {
                                     return list(fragment);
                                 });
                 };
+                return Claimant.run(work, () -> {
+                    claim.value().forget();
+                    return account.shortage();
+                });
             } finally {
                 claim.weigh(queryBytes + claim.value().sizeBytes(), scan.spentNanos());
                 claim.value().unlock();
@@ -232,15 +237,16 @@ public final class ScanExecutor {
          * reserve is too small as well, this throws {@link Unsupported}, since DuckDB can spill to disk.
          */
         public <T> T despiteShortage(Supplier<T> work) {
+            Supplier<T> claiming = () -> Claimant.run(work, account::shortage);
             try {
-                return work.get();
+                return claiming.get();
             } catch (MinitableException failure) {
                 if (!account.ranShort()) {
                     throw failure;
                 }
             }
             try {
-                return account.withReserve(checkpoint, work);
+                return account.withReserve(checkpoint, claiming);
             } catch (MinitableException failure) {
                 throw account.ranShort() && failure.is(SqlState.OUT_OF_MEMORY) ? new Unsupported("memory") : failure;
             }

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import io.minitable.core.SqlState;
 import io.minitable.engine.WorkClock;
 import io.minitable.engine.query.Requester;
+import io.minitable.vector.heap.Claimant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,7 +101,7 @@ public final class ScanPool implements AutoCloseable {
                 for (int done = 1; step(first); done++) {
                     long leftNanos = (System.nanoTime() - startNanos) / done * (units.size() - next.get());
                     if (leftNanos > helperNanos && (callHelpers(leftNanos) || share.isLong())) {
-                        share.execute(() -> help(first));
+                        call(first);
                         break;
                     }
                 }
@@ -124,7 +125,7 @@ public final class ScanPool implements AutoCloseable {
             int jobs = countAmong(share.isLong() ? longJobs : shortJobs);
             long width = Math.min(Math.min(Math.ceilDiv(threads, jobs), worthThreads), units.size() - next.get());
             for (; called < width - 1; called++) {
-                share.execute(() -> help(null));
+                call(null);
             }
             return jobs > threads;
         }
@@ -153,6 +154,10 @@ public final class ScanPool implements AutoCloseable {
             return false;
         }
 
+        private void call(@Nullable W worker) {
+            share.execute(Claimant.shared(() -> help(worker)));
+        }
+
         private void help(@Nullable W known) {
             if (!enter()) {
                 return;
@@ -164,7 +169,7 @@ public final class ScanPool implements AutoCloseable {
                 while (step(worker)) {
                     if (System.nanoTime() - startNanos > TURN_NANOS) {
                         var _ = callHelpers();
-                        share.execute(() -> help(worker));
+                        call(worker);
                         return;
                     }
                 }

@@ -3,6 +3,7 @@ package io.minitable.vector.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.vector.block.Nulls;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -75,8 +76,8 @@ final class Selection {
 
     private void reset(Frame next, int wordCount) {
         if (words.length < wordCount) {
-            words = new int[Math.max(wordCount, words.length * 2)];
-            bits = new long[words.length];
+            words = Heap.ints(Math.max(wordCount, words.length * 2));
+            bits = Heap.longs(words.length);
         }
         frame = next;
         size = wordCount;
@@ -168,7 +169,7 @@ final class Selection {
     int[] rows() {
         if (!listed) {
             if (rows.length < count() + 8) {
-                rows = new int[roomFor(count()) + 8];
+                rows = Heap.ints(roomFor(count()) + 8);
             }
             list(rows);
             listed = true;

@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.vector.heap.Heap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -69,7 +70,7 @@ final class SpillFile implements AutoCloseable {
 
     void read(int partition, Consumer<byte[]> chunks) {
         for (Chunk chunk : partitions.get(partition)) {
-            ByteBuffer bytes = ByteBuffer.allocate(chunk.length);
+            ByteBuffer bytes = ByteBuffer.wrap(Heap.bytes(chunk.length));
             try {
                 for (int got = 0; got >= 0 && bytes.hasRemaining(); ) {
                     got = file.read(bytes, chunk.position + bytes.position());

@@ -1,6 +1,5 @@
 package io.minitable.vector.scan;
 
-import com.google.common.primitives.Ints;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Bitmaps;
@@ -10,7 +9,7 @@ import io.minitable.vector.block.Bytes;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.PlainColumn;
 import io.minitable.vector.block.WrappedColumns;
-import java.util.Arrays;
+import io.minitable.vector.heap.Heap;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -75,7 +74,7 @@ final class SpilledRows implements Sink {
 
     private byte[] room(int partition, int bytes) {
         if (chunks[partition].length < bytes) {
-            chunks[partition] = Arrays.copyOf(chunks[partition], Math.max(CHUNK_BYTES, 2 * bytes));
+            chunks[partition] = Heap.copyOf(chunks[partition], Math.max(CHUNK_BYTES, 2 * bytes));
         }
         return chunks[partition];
     }
@@ -99,14 +98,14 @@ final class SpilledRows implements Sink {
 
     /** The rows of a chunk, with a variable for each value. */
     static Frame read(byte[] chunk, List<Variable> columns) {
-        boolean[] isString = new boolean[columns.size()];
+        boolean[] isString = Heap.booleans(columns.size());
         for (int column = 0; column < isString.length; column++) {
             isString[column] = !Domain.of(columns.get(column)).isNumber();
         }
-        int[] found = new int[chunk.length / Long.BYTES];
+        int[] found = Heap.ints(chunk.length / Long.BYTES);
         int valueCount = 0;
         for (int at = 0; at < chunk.length; ) {
-            found = Ints.ensureCapacity(found, valueCount + isString.length, valueCount);
+            found = Heap.ensureCapacity(found, valueCount + isString.length, valueCount);
             for (boolean string : isString) {
                 found[valueCount++] = at;
                 at += 1 + (chunk[at] == 0 ? 0 : string ? Integer.BYTES + Bytes.intAt(chunk, at + 1) : Long.BYTES);
@@ -132,7 +131,7 @@ final class SpilledRows implements Sink {
             }
             return PlainColumn.of(strings, false);
         }
-        byte[] numbers = new byte[WrappedColumns.sizeBytes(rowCount, Long.BYTES)];
+        byte[] numbers = Heap.bytes(WrappedColumns.sizeBytes(rowCount, Long.BYTES));
         long[] nulls = Bitmaps.none(rowCount);
         for (int row = 0; row < rowCount; row++) {
             int at = starts.applyAsInt(row);

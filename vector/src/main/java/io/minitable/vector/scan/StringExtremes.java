@@ -6,6 +6,7 @@ import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.CodedColumn;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,8 @@ final class StringExtremes extends RunnersUp {
     @Override
     public void grow(int groupCount) {
         super.grow(groupCount);
-        strings = Arrays.copyOf(strings, holders.length);
-        floors = Arrays.copyOf(floors, groupCount);
+        strings = Heap.copyOf(strings, holders.length);
+        floors = Heap.copyOf(floors, groupCount);
     }
 
     @Override
@@ -71,11 +72,11 @@ final class StringExtremes extends RunnersUp {
     }
 
     private static long[] codesOf(CodedColumn column, long[] rows, int count) {
-        int[] narrow = new int[count];
+        int[] narrow = Heap.ints(count);
         for (int i = 0; i < count; i++) {
             narrow[i] = (int) rows[i];
         }
-        long[] codes = new long[count];
+        long[] codes = Heap.longs(count);
         column.codes().gather(narrow, 0, count, codes);
         return codes;
     }

@@ -10,8 +10,8 @@ import io.minitable.vector.block.IndirectColumn;
 import io.minitable.vector.block.Memory;
 import io.minitable.vector.block.PlainColumn;
 import io.minitable.vector.block.StringBatch;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.pair.PairList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +83,7 @@ final class StringPool {
                         pending.add(i, dictionary, code);
                         number(pending, values);
                         translation[code - ownCodes] = (int) values[i] + 1;
-                        frame.noteString(dictionary.length(code));
+                        frame.noteGrowth(dictionary.length(code));
                     }
                 }
             }
@@ -107,7 +107,7 @@ final class StringPool {
         int[] numbers = translations.getOrDefault(dictionary, new int[0]);
         int needed = maxCode + 1 - ownCodes(dictionary);
         if (numbers.length < needed) {
-            numbers = Arrays.copyOf(numbers, Math.max(needed, numbers.length * 2));
+            numbers = Heap.copyOf(numbers, Math.max(needed, numbers.length * 2));
             translations.put(dictionary, numbers);
         }
         return numbers;

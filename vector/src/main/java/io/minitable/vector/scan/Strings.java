@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class Strings implements Expression {
         return open(reference.in(rows));
     }
 
-    /** Has the strings that it reads from now on {@linkplain Frame#noteString noted} by the frame that is being scanned. */
+    /** Has the strings that it reads from now on {@linkplain Frame#noteGrowth noted} by the frame that is being scanned. */
     void countIn(Frame scanned) {
         frame = scanned;
     }
@@ -56,7 +57,7 @@ final class Strings implements Expression {
         }
         reader.seek((int) row);
         if (frame != null) {
-            frame.noteString(reader.length());
+            frame.noteGrowth(reader.length());
         }
         return reader;
     }
@@ -72,6 +73,7 @@ final class Strings implements Expression {
     }
 
     static byte[] copy(BytesColumn.Reader cell) {
+        Heap.claim(cell.length());
         return Arrays.copyOfRange(cell.bytes(), cell.offset(), cell.offset() + cell.length());
     }
 

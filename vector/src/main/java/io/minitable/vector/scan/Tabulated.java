@@ -1,9 +1,9 @@
 package io.minitable.vector.scan;
 
-import com.google.common.primitives.Longs;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.vector.heap.Heap;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -143,7 +143,7 @@ final class Tabulated implements Expression {
         private void compute(Selection rows, int[] numbers) {
             Vector vector = value.evaluate(rows);
             vector.replaceNullsByAValue();
-            results = Longs.ensureCapacity(results, size + vector.count, size);
+            results = Heap.ensureCapacity(results, size + vector.count, size);
             for (int i = 0; i < vector.count; i++) {
                 nulls.set(size, vector.isNull(i));
                 results[size] = vector.isNull(i) && size > 0 ? results[0] : vector.values[i];

@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
 import java.util.Arrays;
@@ -59,8 +60,8 @@ public final class Tally {
     }
 
     private void update(int[] groups, Column column, boolean isRemoval) {
-        long[] lows = new long[Math.min(groups.length, Selection.BATCH_ROWS)];
-        long[] highs = isWide ? new long[lows.length] : lows;
+        long[] lows = Heap.longs(Math.min(groups.length, Selection.BATCH_ROWS));
+        long[] highs = isWide ? Heap.longs(lows.length) : lows;
         long[] allLows = column.values();
         long[] allHighs = isWide ? column.highs() : null;
         var arguments = new Accumulator.Arguments(lows, highs, null);

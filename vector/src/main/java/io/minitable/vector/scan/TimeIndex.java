@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.heap.Heap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +31,19 @@ final class TimeIndex {
         char[] lowStarts = startsOf(bits, 0);
         starts = startsOf(bits, DIGIT_BITS);
         // Two stable sorts by counting. Each moves its starts on by one digit, to where they belong.
-        int[] byLowDigit = new int[bits.length];
+        int[] byLowDigit = Heap.ints(bits.length);
         for (int row = 0; row < bits.length; row++) {
             byLowDigit[lowStarts[(bits[row] & (BUCKETS - 1)) + 1]++] =
                     (bits[row] >>> DIGIT_BITS) << Character.SIZE | row;
         }
-        rows = new char[bits.length];
+        rows = Heap.chars(bits.length);
         for (int entry : byLowDigit) {
             rows[starts[(entry >>> Character.SIZE) + 1]++] = (char) entry;
         }
     }
 
     private int[] leadingBitsOfRows(IntegerColumn times) {
-        int[] bits = new int[times.rowCount()];
+        int[] bits = Heap.ints(times.rowCount());
         long[] batch = new long[Selection.BATCH_ROWS];
         for (int from = 0; from < bits.length; from += batch.length) {
             int count = Math.min(batch.length, bits.length - from);

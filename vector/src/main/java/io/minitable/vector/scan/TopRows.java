@@ -8,6 +8,7 @@ import io.minitable.sql.tree.SortKey;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.IntegerColumn;
+import io.minitable.vector.heap.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -169,7 +170,7 @@ final class TopRows implements Sink {
     private void makeRoom() {
         int before = thresholds.length;
         if (partitions.size() > before) {
-            thresholds = Arrays.copyOf(thresholds, Math.max(partitions.size(), 2 * before));
+            thresholds = Heap.copyOf(thresholds, Math.max(partitions.size(), 2 * before));
             Arrays.fill(thresholds, before, thresholds.length, Long.MAX_VALUE);
         }
         while (kept.size() < partitions.size()) {

@@ -6,6 +6,7 @@ import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.rewrite.Affine;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.vector.heap.Heap;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -29,7 +30,7 @@ final class ValueSet {
 
     static ValueSet of(LongStream members) {
         long[] sorted = members.sorted().distinct().toArray();
-        long[] ends = new long[2 * sorted.length];
+        long[] ends = Heap.longs(2 * sorted.length);
         int used = 0;
         for (long member : sorted) {
             if (used == 0 || ends[used - 1] != member - 1) {
@@ -38,7 +39,7 @@ final class ValueSet {
             }
             ends[used - 1] = member;
         }
-        return new ValueSet(Arrays.copyOf(ends, used));
+        return new ValueSet(Heap.copyOf(ends, used));
     }
 
     /** The values {@code v} for which {@code v operator constant} holds. */

@@ -3,6 +3,7 @@ package io.minitable.vector.scan;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.pair.PairCounter;
 import io.minitable.vector.pair.PairList;
 import io.minitable.vector.pair.PairLog;
@@ -142,7 +143,7 @@ final class ValueTallies implements Accumulator {
         PairPile pairs = log(Workers.ALONE).summed();
         int size = Math.toIntExact(pairs.pairCount());
         int words = widener == null ? 1 : 2;
-        var all = new ByGroup(new int[groupCount + 2], new long[words * size], new long[size]);
+        var all = new ByGroup(Heap.ints(groupCount + 2), Heap.longs(words * size), Heap.longs(size));
         pairs.forEach(batch -> {
             for (int i = 0; i < batch.size(); i++) {
                 all.starts[batch.owner(i) + 2]++;

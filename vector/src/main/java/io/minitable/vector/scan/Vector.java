@@ -2,6 +2,7 @@ package io.minitable.vector.scan;
 
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Nulls;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Halves;
 import io.minitable.vector.simd.LongLoops;
 import java.math.BigDecimal;
@@ -50,7 +51,7 @@ final class Vector {
         isWide = false;
         isBoxed = false;
         if (values.length < rowCount) {
-            values = new long[Selection.roomFor(rowCount)];
+            values = Heap.longs(Selection.roomFor(rowCount));
         }
         if (hasNulls) {
             Arrays.fill(nulls, 0);
@@ -62,7 +63,7 @@ final class Vector {
     /** Gives it high halves, if it has none. */
     Vector widen() {
         if (!isWide) {
-            highs = highs.length < count ? new long[values.length] : highs;
+            highs = highs.length < count ? Heap.longs(values.length) : highs;
             Arrays.fill(highs, 0, count, 0);
             isWide = true;
         }

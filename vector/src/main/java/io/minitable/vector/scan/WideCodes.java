@@ -9,8 +9,8 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.IndirectColumn;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.pair.PairList;
-import java.util.Arrays;
 
 /** Keeps the {@linkplain ValueCounts wide codes} of dictionaries' entries, for all queries. Any thread may use it. */
 final class WideCodes {
@@ -49,7 +49,7 @@ final class WideCodes {
     PairList widen(PairList numbers, IndirectColumn.Codes strings, SqlType type) {
         long[] halves = strings.first() == null ? new long[0] : tableOf(strings.first());
         int limit = Math.min(strings.firstCount(), halves.length / 2);
-        long[] found = new long[2 * numbers.size()];
+        long[] found = Heap.longs(2 * numbers.size());
         for (int i = 0; i < numbers.size(); i++) {
             if (numbers.code(i) < limit) {
                 found[2 * i] = halves[2 * (int) numbers.code(i)];
@@ -99,8 +99,8 @@ final class WideCodes {
                         .compute(
                                 dictionary,
                                 (_, old) -> old == null
-                                        ? new long[length]
-                                        : old.length < 2 * size ? Arrays.copyOf(old, length) : old);
+                                        ? Heap.longs(length)
+                                        : old.length < 2 * size ? Heap.copyOf(old, length) : old);
     }
 
     long sizeBytes() {

@@ -1,6 +1,7 @@
 package io.minitable.vector.scan;
 
 import io.minitable.vector.block.BlockColumn;
+import io.minitable.vector.heap.Heap;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -23,8 +24,8 @@ final class WideExtremes extends RunnersUp {
     public void grow(int groupCount) {
         super.grow(groupCount);
         int before = floors.length;
-        ranks = Arrays.copyOf(ranks, Math.multiplyExact(2, holders.length));
-        floors = Arrays.copyOf(floors, 2 * groupCount);
+        ranks = Heap.copyOf(ranks, Math.multiplyExact(2, holders.length));
+        floors = Heap.copyOf(floors, 2 * groupCount);
         Arrays.fill(floors, before, floors.length, Long.MIN_VALUE);
     }
 

@@ -4,9 +4,9 @@ import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Memory;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Column} whose rows can be set in any order, again and again. A row that was never set is 0. */
@@ -48,9 +48,9 @@ final class GrowingColumn {
     }
 
     private void reallocate(int length) {
-        values = Arrays.copyOf(values, length);
-        nulls = nulls == null ? null : Arrays.copyOf(nulls, Bitmaps.words(length));
-        highs = highs == null ? null : Arrays.copyOf(highs, length);
+        values = Heap.copyOf(values, length);
+        nulls = nulls == null ? null : Heap.copyOf(nulls, Bitmaps.words(length));
+        highs = highs == null ? null : Heap.copyOf(highs, length);
     }
 
     void set(int row, long value, long high) {
@@ -59,7 +59,7 @@ final class GrowingColumn {
             Bitmaps.clear(nulls, row);
         }
         if (high != 0 || highs != null) {
-            highs = highs == null ? new long[values.length] : highs;
+            highs = highs == null ? Heap.longs(values.length) : highs;
             highs[row] = high;
         }
     }

@@ -14,6 +14,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.Bitmaps;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
 import io.minitable.vector.page.History;
@@ -149,7 +150,7 @@ public final class MergedGroups {
         room.accept((rowsByKey.size() - first)
                         * (Long.BYTES * (keys.size() + totals.size() + 1L) + (long) Integer.BYTES * shards.length)
                 + (long) rows.length * Long.BYTES * (keys.size() + totals.size() + 1));
-        changedAt = Longs.ensureCapacity(changedAt, rowsByKey.size(), changedAt.length / 4);
+        changedAt = Heap.ensureCapacity(changedAt, rowsByKey.size(), changedAt.length / 4);
         Iterables.concat(keys, totals).forEach(column -> column.makeRoom(rowsByKey.size()));
         for (int page = 0, from = 0; page < pages.size(); page++) {
             int[] theirRows =
@@ -179,7 +180,7 @@ public final class MergedGroups {
         if (mergesShards) {
             return page;
         }
-        long[] same = new long[page.rowCount()];
+        long[] same = Heap.longs(page.rowCount());
         Arrays.fill(same, sent.shard);
         return new Page(
                 same.length, Trees.append(page.columns(), Column.ofNumbers(SqlType.BIGINT, same.length, same, null)));
@@ -187,7 +188,7 @@ public final class MergedGroups {
 
     /** Writes the keys of those of a page's rows that are new. */
     private void addRows(Page page, int[] rows) {
-        int[] firsts = new int[rows.length];
+        int[] firsts = Heap.ints(rows.length);
         int added = 0;
         for (int i = 0; i < rows.length; i++) {
             firsts[added] = i;
@@ -236,7 +237,7 @@ public final class MergedGroups {
         for (int from = 0; from < all.length; from += BATCH_ROWS) {
             checkpoint.run();
             int[] rows = Arrays.copyOfRange(all, from, Math.min(all.length, from + BATCH_ROWS));
-            int[] groups = new int[rows.length];
+            int[] groups = Heap.ints(rows.length);
             var merger = new TotalMerger(aggregates.get(position), rows.length);
             for (ShardCopy shard : shards) {
                 if (shard.groupsOf(rows, groups)) {
@@ -268,7 +269,7 @@ public final class MergedGroups {
         return new Page(
                 rowCount,
                 columns,
-                live.nextClearBit(0) == rowCount ? null : Arrays.copyOf(live.toLongArray(), Bitmaps.words(rowCount)),
+                live.nextClearBit(0) == rowCount ? null : Heap.copyOf(live.toLongArray(), Bitmaps.words(rowCount)),
                 new History(lineage, version, keys.size(), hasUniqueKeys, changedAt));
     }
 

@@ -1,7 +1,7 @@
 package io.minitable.vector.standing;
 
-import com.google.common.primitives.Longs;
 import io.minitable.sql.fragment.ValueCounts;
+import io.minitable.vector.heap.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +31,7 @@ final class RankedCounts {
     private long[] bounds = {Long.MIN_VALUE};
 
     private final class Piece {
-        final long[] totals = new long[partCount];
+        final long[] totals = Heap.longs(partCount);
         long[] codes = {};
 
         /** A count, which may be negative, above the number of its part. */
@@ -63,13 +63,13 @@ final class RankedCounts {
 
         void resize(int room) {
             growth.accept(2L * Long.BYTES * (room - codes.length));
-            codes = Arrays.copyOf(codes, room);
-            changes = Arrays.copyOf(changes, room);
+            codes = Heap.copyOf(codes, room);
+            changes = Heap.copyOf(changes, room);
         }
 
         /** Leaves one positive count for each code and part, in the order of the codes. */
         void sort() {
-            long[] distinct = Arrays.copyOf(codes, size);
+            long[] distinct = Heap.copyOf(codes, size);
             Arrays.sort(distinct);
             int count = 0;
             for (long code : distinct) {
@@ -77,7 +77,7 @@ final class RankedCounts {
                     distinct[count++] = code;
                 }
             }
-            long[] sums = new long[count * partCount];
+            long[] sums = Heap.longs(count * partCount);
             for (int i = 0; i < size; i++) {
                 sums[Arrays.binarySearch(distinct, 0, count, codes[i]) * partCount + partOf(changes[i])] +=
                         changes[i] >> PART_BITS;
@@ -174,12 +174,12 @@ final class RankedCounts {
     /** Cuts a piece at some of its codes. If that parts nothing, they are mostly a code that repeats, and then adding up shrinks it. */
     private void cut(int index) {
         Piece whole = pieces.get(index);
-        long[] pivots = new long[whole.size > WAYS * SMALL_PIECE ? WAYS : WAYS / 2];
+        long[] pivots = Heap.longs(whole.size > WAYS * SMALL_PIECE ? WAYS : WAYS / 2);
         Arrays.setAll(pivots, _ -> whole.codes[ThreadLocalRandom.current().nextInt(whole.size)]);
         pivots[0] = bounds[index];
         Arrays.sort(pivots);
-        byte[] ways = new byte[whole.size];
-        int[] sizes = new int[pivots.length];
+        byte[] ways = Heap.bytes(whole.size);
+        int[] sizes = Heap.ints(pivots.length);
         for (int i = 0; i < ways.length; i++) {
             ways[i] = (byte) wayOf(whole.codes[i], pivots);
             sizes[ways[i]]++;
@@ -198,7 +198,7 @@ final class RankedCounts {
         remove(index);
         for (int way = pivots.length - 1; way >= 0; way--) {
             if (sizes[way] > 0) {
-                bounds = Longs.ensureCapacity(bounds, pieces.size() + 1, pieces.size());
+                bounds = Heap.ensureCapacity(bounds, pieces.size() + 1, pieces.size());
                 System.arraycopy(bounds, index, bounds, index + 1, pieces.size() - index);
                 bounds[index] = pivots[way];
                 pieces.add(index, parts[way]);

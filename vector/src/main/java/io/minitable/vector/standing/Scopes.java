@@ -1,9 +1,8 @@
 package io.minitable.vector.standing;
 
-import com.google.common.primitives.Ints;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.scan.KeyTable;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +37,10 @@ final class Scopes {
         int keyCount = keys.columns().size() - (isInParts ? 1 : 0);
         byKey = byKey == null ? new KeyTable(keys.types().subList(0, keyCount)) : byKey;
         int[] found = byKey.numbersOf(keys.columns().subList(0, keyCount), keys.rowCount());
-        scopes = Ints.ensureCapacity(scopes, rowCount, first / 4);
-        parts = parts.length < rowCount ? Arrays.copyOf(parts, scopes.length) : parts;
-        nextRows = Ints.ensureCapacity(nextRows, rowCount, first / 4);
-        firstRows = Ints.ensureCapacity(firstRows, byKey.size(), firstRows.length / 4);
+        scopes = Heap.ensureCapacity(scopes, rowCount, first / 4);
+        parts = parts.length < rowCount ? Heap.copyOf(parts, scopes.length) : parts;
+        nextRows = Heap.ensureCapacity(nextRows, rowCount, first / 4);
+        firstRows = Heap.ensureCapacity(firstRows, byKey.size(), firstRows.length / 4);
         for (int i = 0; i < found.length; i++) {
             int row = first + i;
             scopes[row] = found[i];

@@ -1,14 +1,13 @@
 package io.minitable.vector.standing;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.minitable.protocol.GroupChanges;
 import io.minitable.protocol.GroupsVersion;
 import io.minitable.sql.type.SqlType;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageCodec;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -36,7 +35,7 @@ final class ShardCopy {
     }
 
     private void makeRoom(int groups) {
-        rows = groups > rows.length ? Arrays.copyOf(rows, GrowingColumn.grown(rows.length, groups)) : rows;
+        rows = groups > rows.length ? Heap.copyOf(rows, GrowingColumn.grown(rows.length, groups)) : rows;
         totals.forEach(column -> column.makeRoom(groups));
     }
 
@@ -68,7 +67,7 @@ final class ShardCopy {
         makeRoom(Math.max(expectedGroups, groupCount + theirRows.length));
         System.arraycopy(theirRows, 0, rows, groupCount, theirRows.length);
         groupCount += theirRows.length;
-        liveGroups = Ints.ensureCapacity(liveGroups, rowCount, liveGroups.length / 4);
+        liveGroups = Heap.ensureCapacity(liveGroups, rowCount, liveGroups.length / 4);
     }
 
     /** Takes in the totals of an answer whose new groups have their rows, and gives the rows that they change. */

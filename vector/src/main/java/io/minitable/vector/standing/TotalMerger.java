@@ -9,6 +9,7 @@ import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
 import io.minitable.vector.block.Dictionary;
+import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;
 import io.minitable.vector.scan.TwoSum;
@@ -33,9 +34,9 @@ final class TotalMerger {
     TotalMerger(PartialAggregate aggregate, int rowCount) {
         this.function = aggregate.function();
         this.encoding = Encoding.of(aggregate.type());
-        this.values = new long[rowCount];
-        this.rests = new long[rowCount];
-        this.present = new boolean[rowCount];
+        this.values = Heap.longs(rowCount);
+        this.rests = Heap.longs(rowCount);
+        this.present = Heap.booleans(rowCount);
     }
 
     /** If not, a row must have only one shard's part. Co-moments need other aggregates, and some types are not ordered as their bytes are. */

@@ -3,6 +3,7 @@ package io.minitable.vector.scan;
 import static io.minitable.sql.function.Scalars.call;
 import static io.minitable.vector.scan.RandomTable.column;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.minitable.core.HashBand;
@@ -18,11 +19,13 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.ShardView;
+import io.minitable.vector.heap.Claimant;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -298,5 +301,28 @@ class SameAsDuckDbTest {
             twin.load(table.shard.view());
         }
         assertThat(reuses).isGreaterThan(seed % 2 == 0 ? 14 : 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRefusalOfMemoryAtAnyClaimSpoilsNoKeptResult(int seed) {
+        fill(seed, 0);
+        int refusals = 0;
+        for (int i = 0; i < 40; i++) {
+            Fragment fragment = anyGroups();
+            twin.check(fragment, true);
+            table.churn(100);
+            twin.load(table.shard.view());
+            var claimsLeft = new AtomicInteger(random.nextInt(1 << random.nextInt(6)));
+            Throwable failure = catchThrowable(() -> Claimant.runIn(
+                    (_, _, _) -> claimsLeft.getAndDecrement() > 0,
+                    () -> twin.actual(fragment, true),
+                    MemoryBudget::exhausted));
+            assertThat(failure != null).isEqualTo(claimsLeft.get() < 0);
+            refusals += failure == null ? 0 : 1;
+
+            twin.check(fragment, true);
+        }
+        assertThat(refusals).isPositive();
     }
 }
