@@ -182,6 +182,7 @@ final class EstimateCheck {
                 && values + tally.doubtfulRows >= WITHHELD_VALUES
                 && once > 0
                 && most > WITHHELD_SPREAD * values;
-        return new Bounds(values, Double.MAX_VALUE, tally.rows > 0, isOpen);
+        double ifUnique = (double) repeated.cardinality() + (double) once * scale;
+        return new Bounds(values, Math.ceil(ifUnique), tally.rows > 0, isOpen);
     }
 }

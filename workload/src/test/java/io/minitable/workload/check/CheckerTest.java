@@ -225,6 +225,19 @@ class CheckerTest {
     })
     void onlyADistinctCountThatTheSampleCannotBoundMayBeNull(
             Panel.Measure measure, String percent, int hosts, boolean right) throws IOException {
+        assertVerdictOnHosts(measure, percent, hosts, Double.NaN, right);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 10, true", "100, 11, false", "1, 1000, true", "1, 1002, false"})
+    void aValueThatWasSeenOnceStandsForNoMoreThanARowDoes(String percent, double count, boolean right)
+            throws IOException {
+        assertVerdictOnHosts(Panel.Measure.DISTINCT_HOSTS, percent, 10, count, right);
+    }
+
+    /** Each host has one page, which the sample has. */
+    private void assertVerdictOnHosts(Panel.Measure measure, String percent, int hosts, double answer, boolean right)
+            throws IOException {
         for (int number = 0, host = 0; host < hosts; number++) {
             String key = "de.example/" + number;
             if (Long.compareUnsigned(Coverage.hash(key), Long.MAX_VALUE / 100) < 0) {
@@ -235,7 +248,7 @@ class CheckerTest {
         Panel panel = new Panel(Panel.Dimension.LANG, measure, "deu", null, null, null, null, null, null, 0);
         assertFaults(
                 right ? List.of() : List.of(Fault.WRONG_ESTIMATE),
-                new Event.Estimate(stamp(percent, 18, 19), panel, List.of(new Group("deu", Double.NaN))));
+                new Event.Estimate(stamp(percent, 18, 19), panel, List.of(new Group("deu", answer))));
     }
 
     @ParameterizedTest
