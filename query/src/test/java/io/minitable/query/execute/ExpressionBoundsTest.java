@@ -174,4 +174,27 @@ class ExpressionBoundsTest {
                         high -> assertThat(((Number) requireNonNull(high)).doubleValue())
                                 .isBetween(0.01, 0.011));
     }
+
+    /** {@code #} is a difference whose truth is near zero, where its square has no slope. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT @(# * #) FROM orders GROUP BY shop ORDER BY shop",
+                "SELECT @(sqrt(1 + # ^ 2)) FROM orders GROUP BY shop ORDER BY shop",
+                "SELECT @(avg(items) * (6 - avg(items))) FROM orders GROUP BY shop ORDER BY shop",
+                "SELECT @(6 * avg(items) - avg(items) ^ 2) FROM orders GROUP BY shop ORDER BY shop",
+                "SELECT @(CASE WHEN shop IS NULL THEN 0 ELSE n END) FROM generate_series(0, 299) s LEFT JOIN (SELECT shop, count(*) n FROM orders WHERE price > 97 GROUP BY 1) t ON shop = s ORDER BY s"
+            })
+    void boundsHoldOrAreOpenAtATurningPointOrAFiller(String query) {
+        String sql = query.replace("#", "(count(*) FILTER (WHERE items = 1) - count(*) FILTER (WHERE items = 2))");
+        double[] truths = column(sql, "", null);
+        var lows = tables.run(sql.replace("@", "minitable_low"), RATE, 2);
+        var highs = tables.run(sql.replace("@", "minitable_high"), RATE, 2);
+
+        assertThat(IntStream.range(0, SHOPS))
+                .filteredOn(i -> (lows.get(i).getFirst() instanceof Number low && truths[i] < low.doubleValue())
+                        || (highs.get(i).getFirst() instanceof Number high && truths[i] > high.doubleValue()))
+                .hasSizeLessThan(SHOPS * 7 / 100);
+        assertThat(highs).filteredOn(row -> row.getFirst() != null).hasSizeGreaterThan(SHOPS / 3);
+    }
 }

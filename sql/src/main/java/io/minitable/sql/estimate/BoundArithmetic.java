@@ -125,7 +125,7 @@ final class BoundArithmetic {
         for (int i = 0; i < arguments.size(); i++) {
             Scalar argument = arguments.get(i);
             if (i % 2 == 0 && i < arguments.size() - 1) {
-                isChosenByEstimate |= terms.isEstimate(argument);
+                isChosenByEstimate |= terms.isEstimate(argument) || terms.dependsOnMissingGroups(argument);
             } else {
                 boolean isFiller = isChosenByEstimate && !terms.isEstimate(argument);
                 arguments.set(i, isFiller ? Term.open(argument).side(side) : boundOf(side, argument));

@@ -42,6 +42,7 @@ final class Terms {
     private final Map<Variable, Scalar> values = new HashMap<>();
 
     private final Map<Variable, Relation> makers = new HashMap<>();
+    private final Set<Variable> padded = new HashSet<>();
     private final Map<Variable, Term> terms = new HashMap<>();
     private final IdentityHashMap<Relation, AddedAggregates> aggregations = new IdentityHashMap<>();
     private final IdentityHashMap<Relation, SetOperation> unions = new IdentityHashMap<>();
@@ -73,6 +74,13 @@ final class Terms {
                 makers.put(binding.variable(), operator);
             }
         }
+        if (operator instanceof Join join && join.kind() != JoinKind.INNER) {
+            for (Relation side : join.kind() == JoinKind.LEFT ? List.of(join.right()) : join.inputs()) {
+                if (side.columns().stream().anyMatch(this::isEstimate)) {
+                    padded.addAll(side.columns());
+                }
+            }
+        }
         if (operator instanceof SetOperation) {
             operator.columns().forEach(column -> makers.put(column, operator));
         } else if (passesColumns(operator)) {
@@ -89,6 +97,11 @@ final class Terms {
 
     boolean isEstimate(Scalar scalar) {
         return estimated.isEstimate(scalar);
+    }
+
+    /** Whether it uses a column that an outer join leaves NULL where the sample lacks a group. The source may have that group. */
+    boolean dependsOnMissingGroups(Scalar scalar) {
+        return new Definitions(values).reaches(scalar, padded::contains);
     }
 
     /** The expression that a column or a subquery only gives a name to. */

@@ -4,10 +4,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.function.DoubleBinaryOperator;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bounds of arithmetic on estimates, from the estimates' own.
@@ -22,10 +27,19 @@ public final class Propagation {
 
     private static final double STEP = 1e-3;
 
+    private static final int STRETCHES = 32;
+    private static final double ROUNDING = 1e-12;
     private static final List<Operator> OPERATORS = List.of(Operator.values());
 
     private final List<Term> terms = new ArrayList<>();
     private final int[] program;
+
+    /** Where that starts in the whole expression's program, and the parts of the whole by where they end, so that each is bounded once. */
+    private final int offset;
+
+    private final Map<Integer, Propagation> parts;
+    private @Nullable Bounds range;
+    private @Nullable Boolean turns;
 
     /** NaN where it is unknown. */
     private final double[][] correlations;
@@ -65,6 +79,8 @@ public final class Propagation {
      * of terms that has one, their positions and sum of products. Sums are scaled to the source.
      */
     public Propagation(double[] inputs) {
+        offset = 0;
+        parts = new HashMap<>();
         PrimitiveIterator.OfDouble next = DoubleStream.of(inputs).iterator();
         double unseenPerRow = 1 / next.nextDouble() - 1;
         int count = (int) next.nextDouble();
@@ -99,6 +115,8 @@ public final class Propagation {
             start--;
         }
         terms.addAll(whole.terms);
+        offset = whole.offset + start;
+        parts = whole.parts;
         correlations = whole.correlations;
         program = Arrays.copyOfRange(whole.program, start, end);
     }
@@ -113,21 +131,22 @@ public final class Propagation {
     }
 
     public double low() {
-        return hasPole() ? Double.NEGATIVE_INFINITY : bound(-1);
+        return hasPole() ? Double.NEGATIVE_INFINITY : range().low();
     }
 
     public double high() {
-        return hasPole() ? Double.POSITIVE_INFINITY : bound(1);
+        return hasPole() ? Double.POSITIVE_INFINITY : range().high();
     }
 
     /** A divisor that may have either sign lets the result have any size and sign. */
     private boolean hasPole() {
         for (int i = 0; i < program.length; i++) {
-            if (program[i] == Operator.OVER.code() && new Propagation(this, i).spansZero()) {
+            if (program[i] == Operator.OVER.code() && partBefore(i).spansZero()) {
                 return true;
             } else if (program[i] == Operator.POWER.code()) {
-                var exponent = new Propagation(this, i);
-                if (exponent.bound(-1) < 0 && new Propagation(this, i - exponent.program.length).spansZero()) {
+                Propagation exponent = partBefore(i);
+                if (exponent.range().low() < 0
+                        && partBefore(i - exponent.program.length).spansZero()) {
                     return true;
                 }
             }
@@ -135,8 +154,80 @@ public final class Propagation {
         return false;
     }
 
+    private Propagation partBefore(int end) {
+        return parts.computeIfAbsent(offset + end, _ -> new Propagation(this, end));
+    }
+
     private boolean spansZero() {
-        return bound(-1) < 0 && bound(1) > 0;
+        return range().low() < 0 && range().high() > 0;
+    }
+
+    /** Slopes say nothing where the result turns, as a square does at zero. It is then bounded over its operands' whole intervals. */
+    private Bounds range() {
+        if (range == null) {
+            range = turns() ? overOperands() : new Bounds(bound(-1), bound(1));
+        }
+        return range;
+    }
+
+    private Propagation right() {
+        return partBefore(program.length - 1);
+    }
+
+    private Propagation left() {
+        return partBefore(program.length - 1 - right().program.length);
+    }
+
+    private Operator lastOperator() {
+        return OPERATORS.get(-1 - program[program.length - 1]);
+    }
+
+    private boolean turns() {
+        if (turns == null) {
+            turns = program.length > 1 && (left().turns() || right().turns() || turnsAtZero() || turnsWithOneTerm());
+        }
+        return turns;
+    }
+
+    private boolean turnsAtZero() {
+        return switch (lastOperator()) {
+            case TIMES ->
+                left().range().width() > 0
+                        && right().range().width() > 0
+                        && (left().spansZero() || right().spansZero());
+            case POWER -> left().spansZero();
+            default -> false;
+        };
+    }
+
+    /** Whether the result both rises and falls as a term that both operands have goes through its interval. */
+    private boolean turnsWithOneTerm() {
+        double[] point = terms.stream().mapToDouble(Term::value).toArray();
+        double noise = ROUNDING * Math.abs(evaluate(point));
+        return IntStream.of(left().program)
+                .filter(code -> code >= 0 && IntStream.of(right().program).anyMatch(other -> other == code))
+                .anyMatch(i -> {
+                    Term term = terms.get(i);
+                    double[] results = IntStream.rangeClosed(0, STRETCHES)
+                            .mapToDouble(step ->
+                                    evaluate(with(point, i, term.low + (term.high - term.low) * step / STRETCHES)))
+                            .toArray();
+                    return IntStream.range(0, STRETCHES).anyMatch(step -> results[step + 1] > results[step] + noise)
+                            && IntStream.range(0, STRETCHES)
+                                    .anyMatch(step -> results[step + 1] < results[step] - noise);
+                });
+    }
+
+    private Bounds overOperands() {
+        Bounds left = left().range();
+        Bounds right = right().range();
+        DoubleSummaryStatistics results = DoubleStream.of(left.low(), left.high(), left.holds(0) ? 0 : left.low())
+                .flatMap(one -> DoubleStream.of(right.low(), right.high())
+                        .map(other -> lastOperator().function.applyAsDouble(one, other)))
+                .summaryStatistics();
+        return Double.isNaN(results.getMin())
+                ? new Bounds(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY)
+                : new Bounds(results.getMin(), results.getMax());
     }
 
     private double bound(int side) {
