@@ -373,4 +373,31 @@ class AutomaticRateTest {
             assertThat(pages.getAsDouble()).isGreaterThan(before);
         }
     }
+
+    @Test
+    void aSumOfARareGroupDoesNotKeepItsBreakdownOffTheSamples() throws SQLException {
+        long lone = Analyst.sampledIds(ROWS, "1%")[0];
+        cluster.execute(
+                "CREATE TABLE costs (id bigint PRIMARY KEY, kind int, cost float8)",
+                "INSERT INTO costs SELECT n, (n = " + lone
+                        + ")::int, ln(60001.0 / (1 + n * 7919 % 60000)) FROM generate_series(1::bigint, 60000) n");
+        cluster.createSamples("costs", "20%");
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, "SET minitable.max_staleness = '1h'")) {
+            assertThat(rateOf(analyst, "SELECT kind, sum(cost) FROM costs GROUP BY 1"))
+                    .isEqualTo("20%");
+        }
+    }
+
+    @Test
+    void aPartOfTheRowsIsNeverSaved() throws SQLException {
+        String copy = "CREATE TEMP TABLE copied AS SELECT * FROM numbers WHERE weight = 3";
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            analyst.assertFails(copy, "0A000", "only a part of the rows");
+            analyst.run("CREATE TEMP TABLE counted AS " + BY_KIND);
+
+            analyst.run(ALLOW);
+            analyst.run(copy);
+            assertThat(analyst.number("SELECT count(*) FROM copied")).isEqualTo(ROWS / 1_000);
+        }
+    }
 }

@@ -240,8 +240,12 @@ public final class StatementContext {
 
     /** Starts a user's query, and passes on its notices and its watermark. */
     public Rows query(BoundQuery query) {
+        return query(query, session.settings().reads());
+    }
+
+    private Rows query(BoundQuery query, ReadSettings reads) {
         awaitEarlierWrites(query);
-        return session.transaction().read(() -> open(query, session.settings().reads()));
+        return session.transaction().read(() -> open(query, reads));
     }
 
     /** Starts a query that a statement needs for itself, and to which the session's sample does not apply. */
@@ -253,7 +257,7 @@ public final class StatementContext {
     public Rows toSave(BoundQuery query) {
         Rate sample = session.settings().reads().sample();
         boolean isEstimate = sample != null && !sample.isWhole() && readsStoredTable(query);
-        return isEstimate ? query(query) : compute(query);
+        return isEstimate ? query(query, session.settings().reads().forSaving()) : compute(query);
     }
 
     /** Starts a query of the source as it is now, however much it reads, and whatever the isolation level. */

@@ -201,7 +201,7 @@ final class AutomaticRate {
         try {
             answer = reads.sample(
                     rate.isWhole() ? query : gauged.get().query(),
-                    context.at(rate).withoutOpenPin());
+                    context.trying(rate).withoutOpenPin());
             Precision precision =
                     rate.isWhole() ? Precision.EXACT : Precision.of(query.relation(), gauged.get(), answer);
             boolean omitsRows = precision.isLacking() && answer.estimates().listsSampledRows();

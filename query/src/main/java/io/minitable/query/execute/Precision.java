@@ -106,10 +106,6 @@ record Precision(
         return columns.stream().mapToDouble(error).max().orElse(0);
     }
 
-    static io.minitable.sql.bind.BoundQuery trialOf(io.minitable.sql.bind.BoundQuery query) {
-        return GaugedQuery.of(query).query();
-    }
-
     static boolean wantsAnyRows(Relation query) {
         return anyRowsWanted(query).isPresent();
     }

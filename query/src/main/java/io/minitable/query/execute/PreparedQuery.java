@@ -94,7 +94,8 @@ record PreparedQuery(
         Dimensions.Choice choice = dimensions.choose(
                 relation,
                 Origins.choose(relation, settings, catalog),
-                origins -> Estimates.of(relation, query.variables(), rate, origins::isScaled, findings));
+                origins -> Estimates.of(
+                        relation, query.variables(), rate, origins::isScaled, findings, settings.auto() != null));
         Function<Estimates, PreparedQuery> withDigits = estimates -> new PreparedQuery(
                 estimates,
                 ExactDigits.of(

@@ -42,6 +42,10 @@ public record QueryContext(
         return new QueryContext(settings.withSample(rate), pin, snapshot, seen, requester, cancellation, trace);
     }
 
+    QueryContext trying(Rate rate) {
+        return new QueryContext(settings.trying(rate), pin, snapshot, seen, requester, cancellation, trace);
+    }
+
     /** For a query that must not be the one to fix its block's watermark. */
     QueryContext withoutOpenPin() {
         return pin == null || pin.watermark().isPresent()

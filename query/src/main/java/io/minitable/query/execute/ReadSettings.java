@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sample {@code minitable.sample}; null for {@code off}
  * @param markStale whether {@code minitable.on_stale} is {@code mark}
  * @param allowLargeScans {@code minitable.allow_large_scans}: whether an exact query may read any amount of the source
- * @param auto null unless {@code minitable.sample} is {@code auto}. Then {@code sample} is only a stand-in below 100%, so that whatever
+ * @param auto null unless {@code minitable.sample} is {@code auto}. Until a sample is tried, {@code sample} is then a stand-in below 100%, so that whatever
  *     a session with a sample may not do stays forbidden
  */
 public record ReadSettings(
@@ -49,6 +49,11 @@ public record ReadSettings(
     /** These settings with a fixed rate, or none. */
     public ReadSettings withSample(@Nullable Rate rate) {
         return new ReadSettings(rate, maxStaleness, markStale, minWatermark, readAt, allowLargeScans, null);
+    }
+
+    /** These settings with the rate that the automatic one is trying. */
+    ReadSettings trying(Rate rate) {
+        return new ReadSettings(rate, maxStaleness, markStale, minWatermark, readAt, allowLargeScans, auto);
     }
 
     public ReadSettings allowingLargeScans() {

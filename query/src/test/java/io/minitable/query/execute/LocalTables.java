@@ -40,6 +40,7 @@ import io.minitable.sql.estimate.ColumnLimits;
 import io.minitable.sql.estimate.ColumnTail;
 import io.minitable.sql.estimate.Estimates;
 import io.minitable.sql.estimate.Findings;
+import io.minitable.sql.estimate.GaugedQuery;
 import io.minitable.sql.estimate.Inquiry;
 import io.minitable.sql.estimate.SitePlanner;
 import io.minitable.sql.estimate.StoredColumn;
@@ -195,7 +196,7 @@ final class LocalTables implements AutoCloseable {
 
     /** As {@link #choosing}, with the bounds that an automatic rate asks for. */
     List<List<@Nullable Object>> trial(String sql, String rate) {
-        return chosen(sql, rate, Precision::trialOf);
+        return chosen(sql, rate, form -> GaugedQuery.of(form).query());
     }
 
     private List<List<@Nullable Object>> chosen(String sql, String rate, UnaryOperator<BoundQuery> asked) {

@@ -38,7 +38,10 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
             case "max", "bool_or" -> isLow ? aggregates.add(aggregate.withSide(Side.ESTIMATE)) : open;
             case String _ when !areRowsIndependent -> open;
             case "count" -> aggregate.distinct() ? distinct(aggregate) : count(aggregate);
-            case "sum" -> Numbers.isNumber(aggregate.type()) ? moments(aggregate, Formula.SUM) : open;
+            case "sum" ->
+                Numbers.isNumber(aggregate.type())
+                        ? moments(aggregate, scaling.inquiry().wantsAnyLimit() ? Formula.LIMITED_SUM : Formula.SUM)
+                        : open;
             case "avg" -> Numbers.isNumber(aggregate.type()) ? moments(aggregate, Formula.AVERAGE) : open;
             default -> Aggregates.quantileOf(aggregate).isPresent() ? quantile(aggregate) : open;
         };
@@ -104,7 +107,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
         moments.addAll(
                 (isOfWholeSites ? lacksRows : growth.columns().isEmpty() || reach == Growth.Reach.NONE)
                         ? GroupTail.NONE.numbers().mapToObj(Numbers::real).toList()
-                        : groupTail(aggregate, extreme, formula == Formula.SUM, isOfWholeSites));
+                        : groupTail(aggregate, extreme, formula != Formula.AVERAGE, isOfWholeSites));
         Histogram histogram = table.orElse(Histogram.EMPTY);
         TableTail tail = isLow ? histogram.lowerTail() : histogram.upperTail();
         tail.numbers().mapToObj(Numbers::real).forEach(moments::add);

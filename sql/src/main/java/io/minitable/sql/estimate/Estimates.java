@@ -58,15 +58,26 @@ public record Estimates(
      * of all the rows gets the same plan and the same probes as any other, unless a smaller one would be refused.
      */
     public static Estimates of(
-            Relation query, Variables variables, Rate rate, Predicate<Scan> isSampled, Findings findings) {
+            Relation query,
+            Variables variables,
+            Rate rate,
+            Predicate<Scan> isSampled,
+            Findings findings,
+            boolean isGauged) {
         try {
-            return rewrite(query, variables, rate, isSampled, findings);
+            return rewrite(query, variables, rate, isSampled, findings, isGauged);
         } catch (Unsettled refusal) {
             if (!rate.isWhole()) {
                 throw refusal;
             }
-            return rewrite(query, variables, rate, _ -> false, findings);
+            return rewrite(query, variables, rate, _ -> false, findings, isGauged);
         }
+    }
+
+    /** The same for a query that is not {@linkplain GaugedQuery gauged}. */
+    public static Estimates of(
+            Relation query, Variables variables, Rate rate, Predicate<Scan> isSampled, Findings findings) {
+        return of(query, variables, rate, isSampled, findings, false);
     }
 
     /** All that bears on the answer, apart from the relation. Two rewritings can be compared by it. */
@@ -91,8 +102,13 @@ public record Estimates(
     }
 
     private static Estimates rewrite(
-            Relation query, Variables variables, Rate rate, Predicate<Scan> isSampled, Findings findings) {
-        var inquiry = new Inquiry(findings, isSampled);
+            Relation query,
+            Variables variables,
+            Rate rate,
+            Predicate<Scan> isSampled,
+            Findings findings,
+            boolean isGauged) {
+        var inquiry = new Inquiry(findings, isSampled, isGauged);
         var scaling = new Scaling(variables, rate, inquiry, true);
         Lineage result = new Estimator(scaling, isSampled).visit(query);
         if (scaling.wouldRoundTwice()) {

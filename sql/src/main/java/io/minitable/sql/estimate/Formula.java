@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 public enum Formula {
     COUNT(inputs -> Counts.bounds(inputs[1], inputs[0])),
     SUM(inputs -> amounts(inputs).sumLow(), inputs -> amounts(inputs).sumHigh()),
+    LIMITED_SUM(inputs -> amounts(inputs).sumLow(), inputs -> amounts(inputs).sumLimit()),
     AVERAGE(inputs -> amounts(inputs).averageLow(), inputs -> amounts(inputs).averageHigh()),
     EXPRESSION(inputs -> new Propagation(inputs).low(), inputs -> new Propagation(inputs).high()),
     DISTINCT(inputs -> frequencies(inputs).bounds(inputs[0])),

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 public final class Inquiry {
     private final Findings findings;
     private final Predicate<Scan> isSampled;
+    private final boolean wantsAnyLimit;
     private final Set<StoredColumn> columns = new LinkedHashSet<>();
     private final Set<StoredColumn> limitedColumns = new LinkedHashSet<>();
     private final Set<Survey> surveys = new LinkedHashSet<>();
@@ -24,7 +25,8 @@ public final class Inquiry {
 
     private final Set<Table.Stored> siteTables = new LinkedHashSet<>();
 
-    Inquiry(Findings findings, Predicate<Scan> isSampled) {
+    Inquiry(Findings findings, Predicate<Scan> isSampled, boolean wantsAnyLimit) {
+        this.wantsAnyLimit = wantsAnyLimit;
         this.findings = findings;
         this.isSampled = isSampled;
     }
@@ -96,6 +98,11 @@ public final class Inquiry {
     Optional<Histogram> histogram(Survey survey) {
         surveys.add(survey);
         return Optional.ofNullable(findings.histograms().get(survey));
+    }
+
+    /** Whether even a bound that dwarfs its sum is wanted, where an analyst would be shown an open side. */
+    boolean wantsAnyLimit() {
+        return wantsAnyLimit;
     }
 
     boolean lacksTails() {

@@ -21,6 +21,9 @@ public record Amounts(Moments values, double fraction, TableTail table, GroupTai
     /** A side with no tail is drawn in further when values are few, or it would hardly ever be wrong. */
     private static final double BARE_SIDE_SHIFT = 1.2;
 
+    /** With fewer, that shift would take most of one large value's estimate for certain. */
+    private static final double TOO_FEW_TO_SHIFT = 5;
+
     /** So few values of a long tail look like those of a short one, so the side to which they lean is left open. */
     private static final double FEW_VALUES = 20;
 
@@ -35,13 +38,23 @@ public record Amounts(Moments values, double fraction, TableTail table, GroupTai
 
     public double sumLow() {
         Amounts mirrored = mirrored();
-        double low = negated(mirrored.unclippedSumHigh());
+        double low = negated(mirrored.unclippedSumHigh(values.magnitudes()));
         // Values of one sign are taken to go on that way, so what was seen is a bound in itself.
         return values.min() >= 0 && mirrored.staysBelowZero() ? Math.max(low, values.sum()) : low;
     }
 
     public double sumHigh() {
-        return values.max() < 0 && staysBelowZero() ? Math.min(unclippedSumHigh(), values.sum()) : unclippedSumHigh();
+        return sumHigh(values.magnitudes());
+    }
+
+    /** The same, but not open where the tail gives any limit. One that dwarfs this sum may yet be small beside another group's. */
+    public double sumLimit() {
+        return sumHigh(Double.POSITIVE_INFINITY);
+    }
+
+    private double sumHigh(double widestLimit) {
+        double high = unclippedSumHigh(widestLimit);
+        return values.max() < 0 && staysBelowZero() ? Math.min(high, values.sum()) : high;
     }
 
     public double averageLow() {
@@ -56,7 +69,8 @@ public record Amounts(Moments values, double fraction, TableTail table, GroupTai
         // Few values of one sign have no tail on the side of zero.
         double step = isLowOpen && values.max() <= 0 ? 0 : values.above();
         double spread = (isLowOpen ? ONE_SIDED_Z : Bounds.Z) * Math.sqrt(values.variance());
-        double reach = ownReach(spread, values.centralSkew(), values.max(), step, unseenInAverage(step));
+        double reach =
+                ownReach(spread, values.centralSkew(), values.max(), step, unseenInAverage(step), values.magnitudes());
         Excess own = group.beyond(values.max(), fraction);
         // The group's own excess is spread over all its rows, which may be fewer than the sample suggests.
         double dilution = count / (Counts.bounds(count, fraction).low() * fraction) - 1;
@@ -75,11 +89,16 @@ public record Amounts(Moments values, double fraction, TableTail table, GroupTai
         return isOpen ? Double.POSITIVE_INFINITY : UnseenValue.IN_AVERAGE.addition(values, step);
     }
 
-    private double unclippedSumHigh() {
+    private double unclippedSumHigh(double widestLimit) {
         double skew = values.squares() == 0 ? 0 : values.cubes() / values.squares();
         double step = Math.max(0, values.max());
         double spread = Bounds.Z * Math.sqrt(values.squares());
-        double reach = ownReach(spread, skew, step, step, UnseenValue.IN_SUM.addition(values, step));
+        double reach = ownReach(spread, skew, step, step, UnseenValue.IN_SUM.addition(values, step), widestLimit);
+        if (values.nonZero() < TOO_FEW_TO_SHIFT) {
+            // The source may have as few of the value that pulls most to the other side as of any row that was sampled
+            // once.
+            reach = Math.max(reach, (1 - fraction * Counts.bounds(1, fraction).low()) * -values.min());
+        }
         Excess share = table.beyond(step, values.count(), fraction);
         // Each sampled row brings its share of the excess, and the number of rows is a matter of chance too.
         double variance = values.squares() + share.total() / values.count() * (2 * values.sum() + share.total());
@@ -89,11 +108,11 @@ public record Amounts(Moments values, double fraction, TableTail table, GroupTai
     }
 
     /** How far above the sample's total the truth may lie, if its values reach the edge, where one adds the step. */
-    private double ownReach(double spread, double skew, double edge, double step, double unseen) {
+    private double ownReach(double spread, double skew, double edge, double step, double unseen, double widestLimit) {
         double possible = limited(unseen, ceiling(), edge, step);
         double byTail = limited(possible, Math.max(table.certainFrom(), group.largest()), edge, step);
         // A limit that dwarfs all the values tells less than an open side does.
-        if (Double.isFinite(possible) || byTail <= values.magnitudes()) {
+        if (Double.isFinite(possible) || byTail <= widestLimit) {
             possible = byTail;
         }
         double shiftWeight = step > 0 ? 1 : 1 + BARE_SIDE_SHIFT / Math.sqrt(Math.max(1, values.nonZero()));
