@@ -10,4 +10,4 @@
 
 **Cost.** A refresh reads those rows again.
 
-**Test.** `SameAsSourceTest` for `GROUPS` and `MOVING_CONSTANTS`.
+**Test.** `SameAsSourceTest.aConstantThatMovesReachesTheRowsWithNaN`, and its panels of `CLAMPS`.

@@ -48,11 +48,13 @@ final class AwkwardPages {
 
     private AwkwardPages() {}
 
-    /** {@code pages} has samples of rows, by {@code host} and by {@code sect}. {@code langs} has none. */
+    /** {@code pages} has samples of rows, by {@code host} and by {@code sect}. {@code sects} has the same rows and only the last sample, and {@code langs} has none. */
     static LocalTables load(Path directory, List<List<Object>> rows) {
         var tables = new LocalTables(directory);
         tables.create("pages", SCHEMA, true, rows.stream());
         tables.sampleBy("pages", "", "host", "sect");
+        tables.create("sects", SCHEMA, true, rows.stream());
+        tables.sampleBy("sects", "sect");
         tables.create(
                 "langs",
                 TableSchema.of(
@@ -90,6 +92,7 @@ final class AwkwardPages {
         return switch (random.nextInt(150)) {
             case 0, 1 -> Double.NaN;
             case 2, 3 -> null;
+            case 4 -> random.nextBoolean() ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
             default -> random.nextInt(800) / 8.0;
         };
     }

@@ -38,7 +38,16 @@ final class AwkwardPanels {
             Map.entry("figure", """
                     count(*) | count(*) FILTER (WHERE <test>) | sum(<number>) | sum(<number>) | avg(<number>) | min(<number>) | max(<number>)
                     | count(DISTINCT <key>) | count(DISTINCT <number>) | count(DISTINCT <site>) | max(ts) | min(@t - ts) | bool_or(<test>)
-                    | percentile_disc(0.99) WITHIN GROUP (ORDER BY <number>) | round(<spread>(bytes / 60.0), 1) | round(<spread>(cost), 2)"""),
+                    | percentile_disc(0.99) WITHIN GROUP (ORDER BY <number>) | round(<spread>(bytes / 60.0), 1) | round(<spread>(cost), 2)
+                    | minitable_low(<total>) | round(minitable_high(<total>)::numeric, 1) | round(100.0 * count(*) FILTER (WHERE <test>) / nullif(count(*), 0), 1)
+                    | percentile_cont(0.5) WITHIN GROUP (ORDER BY bytes) | count(DISTINCT <column>) FILTER (WHERE <test>) | min(<site>)"""),
+            Map.entry(
+                    "total",
+                    "count(*) | sum(bytes) | avg(cost) | count(DISTINCT <column>) | count(DISTINCT sect) | sum(cost) / nullif(count(*), 0)"),
+            Map.entry("join", "JOIN | LEFT JOIN | RIGHT JOIN | FULL JOIN"),
+            Map.entry("clamp", "least | least | greatest"),
+            Map.entry(
+                    "line", "100 - score | 150 - 2 * score | @n - score | score - @n | bytes / 8 - score | @n - cost"),
             Map.entry("spread", "stddev | stddev_pop | variance | avg"),
             Map.entry("groups", """
                     SELECT <column1> v, count(*) n FROM pages GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
@@ -84,6 +93,15 @@ final class AwkwardPanels {
                 | SELECT k, count(*), max(n), sum(n) FROM (SELECT <site>, <key> k, sum(<number>) n FROM pages WHERE <test> GROUP BY 1, 2) t GROUP BY 1"""),
         MOVING_CONSTANTS(
                 "SELECT sum(<number>) FROM pages | SELECT status, sum(<number1>), count(DISTINCT <number1>) FROM pages WHERE <test> GROUP BY 1"),
+        CLAMPS("""
+                SELECT sum(<clamp>(<line>, @n)) FROM pages WHERE abs(score) <> 'Infinity'
+                | SELECT status, sum(least(<clamp>(<line>, 5), @n)), <figure> FROM pages WHERE abs(score) <> 'Infinity' GROUP BY 1
+                | SELECT count(DISTINCT <clamp1>(<line1>, @n)), min(<clamp1>(<line1>, 20)), count(nullif(<line>, @n)) FROM pages
+                | SELECT <clamp>(<line>, @n) <op> 50, floor(<clamp>(<line>, 70) / 30), count(*) FROM pages GROUP BY 1, 2"""),
+        CLOCKS("""
+                SELECT date_trunc('<unit>', ts, tz), <figure> FROM pages GROUP BY 1
+                | SELECT date_trunc('<unit>', <time>), count(*) FROM pages WHERE <time> <op> @t GROUP BY 1
+                | SELECT extract(hour FROM age(@t, ts)), max(<time>), percentile_cont(0.3) WITHIN GROUP (ORDER BY (extract(epoch FROM @t - ts) / 60)::int) FROM pages GROUP BY 1"""),
         OWN_GROUPS("""
                 SELECT v, count(*), <figure> FROM pages LEFT JOIN (<groups>) g ON v = <column1> GROUP BY 1
                 | SELECT count(*), count(v), count(n), <figure> FROM (<groups>) g RIGHT JOIN pages ON v IS NOT DISTINCT FROM <column1>
@@ -91,6 +109,17 @@ final class AwkwardPanels {
                 | SELECT g.v, count(h.v), count(*) FROM pages LEFT JOIN (<groups>) g ON g.v = <column1> LEFT JOIN (<groups>) h ON h.v = g.v GROUP BY 1
                 | SELECT n, <figure> FROM pages JOIN (<groups>) g ON v = <column1> GROUP BY 1
                 | SELECT <column1> IN (SELECT v FROM (<groups>) g), <figure> FROM pages GROUP BY 1"""),
+        JOINS("""
+                SELECT family, <figure>, count(code) FROM pages <join> langs ON lang = code AND <test> GROUP BY 1
+                | SELECT code, (SELECT <figure> FROM pages WHERE lang = code AND <test>) FROM langs
+                | SELECT g.v, h.v, g.n - h.n FROM (<groups>) g <join> (<groups>) h ON g.v = h.v
+                | WITH g AS (<groups>) SELECT v, <figure>, (SELECT sum(n) FROM g) FROM pages <join> g ON v = <column1> GROUP BY ROLLUP (1)
+                | SELECT url, v FROM pages LEFT JOIN (<groups>) g ON v = <column1> ORDER BY n <order>, <number>, url LIMIT 7
+                | SELECT <key>, <figure> FROM pages WHERE <number1> <op> (SELECT percentile_disc(0.7) WITHIN GROUP (ORDER BY <number1>) FROM pages) GROUP BY 1
+                | SELECT <key>, <figure> FROM pages WHERE ts > (SELECT max(ts) FROM pages WHERE <test>) - interval '1 hour' GROUP BY 1
+                | SELECT m IS NULL, <figure> FROM pages <join> (SELECT <site1> s, max(<number>) m FROM pages WHERE <test> GROUP BY 1) g ON s = <site1> GROUP BY 1
+                | SELECT g, count(url), <figure> FROM generate_series(@t, timestamptz '2026-03-08 09:00Z', '30 minutes') g LEFT JOIN pages ON ts >= g AND ts < g + interval '30 minutes' GROUP BY 1
+                | SELECT <key>, <figure> FROM (SELECT * FROM pages WHERE <test> UNION ALL SELECT * FROM pages WHERE <test>) t GROUP BY 1"""),
         DISTINCT_COUNTS("SELECT count(DISTINCT <counted>"),
         GROUPING_SETS("""
                 SELECT a, b, count(*), count(DISTINCT <site>) FROM (SELECT *, <key> a, <column> b FROM pages) t GROUP BY <sets>

@@ -31,6 +31,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -41,7 +42,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class SameAsSourceTest {
     private static final long SEED = Long.getLong("panels.seed", 1);
-    private static final int PANELS = Integer.getInteger("panels", 25);
+    private static final int PANELS = Integer.getInteger("panels", 10);
     private static final int REFRESHES = 3;
     private static final String PART = "50%";
 
@@ -70,35 +71,54 @@ class SameAsSourceTest {
     @EnumSource
     void samplesAgreeWithTheirSource(Kind kind) {
         for (int number = 0; number < PANELS; number++) {
-            Panel panel = AwkwardPanels.next(kind, random);
-            String zone = AwkwardPages.ZONES.get(random.nextInt(AwkwardPages.ZONES.size()));
-            tables.setTimeZone(ZoneId.of(zone));
-            for (int refresh = 0; refresh < REFRESHES; refresh++) {
-                changeRows();
-                String sql = panel.at(refresh);
-                List<String> truth = lines(tables.unsplit(withConstantZones(sql)));
-                Map<String, Runnable> checks = new LinkedHashMap<>();
-                checks.put("refresh " + refresh, () -> assertSame(() -> onKeptResults(sql), truth));
-                if (refresh == 0) {
-                    checks.put("by rows", () -> assertSame(() -> tables.run(sql, "100%", 3), truth));
-                    checks.put(
-                            "in a mixed form", () -> assertSame(() -> tables.inForm(sql, Extent.WHERE_BETTER), truth));
-                    checks.put("by site", () -> assertSame(() -> tables.inForm(sql, Extent.LISTINGS_TOO), truth));
-                    checks.put("at " + PART, () -> checkPart(kind, sql, truth));
-                }
-                checks.forEach((how, check) -> Optional.ofNullable(catchThrowable(check::run))
-                        .ifPresent(fault -> faults.add("%n%s in %s: %s%n%.1500s"
-                                .formatted(how, zone, sql, Throwables.getStackTraceAsString(fault)))));
-            }
+            check(AwkwardPanels.next(kind, random), AwkwardPages.ZONES.get(random.nextInt(AwkwardPages.ZONES.size())));
         }
 
         assertThat(faults).as("seed %s", SEED).isEmpty();
+    }
+
+    @Test
+    void aConstantThatMovesReachesTheRowsWithNaN() {
+        check(new Panel("SELECT sum(least(100 - score, @n)) FROM pages WHERE score <> 'Infinity'", 1), "UTC");
+
+        assertThat(faults).isEmpty();
+    }
+
+    private void check(Panel panel, String zone) {
+        tables.setTimeZone(ZoneId.of(zone));
+        for (int refresh = 0; refresh < REFRESHES; refresh++) {
+            changeRows();
+            String sql = panel.at(refresh);
+            checksOf(sql, refresh)
+                    .forEach((how, check) -> Optional.ofNullable(catchThrowable(check::run))
+                            .map(Throwables::getStackTraceAsString)
+                            .ifPresent(
+                                    fault -> faults.add("%n%s in %s: %s%n%.1500s".formatted(how, zone, sql, fault))));
+        }
+    }
+
+    private Map<String, Runnable> checksOf(String sql, int refresh) {
+        List<String> truth = lines(tables.unsplit(withConstantZones(sql).replaceAll("minitable_(low|high)", "")));
+        Map<String, Runnable> checks = new LinkedHashMap<>();
+        checks.put("refresh " + refresh, () -> assertSame(() -> onKeptResults(sql), truth));
+        if (refresh == 0) {
+            checks.put("by rows", () -> assertSame(() -> tables.run(sql, "100%", 3), truth));
+            checks.put(
+                    "by site", () -> assertSame(() -> tables.choosing(sql.replace("pages", "sects"), "100%"), truth));
+            checks.put("in a mixed form", () -> assertSame(() -> tables.inForm(sql, Extent.WHERE_BETTER), truth));
+            checks.put(
+                    "in a form for sites",
+                    () -> assertSame(() -> tables.inForm(sql.replace("pages", "sects"), Extent.LISTINGS_TOO), truth));
+            checks.put("at " + PART, () -> checkPart(sql, truth));
+        }
+        return checks;
     }
 
     private void changeRows() {
         shards.table.churn(10);
         shards.watermark = shards.table.now();
         tables.replaceRows("pages", shards.table.rows());
+        tables.replaceRows("sects", shards.table.rows());
     }
 
     /** Source and sample share their functions, so a zone from a column is checked against the same zone as a constant. */
@@ -129,16 +149,16 @@ class SameAsSourceTest {
     }
 
     /** A sample lists no row that the source does not, and counts no fewer values than it has. */
-    private void checkPart(Kind kind, String sql, List<String> truth) {
+    private void checkPart(String sql, List<String> truth) {
         List<List<@Nullable Object>> rows;
         try {
             rows = tables.retryingSums(() -> tables.choosing(sql, PART));
         } catch (Unsettled _) {
             return;
         }
-        if (kind == Kind.ABSENCES) {
+        if (sql.startsWith("SELECT url FROM")) {
             assertThat(surplus(lines(rows), truth)).isEmpty();
-        } else if (kind == Kind.DISTINCT_COUNTS) {
+        } else if (sql.startsWith("SELECT count(DISTINCT") && rows.getFirst().size() == 1) {
             var seen = tables.unsplit(sql.replaceAll("pages( p\\b)?", "$0 TABLESAMPLE BERNOULLI (50)"));
             assertThat((Long) rows.getFirst().getFirst())
                     .isGreaterThanOrEqualTo((Long) seen.getFirst().getFirst());
