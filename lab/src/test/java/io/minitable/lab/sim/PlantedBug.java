@@ -11,14 +11,14 @@ enum PlantedBug {
     APPLYING_CHANGES_AT_OR_BELOW_THE_FRONTIER(
             232, "sample.replica.Coverage", "&& frontier < change.getTimestamp()", ""),
     ACCEPTING_A_GAP(20, "sample.replica.Coverage", "if (part.value() < from) {", "if (false) {"),
-    ACCEPTING_AN_OLD_SNAPSHOT(86, "sample.replica.Coverage", "if (part.value() >= at) {", "if (false) {"),
+    ACCEPTING_AN_OLD_SNAPSHOT(96, "sample.replica.Coverage", "if (part.value() >= at) {", "if (false) {"),
     FORGETTING_THE_FLOOR(
             82,
             "sample.replica.Coverage",
             "highestFloor, slowest.value(),",
             "Math.min(highestFloor, 0), slowest.value(),"),
     TAKING_THE_SNAPSHOT_BEFORE_CAPTURE_STARTS(
-            104,
+            189,
             "tablet.state.Capture",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) {",
             "OptionalLong completeFrom(TabletRecord tablet, HashBand band) { if (true) return OptionalLong.of(tablet.getLogFrom());"),
@@ -39,17 +39,17 @@ enum PlantedBug {
     A_FEED_RESTING_THROUGH_AN_ENTRY(
             225, "tablet.forward.ListedFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
     CLOSED_TIME_PASSING_FOR_ENTRIES(
-            131, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
+            179, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_CHANGES(
             265,
             "tablet.state.Absorption",
             "Space.valueOf(chunk.getSpace()) != Space.STATE",
             "Space.valueOf(chunk.getSpace()) == Space.ROWS"),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_LINEAGE(
-            242, "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
+            149, "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
     A_MISSING_FSYNC(33, "replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
-            120,
+            86,
             "replication.group.CatchUp",
             "private boolean mayJoin() {",
             "private boolean mayJoin() { if (!log.isBlank()) return true;"),
@@ -58,19 +58,19 @@ enum PlantedBug {
             "tablet.state.Tablet",
             ".setTabletId(split.getChildId())",
             ".setTabletId(split.getChildId()).clearBranches()"),
-    A_SAMPLE_TAKING_A_SECOND_HISTORY(131, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
+    A_SAMPLE_TAKING_A_SECOND_HISTORY(731, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
-            231, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
-    EVERY_LEADER_ON_ONE_BRANCH(23, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
-    A_COMMAND_THAT_IS_NEVER_WITHDRAWN(142, "control.Requests", "!request.hasPermit() || isShown", "true"),
+            35, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
+    EVERY_LEADER_ON_ONE_BRANCH(731, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
+    A_COMMAND_THAT_IS_NEVER_WITHDRAWN(104, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
-            120,
+            209,
             "replication.log.SharedLog",
             "public Duration hungFor() {",
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
-            186, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
-    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(28, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
+            241, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
+    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(52, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
             595,
             Runs.DISASTERS,
@@ -78,13 +78,13 @@ enum PlantedBug {
             "Micros.toInstant(completeUntil)",
             "Micros.toInstant(term.state().clock().getCeilingMicros())"),
     A_LISTED_LOSS_BEGINNING_TOO_LATE(
-            131,
+            775,
             Runs.DISASTERS,
             "control.keeper.Histories",
             "loss.setNoticedAt(noticedAt)",
             "loss.setNoticedAt(noticedAt).setFrom(loss.getTo() - 1)"),
     RESTORED_CONTROLLERS_HALTING(
-            179,
+            91,
             Runs.DISASTERS,
             "control.leader.Reminders",
             "LOG.error(",
