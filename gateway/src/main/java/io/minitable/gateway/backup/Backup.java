@@ -44,6 +44,7 @@ final class Backup implements Work {
         BackupPlan plan = writeOrStartOver();
         BackupManifest manifest = plan.getManifest();
         if (!run.job().getCommitting()) {
+            servers.requireShared(run.job().getBackupId(), run.cancellation());
             run.cancellation().check();
             run.save(job -> job.setCommitting(true)
                     .setTimestamp(manifest.getTimestamp())

@@ -57,16 +57,15 @@ final class StoredBackup {
     }
 
     void drop() {
-        if (!run.job().getIdentified()) {
-            try {
-                var _ = identify();
-            } catch (MinitableException failure) {
-                // The controllers may remember the id of a backup that has lost its manifest.
-                if (run.job().getBackupId() == 0 || !isUnusable(failure)) {
-                    throw failure;
-                }
-                run.save(job -> job.setIdentified(true));
+        // Even if the backup is known, this finds a server that sees it, which then gets the next tasks.
+        try {
+            var _ = identify();
+        } catch (MinitableException failure) {
+            // The controllers may remember the id of a backup that has lost its manifest.
+            if (run.job().getBackupId() == 0 || !isUnusable(failure)) {
+                throw failure;
             }
+            run.save(job -> job.setIdentified(true));
         }
         run.cancellation().check();
         run.job().getAbandonedBackupIdsList().forEach(id -> servers.discard(id, run.tenure()));

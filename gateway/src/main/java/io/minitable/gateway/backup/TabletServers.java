@@ -35,6 +35,9 @@ final class TabletServers {
     /** Otherwise each of the tasks that queue for a silent server would wait for it in turn. */
     private static final Duration SHUNNED_FOR = Duration.ofSeconds(2);
 
+    /** A server whose share is not mounted finds no file, so this many must miss one before it counts as missing. */
+    private static final int WITNESSES = 3;
+
     private final Rpc rpc;
     private final ControlClient controllers;
     private final String location;
@@ -128,6 +131,7 @@ final class TabletServers {
     BackupTaskResult runFrom(
             int first, BackupTask.Builder task, Cancellation cancellation, Consumer<BackupTaskResult> progress) {
         long firstFailureNanos = 0;
+        int misses = 0;
         for (int attempt = 0; ; attempt++) {
             try {
                 List<String> known = addresses(cancellation);
@@ -138,11 +142,37 @@ final class TabletServers {
                         progress);
             } catch (MinitableException failure) {
                 firstFailureNanos = attempt == 0 ? System.nanoTime() : firstFailureNanos;
-                if (!mayPass(failure) || System.nanoTime() - firstFailureNanos > RETRY_LIMIT.toNanos()) {
+                boolean isInDoubt =
+                        StoredBackup.isUnusable(failure) && ++misses < Math.min(WITNESSES, addresses.size());
+                if (!(mayPass(failure) || isInDoubt) || System.nanoTime() - firstFailureNanos > RETRY_LIMIT.toNanos()) {
                     throw failure;
                 }
                 cancellation.pause(RETRY_PAUSE);
             }
+        }
+    }
+
+    /** Fails with 58P01 if no second server sees the plan of a backup, and some server does not. It is then on one machine's own disk. */
+    void requireShared(long backupId, Cancellation cancellation) {
+        BackupTask.Builder task = BackupTask.newBuilder().setBackupId(backupId).setReadPlan(Empty.getDefaultInstance());
+        int seeing = 0;
+        boolean isMissed = false;
+        for (String address : addresses(cancellation)) {
+            try {
+                if (!runOn(address, task.setTaskId(randomId()), cancellation, _ -> {})
+                        .hasPlan()) {
+                    isMissed = true;
+                } else if (++seeing > 1) {
+                    return;
+                }
+            } catch (MinitableException silent) {
+                cancellation.check();
+            }
+        }
+        if (isMissed) {
+            throw SqlState.UNDEFINED_FILE.error(
+                    "only one tablet server sees the backup at \"" + location + "\"",
+                    "All tablet servers must share the location. Check that each has it mounted.");
         }
     }
 

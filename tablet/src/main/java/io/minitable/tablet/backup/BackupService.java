@@ -36,7 +36,14 @@ public final class BackupService {
     /** Neither restores nor the short tasks wait behind those that go at a pace. */
     private final Worker restoreWorker;
 
-    private final Worker manifestWorker;
+    /** For the short tasks. A bucket that hangs holds up no folder, nor a folder any bucket. */
+    private final Worker folderWorker;
+
+    private final Worker bucketWorker;
+
+    /** Spelling a location asks its bucket nothing, and a cancel begins with that. */
+    private final Worker locatingWorker;
+
     private final Map<Long, Running> tasks = new HashMap<>();
 
     private final class Running {
@@ -57,14 +64,24 @@ public final class BackupService {
                 result = writeRange(task.getWriteRange());
             } else if (task.hasReadRange()) {
                 result = run(restores ? restoreWorker : pacedWorker, this::readRange);
+            } else if (task.hasLocate() && isInBucket()) {
+                result = run(locatingWorker, chain -> runShort(task, chain));
             } else {
-                result = run(manifestWorker, chain -> runShort(task, chain));
+                result = run(shortWorker(), chain -> runShort(task, chain));
             }
+        }
+
+        private boolean isInBucket() {
+            return S3Path.parse(task.getLocation()).isPresent();
+        }
+
+        private Worker shortWorker() {
+            return isInBucket() ? bucketWorker : folderWorker;
         }
 
         /** A range that is written already, as for a gateway that has died since, needs no pin. */
         private CompletableFuture<BackupTaskResult.Builder> writeRange(BackupTask.WriteRange request) {
-            return run(manifestWorker, chain -> chain.own().findIndex(request.getRange()))
+            return run(shortWorker(), chain -> chain.own().findIndex(request.getRange()))
                     .thenCompose(index -> {
                         if (index.isPresent()) {
                             return CompletableFuture.completedFuture(RangeWriter.resultOf(index.get()));
@@ -114,7 +131,9 @@ public final class BackupService {
         this.loader = new PartLoader(environment, cluster);
         this.pacedWorker = environment.newBackgroundWorker("backup-parts", THREADS);
         this.restoreWorker = environment.newBackgroundWorker("restore-parts", THREADS);
-        this.manifestWorker = environment.newWorker("backup-manifests", THREADS);
+        this.folderWorker = environment.newWorker("backup-folders", THREADS);
+        this.bucketWorker = environment.newWorker("backup-buckets", THREADS);
+        this.locatingWorker = environment.newWorker("backup-locations", 1);
     }
 
     public static void start(Environment environment, Cluster cluster, LocalTablets tablets) {

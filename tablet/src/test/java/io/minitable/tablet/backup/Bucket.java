@@ -39,9 +39,9 @@ final class Bucket {
 
             @Override
             public boolean delete(String name) {
-Runnable once = duringDelete;
-duringDelete = () -> {};
-once.run();
+                Runnable once = duringDelete;
+                duringDelete = () -> {};
+                once.run();
                 objects.remove(location + "/" + name);
                 return true;
             }

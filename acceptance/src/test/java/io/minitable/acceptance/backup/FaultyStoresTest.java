@@ -1,0 +1,107 @@
+package io.minitable.acceptance.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.minitable.acceptance.TestCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A share that one server has not mounted, and a bucket that never answers. */
+@EnabledOnOs(OS.LINUX)
+class FaultyStoresTest {
+    /** Each server finds a link of its own there, which stands for its mount. */
+    private static final String SHARE = "/proc/self/cwd/share";
+
+    private static final int SERVERS = 3;
+    private static final int HUNG_JOBS = 4;
+
+    @TempDir
+    private static Path folder;
+
+    @AutoClose
+    private static ServerSocket bucket;
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start() throws IOException {
+        bucket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        bucket.setSoTimeout(Math.toIntExact(TestCluster.PATIENCE.toMillis()));
+        Path keys = Files.writeString(
+                folder.resolve("keys"), "[default]\naws_access_key_id = id\naws_secret_access_key = key\n");
+        cluster = TestCluster.start(
+                SERVERS,
+                1,
+                Map.of(
+                        "backup.locations",
+                        String.join(",", SHARE, folder.toString(), "s3://bucket"),
+                        "backup.s3.endpoint",
+                        "http://127.0.0.1:" + bucket.getLocalPort(),
+                        "backup.s3.region",
+                        "test-1",
+                        "backup.s3.credentials_file",
+                        keys.toString()));
+    }
+
+    private static void mount(int server, Path share) throws IOException {
+        Path link = cluster.local().dir().resolve("run/tablet-" + server + "/share");
+        Files.deleteIfExists(link);
+        Files.createSymbolicLink(link, Files.createDirectories(share));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void oneServersWordNeitherFinishesNorDamnsNorDropsABackup(int unmounted) throws Exception {
+        Path share = folder.resolve("share-" + unmounted);
+        for (int server = 1; server <= SERVERS; server++) {
+            mount(server, share);
+        }
+        cluster.execute("CALL minitable.backup('" + SHARE + "/old')");
+        mount(unmounted, folder.resolve("own-disk-" + unmounted));
+
+        cluster.execute(
+                "CALL minitable.verify_backup('" + SHARE + "/old')", "CALL minitable.drop_backup('" + SHARE + "/old')");
+        assertThat(share.resolve("old")).doesNotExist();
+
+        try {
+            cluster.execute("CALL minitable.backup('" + SHARE + "/new')");
+            assertThat(share.resolve("new/manifest")).exists();
+        } catch (SQLException refusal) {
+            assertThat(refusal.getSQLState()).isEqualTo("58P01");
+        }
+    }
+
+    @Test
+    void jobsOnAHungBucketHoldUpNoFolder() throws Exception {
+        List<Socket> requests = new ArrayList<>();
+        for (int job = 0; job < HUNG_JOBS; job++) {
+            cluster.execute("CALL minitable.backup('s3://bucket/" + job + "', wait => false)");
+            requests.add(bucket.accept());
+        }
+
+        cluster.execute("CALL minitable.backup('" + folder.resolve("beside") + "')");
+
+        assertThat(cluster.local().nodes())
+                .allSatisfy(node -> assertThat(node.logFile()).content().doesNotContain("job to backup s3://"));
+        for (Socket request : requests) {
+            request.close();
+        }
+    }
+}
