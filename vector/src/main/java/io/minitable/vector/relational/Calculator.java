@@ -27,6 +27,10 @@ final class Calculator {
         return ArrayFunctions.returnsSet(expression) ? expression.type().array() : expression.type();
     }
 
+    long heldBytes() {
+        return projection.heldBytes();
+    }
+
     /** The value of every row. */
     Column apply(Page page, Dataflow flow) {
         var inputs = new Projection.Inputs() {

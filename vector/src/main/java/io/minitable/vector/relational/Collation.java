@@ -97,6 +97,7 @@ final class Collation extends Node {
 
     /** The codes differ, so their cells do. */
     private static Sorter sorted(Dictionary dictionary, int[] codes) {
+        Heap.claim(Arrays.stream(codes).mapToLong(dictionary::length).sum());
         byte[][] cells = new byte[codes.length][];
         Arrays.setAll(cells, item -> dictionary.get(codes[item]));
         var sorter = new Sorter(codes.length, codes.length);

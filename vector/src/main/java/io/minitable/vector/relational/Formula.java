@@ -113,7 +113,9 @@ record Formula(Scalar expression, List<Variable> variables, List<ColumnNode> ope
 
         @Override
         long sizeBytes() {
-            return super.sizeBytes() + (long) nodeCount * BYTES_A_ROW * (Long.SIZE + bufferedRows);
+            return super.sizeBytes()
+                    + (long) nodeCount * BYTES_A_ROW * (Long.SIZE + bufferedRows)
+                    + (calculator == null ? 0 : calculator.heldBytes());
         }
     }
 }

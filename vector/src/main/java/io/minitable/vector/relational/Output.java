@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
+import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ final class Output extends Node {
     private final List<ColumnNode> columns;
     private final List<SqlType> types;
     private @Nullable Page page;
+
+    /** Whether the page has dictionaries of its own, and not those of the reads and of other nodes. */
+    private boolean isDetached;
 
     private Output(Mask rows, List<ColumnNode> columns, List<SqlType> types) {
         super(rows.flow, listOf(columns, rows));
@@ -55,18 +59,45 @@ final class Output extends Node {
                         .as(types.get(i), columns.get(i).dictionary()));
             }
             page = new Page(listed.length, values);
+            isDetached = false;
             account();
         }
         return requireNonNull(page);
     }
 
+    /** A page that stays must not keep the dictionary of all the groups alive for its few rows. */
     @Override
     void trim() {
-        page = sizeBytes() > MAX_KEPT_BYTES ? null : page;
+        if (page != null && !isDetached) {
+            page = sizeBytes() > MAX_KEPT_BYTES || cellBytes(page) > MAX_KEPT_BYTES ? null : detached(page);
+            isDetached = true;
+        }
+    }
+
+    private static long cellBytes(Page page) {
+        long bytes = 0;
+        for (Column column : page.columns()) {
+            Dictionary dictionary = column.dictionary();
+            for (int row = 0; dictionary != null && row < page.rowCount(); row++) {
+                bytes += column.isNull(row) ? 0 : dictionary.length((int) column.values()[row]);
+            }
+        }
+        return bytes;
+    }
+
+    private static Page detached(Page page) {
+        if (page.columns().stream().allMatch(column -> column.dictionary() == null)) {
+            return page;
+        }
+        return new Page(
+                page.rowCount(),
+                page.columns().stream()
+                        .map(column -> column.as(column.type(), ComputedColumn.newDictionary(column.type())))
+                        .toList());
     }
 
     @Override
     long sizeBytes() {
-        return page == null ? 0 : (long) Long.BYTES * page.rowCount() * columns.size();
+        return page == null ? 0 : isDetached ? page.sizeBytes() : (long) Long.BYTES * page.rowCount() * columns.size();
     }
 }

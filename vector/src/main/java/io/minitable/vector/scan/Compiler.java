@@ -82,6 +82,11 @@ final class Compiler {
         return conditions;
     }
 
+    /** The texts and other objects of the last batch, which its expressions still hold. */
+    long heldBytes() {
+        return held.sizeBytes();
+    }
+
     /** About the memory of its expressions' buffers. */
     long sizeBytes() {
         long bytes = (long) NODE_BYTES * nodes + held.sizeBytes();

@@ -1,6 +1,7 @@
 package io.minitable.vector.scan;
 
 import io.minitable.engine.function.Recipes;
+import io.minitable.vector.heap.Heap;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
@@ -39,6 +40,7 @@ final class HeldObjects {
                         default -> 0;
                     };
             if (batchBytes > mostBytes) {
+                Heap.claim(batchBytes - mostBytes);
                 bytes += batchBytes - mostBytes;
                 mostBytes = batchBytes;
                 if (bytes > MAX_BYTES) {

@@ -105,6 +105,11 @@ public final class Projection {
         return columns;
     }
 
+    /** The memory of the values that are left in its buffers. */
+    public long heldBytes() {
+        return compiler.heldBytes();
+    }
+
     /** About the memory of its buffers, once it has met a full batch. */
     public long sizeBytes() {
         return compiler.sizeBytes();

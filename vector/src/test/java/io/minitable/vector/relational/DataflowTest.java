@@ -16,6 +16,7 @@ import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.scan.Unsupported;
+import java.lang.ref.WeakReference;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -173,6 +174,24 @@ class DataflowTest {
                 .toArray();
 
         assertThat(sizes[59]).isLessThanOrEqualTo(sizes[20]);
+    }
+
+    @ParameterizedTest
+    @MethodSource("all")
+    void aKeptDataflowHoldsNoDictionaryOfItsReads(String sql) {
+        var kept = new Dataflow();
+        WeakReference<?> dictionary = dictionaryOfARun(kept, bind(sql));
+
+        System.gc();
+
+        assertThat(dictionary.get()).isNull();
+        assertThat(kept.sizeBytes()).isPositive();
+    }
+
+    private static WeakReference<?> dictionaryOfARun(Dataflow dataflow, Relation query) {
+        Page groups = new ChangingGroups(400, 1).after(0);
+        run(dataflow, query, new Reads(groups, groups, () -> {}));
+        return new WeakReference<>(groups.columns().getFirst().dictionary());
     }
 
     private record Reads(Page a, Page b, long roomBytes, Runnable atPause) implements Dataflow.Host {
