@@ -14,4 +14,5 @@ Keys that do not fit into 4 MB are divided among spools by their hashes.
 
 **Cost.** A block that deletes, or repeats a key, copies its rows at the commit, and can take twice their room in the spool meanwhile. Speed was not measured.
 
-**Tests.** `FailedCommitsTest.aBlockThatHasLostARaceWritesNothing`.
+**Tests.** `FailedCommitsTest.aBlockThatHasLostARaceWritesNothing`. Seed 2027 of `OverlappingSessionsTest` found a fault in the first fix: a key that a reload upserted and then deleted
+was sent for removal under the block's own id for the table, which gave a needless `40003`. `aReloadMayTakeBackOneOfItsRows` covers that.

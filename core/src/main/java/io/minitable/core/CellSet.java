@@ -20,6 +20,12 @@ public record CellSet(ByteString bits) {
         return of(cells.<BitSet>collect(BitSet::new, BitSet::set, BitSet::or));
     }
 
+    public CellSet union(CellSet other) {
+        BitSet cells = BitSet.valueOf(bits.toByteArray());
+        cells.or(BitSet.valueOf(other.bits.toByteArray()));
+        return of(cells);
+    }
+
     public boolean isEmpty() {
         return bits.isEmpty();
     }

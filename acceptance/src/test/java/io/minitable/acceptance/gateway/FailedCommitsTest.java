@@ -32,6 +32,9 @@ class FailedCommitsTest {
     private static final String OLD_ROWS = "1|10 2|20";
     private static final String RELOAD = "TRUNCATE t@; INSERT INTO t@ VALUES (1, 11), (2, 21)";
 
+    /** They keep a commit busy. */
+    private static final String MANY_TABLES = repeated(50, "CREATE TABLE x%d@ (id integer); ");
+
     private final String suffix = "_failed_commit_" + TESTS.incrementAndGet();
     private Wire loader;
     private Sql other;
@@ -112,6 +115,24 @@ class FailedCommitsTest {
     }
 
     @Test
+    void aReloadMayTakeBackOneOfItsRows() throws Exception {
+        begin(loader, RELOAD + " ON CONFLICT (id) DO UPDATE SET n = excluded.n; DELETE FROM t@ WHERE id = 1");
+
+        assertThat(commit()).isEqualTo("C Z");
+        assertThat(rows("t@")).isEqualTo("2|21");
+    }
+
+    @Test
+    void moreKeysThanFitOnTheHeapAreFoldedInOrder() throws Exception {
+        beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 20000) i");
+        begin(loader, "DELETE FROM u@; INSERT INTO u@ SELECT i, 1 FROM generate_series(10001, 30000) i");
+
+        assertThat(commit()).isEqualTo("C Z");
+        assertThat(other.rows(named("SELECT min(id), count(*), sum(n) FROM u@")))
+                .isEqualTo("10001|20000|20000");
+    }
+
+    @Test
     void ofTwoReloadsThatCommitTogetherOneStays() throws Exception {
         try (Wire second = new Wire(TestCluster.shared(), 1)) {
             begin(loader, RELOAD);
@@ -127,7 +148,7 @@ class FailedCommitsTest {
     @ValueSource(strings = {"DROP TABLE t@", "TRUNCATE t@", RELOAD})
     void aTableThatIsRenamedIntoPlaceDuringTheCommitIsLeftAlone(String last) throws Exception {
         beside("INSERT INTO u@ VALUES (7, 70)");
-        begin(loader, repeated(8, "CREATE TABLE x%d@ (id integer); ") + last);
+        begin(loader, MANY_TABLES + last);
         loader.send(query("COMMIT"));
         awaitRows("SELECT count(*) FROM pg_tables WHERE tablename = 'x0@'", "1");
         // The commit may drop the table under the first rename.
@@ -155,6 +176,27 @@ class FailedCommitsTest {
 
         assertThat(loader.readThrough('Z')).isIn("C Z", "40003 Z");
         assertThat(other.rows(named("SELECT count(*) FROM " + filled))).isEqualTo("50000");
+    }
+
+    @Test
+    void aCommitThatStopsHalfwaySaysSo() throws Exception {
+        begin(loader, "DELETE FROM t@; " + MANY_TABLES);
+        loader.send(query("COMMIT"));
+        awaitRows("SELECT count(*) FROM pg_tables WHERE tablename = 'x0@'", "1");
+        other.run("SELECT pg_cancel_backend(" + loader.processId() + ")");
+
+        assertThat(loader.readThrough('Z') + ", " + rows("t@")).matches("C Z, |40003 Z, .*");
+    }
+
+    @Test
+    void aColumnThatIsDroppedDuringAReloadKeepsNoRowOut() throws Exception {
+        begin(loader, "TRUNCATE t@; INSERT INTO t@ SELECT i, 0 FROM generate_series(1, 100000) i");
+        loader.send(query("COMMIT"));
+        awaitRows("SELECT count(*) FROM t@ WHERE id = 1 AND n = 10", "0");
+        beside("ALTER TABLE t@ DROP COLUMN n");
+
+        assertThat(loader.readThrough('Z')).isIn("C Z", "40003 Z");
+        assertThat(other.rows(named("SELECT count(*) FROM t@"))).isEqualTo("100000");
     }
 
     @Test

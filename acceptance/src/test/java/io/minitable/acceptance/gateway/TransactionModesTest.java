@@ -32,6 +32,20 @@ class TransactionModesTest {
         }
     }
 
+    @Test
+    void writesOfOneRowMayFollowEachOtherAndAreSeenByALaterRead() throws Exception {
+        cluster.execute("CREATE TABLE written_first (id integer PRIMARY KEY, n float8)");
+        try (Wire wire = new Wire(cluster)) {
+            wire.send(query("""
+                    SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM pg_class;
+                    INSERT INTO written_first VALUES (1, 81);
+                    UPDATE written_first SET n = sqrt(n) WHERE id = 1; UPDATE written_first SET n = sqrt(n) WHERE id = 1;
+                    SELECT id FROM written_first WHERE n = 3"""));
+
+            assertThat(wire.readThrough('Z')).isEqualTo("C T D C C C C T D C Z");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '/', textBlock = """
             25001 / BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE

@@ -155,7 +155,13 @@ public final class BlockCommit {
         TableChange maker = makerOf(table);
         changes.remove(maker);
         StatementContext filling = contextFor(maker);
-        written.rows().send(filling, new Table.Stored(table.name(), maker.carryOut(filling), table.schema()), round);
+        long id = maker.carryOut(filling);
+        written.rows().send(filling, new Table.Stored(table.name(), id, table.schema()), round);
+        // Tablets take these rows whatever has been dropped since, so the loss of a column's values is told here.
+        controllers
+                .currentCatalog(filling.cancellation())
+                .table(id)
+                .ifPresent(now -> table.schema().requireUndropped(_ -> true, now.schema()));
     }
 
     private void erase() {

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.minitable.client.Write;
+import io.minitable.core.CellSet;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.RowValue;
@@ -80,7 +81,12 @@ final class NetChanges {
             // An UPDATE stands for a new row here, so it must leave no cell of the old one.
             cells = RowValue.merge(defaults(schema), cells);
         }
-        return new Write(kind, first.key(), cells, first.ifCommitTimestamp());
+        Write joined = new Write(kind, first.key(), cells, first.ifCommitTimestamp());
+        return Stream.of(first, second)
+                .flatMap(write -> Stream.ofNullable(write.namedCells()))
+                .reduce(CellSet::union)
+                .map(joined::naming)
+                .orElse(joined);
     }
 
     private static boolean leavesRow(Write write) {

@@ -7,10 +7,12 @@ import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
+import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.HeldRows;
 import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.StatementContext;
@@ -49,7 +51,7 @@ final class SpooledRows implements HeldRows {
     /** Stands for the round of the changes that remove a row. */
     private static final long REMOVALS = -1;
 
-    /** The same for the keys that the block has inserted and deleted again, which are tested, and never sent. */
+    /** The same for the keys that the block has given their first rows and deleted again, which are tested, and never sent. */
     private static final long UNSENT = -2;
 
     private final Services services;
@@ -97,7 +99,9 @@ final class SpooledRows implements HeldRows {
         for (Write write : writes) {
             boolean applies = !isConditional(write) || holds(context, write, versions.getOrDefault(write.key(), 0L));
             if (applies) {
-                keep(Change.of(write).committedAt(round));
+                // A column that is dropped while a table is refilled must not keep the rest of its rows out.
+                Write held = HeldDefinitions.isHeld(table.id()) ? write.naming(CellSet.NONE) : write;
+                keep(Change.of(held).committedAt(round));
             }
             results.add(CompletableFuture.completedFuture(applies ? APPLIED : MISSED));
         }
@@ -207,9 +211,9 @@ final class SpooledRows implements HeldRows {
         return bytes.sum();
     }
 
-    private static long turnOf(Change change) {
+    private long turnOf(Change change) {
         return switch (change.write().kind()) {
-            case DELETE, ERASE -> REMOVALS;
+            case DELETE, ERASE -> HeldDefinitions.isHeld(table.id()) ? UNSENT : REMOVALS;
             case CHECK -> UNSENT;
             default -> change.timestamp();
         };
