@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
  * Real nodes whose links can be cut. All advertise one host name, which each resolves to a loopback address of its own. A proxy
  * listens there on every node's port, and so knows both ends of a connection.
  */
-final class CuttableCluster implements AutoCloseable {
+public final class CuttableCluster implements AutoCloseable {
     private static final String HOST = "peers.test";
 
     private final PortBlock ports = PortBlock.reserve();
@@ -36,11 +36,11 @@ final class CuttableCluster implements AutoCloseable {
 
     private record Link(String from, String to) {}
 
-    CuttableCluster(Path folder) throws IOException {
+    public CuttableCluster(Path folder) throws IOException {
         this.folder = folder;
     }
 
-    void start() throws IOException {
+    public void start() throws IOException {
         String controllers = layout.controllerAddresses().stream()
                 .map(address -> address.replace("127.0.0.1", HOST))
                 .collect(Collectors.joining(","));
@@ -102,7 +102,7 @@ final class CuttableCluster implements AutoCloseable {
     }
 
     /** The nodes whose names start so. */
-    List<String> named(String prefix) {
+    public List<String> named(String prefix) {
         return layout.slots().stream()
                 .map(Layout.Slot::name)
                 .filter(name -> name.startsWith(prefix))
@@ -110,7 +110,7 @@ final class CuttableCluster implements AutoCloseable {
     }
 
     /** Holds back all bytes from the ones to the others. */
-    void cutOneWay(List<String> senders, List<String> receivers) {
+    public void cutOneWay(List<String> senders, List<String> receivers) {
         senders.forEach(
                 from -> receivers.stream().filter(to -> !to.equals(from)).forEach(to -> cut.add(new Link(from, to))));
     }
@@ -120,8 +120,12 @@ final class CuttableCluster implements AutoCloseable {
     }
 
     Connection connect() throws SQLException {
+        return connect(0);
+    }
+
+    public Connection connect(int gateway) throws SQLException {
         return DriverManager.getConnection(
-                "jdbc:postgresql://127.0.0.1:" + layout.basePort() + "/minitable", "minitable", "");
+                "jdbc:postgresql://127.0.0.1:" + (layout.basePort() + gateway) + "/minitable", "minitable", "");
     }
 
     /** What {@code cluster status} prints, asked from outside the proxies. */
