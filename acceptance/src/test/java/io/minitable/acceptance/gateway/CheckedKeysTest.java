@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.client.MinitableClient;
+import io.minitable.node.RoleName;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +19,8 @@ class CheckedKeysTest {
 
     @Test
     void aKeyThatArrivesDuringTheScanCostsNoWriteToAnotherNewColumn() throws SQLException {
-        try (Sql altering = Sql.connect(0);
+        try (MinitableClient client = TestCluster.shared().client();
+                Sql altering = Sql.connect(0);
                 Sql sql = Sql.connect(1)) {
             CompletableFuture<String> altered = alterSlowly(altering, sql, "late_key");
 
@@ -31,6 +34,9 @@ class CheckedKeysTest {
             }
 
             assertThat(altered.join()).isEqualTo(ofBadKey.equals(SUCCESS) ? "22P02" : SUCCESS);
+            assertThat(client.table("late_key").schema().cellCount())
+                    .as("the columns that were ever added")
+                    .isEqualTo(ofBadKey.equals(SUCCESS) ? 0 : 2);
             assertWholeOrNothing(sql, "late_key");
             sql.run("ALTER TABLE late_key ADD IF NOT EXISTS note text");
             assertThat(sql.rows("SELECT count(note) FROM late_key")).isEqualTo(Integer.toString(notes));
@@ -71,20 +77,25 @@ class CheckedKeysTest {
         }
     }
 
-    /** Returns once the statement has begun. */
+    /** Returns once the statement's first scan has pinned the table. */
     private static CompletableFuture<String> alterSlowly(Sql altering, Sql other, String table) throws SQLException {
-        other.run("CREATE TABLE " + table + " (k text PRIMARY KEY)");
+        other.run("CREATE TABLE " + table + " (k text PRIMARY KEY) WITH (tablet_splits = '{5}')");
         other.run("INSERT INTO " + table + " SELECT generate_series(1, 50000)");
         String alter = "ALTER TABLE " + table + " ADD note text, ADD id int GENERATED ALWAYS AS (k::int + length("
                 + "md5(".repeat(SLOW_CALLS) + "k" + ")".repeat(SLOW_CALLS) + ")) STORED";
+        double pinsBefore = pins();
         CompletableFuture<String> altered =
                 CompletableFuture.supplyAsync(() -> stateOf(altering, alter), Thread::startVirtualThread);
-        String running = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'ALTER TABLE " + table
-                + " ADD%' AND now() - query_start > '100 ms'";
         await().atMost(TestCluster.PATIENCE)
                 .pollInterval(Duration.ofMillis(10))
-                .until(() -> altered.isDone() || !other.rows(running).isEmpty());
+                .until(() -> altered.isDone() || pins() > pinsBefore);
         return altered;
+    }
+
+    private static double pins() {
+        return TestCluster.shared().nodes(RoleName.TABLET).stream()
+                .mapToDouble(node -> TestCluster.metric(node, "minitable_tablet_pins"))
+                .sum();
     }
 
     private static void assertWholeOrNothing(Sql sql, String table) throws SQLException {
