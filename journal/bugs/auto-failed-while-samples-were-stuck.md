@@ -12,4 +12,4 @@
 
 **Cost.** Until the samples have been stuck for `max_staleness`, such a read waits that long and then runs twice.
 
-**Test.** `AutomaticRateTest.theSourceIsReadWithoutAWatermarkWhileTheSamplesAreStuck`.
+**Test.** `AutomaticRateTest.theSourceIsReadWithoutAWatermarkWhileTheSamplesAreStuck` and `BusySourceTest`. The benchmark was not run again.

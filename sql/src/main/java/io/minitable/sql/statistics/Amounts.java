@@ -97,7 +97,8 @@ public record Amounts(Moments values, double fraction, TableTail table, GroupTai
         if (values.nonZero() < TOO_FEW_TO_SHIFT) {
             // The source may have as few of the value that pulls most to the other side as of any row that was sampled
             // once.
-            reach = Math.max(reach, (1 - fraction * Counts.bounds(1, fraction).low()) * -values.min());
+            reach = Math.max(
+                    reach, (1 - fraction * Math.floor(Counts.bounds(1, fraction).low())) * -values.min());
         }
         Excess share = table.beyond(step, values.count(), fraction);
         // Each sampled row brings its share of the excess, and the number of rows is a matter of chance too.

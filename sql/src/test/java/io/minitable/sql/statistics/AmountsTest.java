@@ -89,4 +89,16 @@ class AmountsTest {
                         .toArray()));
         assertThat(merged.lowerTail().beyond(0, 805, 1).total()).isCloseTo(3 * 70, withinPercentage(2));
     }
+
+    @Test
+    void oneLargeRowIsTrustedNoMoreThanItsCount() {
+        var giant = new Amounts(
+                Population.moments(new double[] {1e6}),
+                FRACTION,
+                new Histogram(Population.histogram(digitsAnd(1_000, 0, 0)).bins(), 10).lowerTail(),
+                GroupTail.NONE);
+
+        assertThat(giant.sumLow())
+                .isCloseTo(1e6 * Math.floor(Counts.bounds(1, FRACTION).low()), withinPercentage(1));
+    }
 }
