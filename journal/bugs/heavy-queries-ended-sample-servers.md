@@ -12,4 +12,4 @@
 
 **Cost.** A nearly full heap gets a full collection, for at most a quarter of the time. An array of 2 kB or more costs a few atomic additions; not timed. A top list whose round takes over a 32nd of the heap fetches all its groups. A join by keys gets `53200` on a full gateway.
 
-**Test.** `SmallHeapTest`, `HeapRoomTest` and `OneDoorTest`. `SameAsDuckDbTest` refuses claims at random, and checks the answers that follow.
+**Test.** `SmallHeapTest`, `HeapRoomTest`, `OneDoorTest` and `LeadingGroupsTest`. The keys of look-ups have no test of their own. `SameAsDuckDbTest` refuses claims at random, and checks the answers that follow.

@@ -35,9 +35,11 @@ public final class TestCluster implements AutoCloseable {
     private static TestCluster shared;
 
     private final PortBlock ports;
+    private final List<String> javaOptions;
     private volatile LocalCluster cluster;
 
-    private TestCluster(PortBlock ports, LocalCluster cluster) {
+    private TestCluster(PortBlock ports, LocalCluster cluster, List<String> javaOptions) {
+        this.javaOptions = javaOptions;
         this.ports = ports;
         this.cluster = cluster;
     }
@@ -57,11 +59,21 @@ public final class TestCluster implements AutoCloseable {
 
     /** The same in so many zones. */
     public static TestCluster start(int tabletServers, int sampleServers, int zones, Map<String, String> settings) {
+        return start(tabletServers, sampleServers, zones, settings, List.of());
+    }
+
+    /** One tablet server and one sample server, so that no other stands in for them. Every node has a heap of this size. */
+    public static TestCluster startWithHeaps(int megabytes, Map<String, String> settings) {
+        return start(1, 1, 0, settings, List.of("-Xmx" + megabytes + "m"));
+    }
+
+    private static TestCluster start(
+            int tabletServers, int sampleServers, int zones, Map<String, String> settings, List<String> javaOptions) {
         try {
             PortBlock ports = PortBlock.reserve();
             Layout layout = new Layout(ports.first(), tabletServers, sampleServers, zones, settings);
-            TestCluster started =
-                    new TestCluster(ports, LocalCluster.define(Files.createTempDirectory("minitable-test-"), layout));
+            TestCluster started = new TestCluster(
+                    ports, LocalCluster.define(Files.createTempDirectory("minitable-test-"), layout), javaOptions);
             Runtime.getRuntime().addShutdownHook(new Thread(started::close));
             started.restart();
             return started;
@@ -141,6 +153,11 @@ public final class TestCluster implements AutoCloseable {
 
     /** Starts the nodes that are down, and waits until all serve. */
     public void restart() throws IOException {
+        if (!javaOptions.isEmpty()) {
+            for (LocalNode node : cluster.nodes()) {
+                node.launch(System.getProperty("java.class.path"), javaOptions);
+            }
+        }
         cluster.start();
         await().atMost(PATIENCE).until(() -> cluster.nodes().stream().allMatch(LocalNode::isHealthy));
     }

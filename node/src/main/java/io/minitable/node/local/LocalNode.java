@@ -102,6 +102,11 @@ public final class LocalNode {
 
     /** The same with the build of Minitable that is on this class path. */
     public Optional<Process> launch(String classPath) throws IOException {
+        return launch(classPath, List.of());
+    }
+
+    /** The same with more options for the JVM, which win over all others. */
+    public Optional<Process> launch(String classPath, List<String> javaOptions) throws IOException {
         if (process().isPresent()) {
             return Optional.empty();
         }
@@ -115,7 +120,7 @@ public final class LocalNode {
         }
         Files.createDirectories(runDir());
         MoreFiles.createParentDirectories(logFile());
-        ProcessBuilder builder = new ProcessBuilder(commandLine())
+        ProcessBuilder builder = new ProcessBuilder(commandLine(javaOptions))
                 .directory(runDir().toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile().toFile()));
@@ -158,7 +163,7 @@ public final class LocalNode {
         }
     }
 
-    private List<String> commandLine() {
+    private List<String> commandLine(List<String> javaOptions) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvmOptions("all"));
@@ -177,6 +182,7 @@ public final class LocalNode {
         Arrays.stream(System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "").split(" "))
                 .filter(option -> !option.isEmpty())
                 .forEach(command::add);
+        command.addAll(javaOptions);
         command.addAll(List.of(
                 NodeCommand.class.getName(),
                 "--name",
@@ -206,7 +212,7 @@ public final class LocalNode {
     /** Whether it still runs with the one replica for each tablet that a smaller layout gave it. */
     boolean isOutgrown() {
         String oneReplica = TABLET_REPLICAS + "=1";
-        return !commandLine().contains(oneReplica)
+        return !commandLine(List.of()).contains(oneReplica)
                 && process().filter(process -> hasArgument(process, oneReplica)).isPresent();
     }
 

@@ -10,9 +10,11 @@ import io.minitable.sql.plan.Gathering;
 import io.minitable.sql.plan.Plan;
 import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Relation;
+import io.minitable.vector.heap.Claimant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -87,6 +89,24 @@ class LeadingGroupsTest extends OnCrawlTables {
                 random.nextInt(1, 4));
 
         assertSameAsWithAllGroups(sql, any.apply(List.of("100%", "100%", "50%")), random.nextInt(1, 6));
+    }
+
+    @Test
+    void aGatewayWithoutRoomForTheCandidatesFetchesAllTheGroups() {
+        String sql = "SELECT host, count(*) FROM docs GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3";
+        var refusals = new AtomicInteger();
+        Claimant.Room noneForRounds = (_, _, _) -> {
+            boolean isOfARound = StackWalker.getInstance()
+                    .walk(frames ->
+                            frames.anyMatch(frame -> frame.getMethodName().equals("mayGrow")));
+            refusals.addAndGet(isOfARound ? 1 : 0);
+            return !isOfARound;
+        };
+
+        var rows = Claimant.runIn(noneForRounds, () -> tables.run(sql, "100%", 3), IllegalStateException::new);
+
+        assertThat(refusals).hasPositiveValue();
+        assertThat(rows).hasSize(3).isEqualTo(tables.run(sql, "100%", 3));
     }
 
     static IntStream fewerSeeds() {
