@@ -2,15 +2,11 @@ package io.minitable.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.MessageLite;
 import io.minitable.protocol.BackupCommand;
 import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupOrders;
 import io.minitable.protocol.BackupRuns;
-import io.minitable.rpc.Method;
-import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.BackupMethods;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -19,13 +15,8 @@ import org.junit.jupiter.api.Test;
 class BackupRunsTest {
     private final VirtualCluster cluster = new VirtualCluster(1, 3);
 
-    private <Q extends MessageLite, R extends MessageLite> R call(Method<Q, R> method, Q request) {
-        return cluster.await(new ControllerChannel(cluster.gateway.process, cluster.gateway.agent)
-                .call(method, request, Duration.ofSeconds(30)));
-    }
-
     private BackupJob save(long run, long revision) {
-        return call(
+        return cluster.call(
                 BackupMethods.SAVE_JOB,
                 BackupJob.newBuilder()
                         .setId(7)
@@ -37,7 +28,7 @@ class BackupRunsTest {
     private BackupOrders report(long... runs) {
         BackupRuns.Builder report = BackupRuns.newBuilder();
         LongStream.of(runs).forEach(run -> report.addRunsBuilder().setJobId(7).setRun(run));
-        return call(BackupMethods.REPORT_RUNS, report.build());
+        return cluster.call(BackupMethods.REPORT_RUNS, report.build());
     }
 
     @Test
@@ -52,7 +43,9 @@ class BackupRunsTest {
         cluster.runSeconds(6);
         assertThat(report().getUnattendedList()).containsExactly(first);
 
-        call(BackupMethods.COMMAND, BackupCommand.newBuilder().setCancelJobId(7).build());
+        cluster.call(
+                BackupMethods.COMMAND,
+                BackupCommand.newBuilder().setCancelJobId(7).build());
         BackupJob taken = save(2, 2);
 
         assertThat(taken.getRun()).isEqualTo(2);

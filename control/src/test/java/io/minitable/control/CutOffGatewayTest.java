@@ -9,8 +9,10 @@ import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TabletListing;
 import io.minitable.simulation.VirtualNetwork;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -367,5 +369,49 @@ class CutOffGatewayTest {
         network.release();
         assertThat(cluster.await(client.outcomesFor("docs"))).isPositive();
         assertThat(cluster.gateway.agent.catalog().table(id)).isEmpty();
+    }
+
+    @Test
+    @KnownBug(
+            value = "controllers that a force has given up go on renewing leases",
+            failsWith = "it still admits the role")
+    void oneThatIsCutOffWithForcedOutControllersHasStoppedByThen() {
+        cluster.cutOff("far", "c2", "c3");
+        cluster.node("c1").crash();
+        cluster.settings.put("controller.force_recovery", "c1@1");
+        cluster.node("c1").restart();
+        cluster.runSeconds(15);
+
+        boolean dropped = cluster.await(client.dropRole("ada").handle((_, failure) -> failure == null));
+
+        assertThat(dropped
+                        && mayBeginStatements()
+                        && far.agent.catalog().state().getRolesCount() > 0)
+                .as("it still admits the role")
+                .isFalse();
+    }
+
+    @Test
+    @KnownBug(
+            value = "machines that were replaced under new names may only be cut off, and no warning says so",
+            failsWith = "a warning, since DDL is refused")
+    void afterTwoMachinesAreReplacedUnderNewNamesDdlRunsOrTheStatusWarns() {
+        List<Node> old = Stream.of("old1", "old2")
+                .map(name -> cluster.start(name, NodeRole.TABLET, NodeRole.GATEWAY))
+                .toList();
+        cluster.runSeconds(5);
+        for (Node node : old) {
+            node.crash();
+            cluster.start("after-" + node.name(), NodeRole.TABLET, NodeRole.GATEWAY);
+            cluster.runUntil(() -> cluster.listing(node.name()).getState().equals("gone") && cluster.allReady());
+            cluster.runSeconds(60);
+        }
+        List<String> warnings = cluster.await(client.describeNodes()).getWarningsList();
+
+        boolean renamed = cluster.await(client.rename("docs", "pages").handle((_, failure) -> failure == null));
+
+        assertThat(renamed || warnings.toString().contains("old1"))
+                .as("a warning, since DDL is refused")
+                .isTrue();
     }
 }

@@ -2,6 +2,8 @@ package io.minitable.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.control.VirtualCluster.Node;
+import io.minitable.control.agent.CopyCheck;
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.control.agent.NodeMemory;
 import io.minitable.core.Settings;
@@ -14,6 +16,7 @@ import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +77,26 @@ class LoneControllerTest {
         var _ = new Node("c2", NodeRole.CONTROLLER, "c1", "c2", "c3");
 
         retireTheFirst();
+    }
+
+    @Test
+    @KnownBug(
+            value = "/safe-to-stop does not know which controllers the other nodes join",
+            failsWith = "an objection, or a catalog")
+    void itIsNotSafeToStopWhileAGatewayKnowsNoOther() {
+        String[] three = {"c1", "c2", "c3"};
+        first.restart(three);
+        var _ = new Node("c2", NodeRole.CONTROLLER, three);
+        var _ = new Node("c3", NodeRole.CONTROLLER, three);
+        Optional<String> objection = world.await(new CopyCheck(first.process, first.agent).objectionToStopping());
+
+        first.process.crash();
+        world.runFor(Duration.ofSeconds(20));
+
+        boolean served = world.await(gateway.agent.refreshCatalog().handle((_, failure) -> failure == null));
+        assertThat(objection.isPresent() || served)
+                .as("an objection, or a catalog")
+                .isTrue();
     }
 
     private void retireTheFirst() {

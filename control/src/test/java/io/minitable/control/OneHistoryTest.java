@@ -4,6 +4,7 @@ import static io.minitable.control.VirtualCluster.replicas;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.control.VirtualCluster.Node;
+import io.minitable.control.agent.CopyCheck;
 import io.minitable.control.agent.NodeMemory;
 import io.minitable.control.clock.NodeClock;
 import io.minitable.core.Column;
@@ -12,7 +13,10 @@ import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.BackupCommand;
+import io.minitable.protocol.BackupSchedule;
 import io.minitable.protocol.ColumnDescriptor;
+import io.minitable.protocol.Empty;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeRole;
@@ -22,8 +26,10 @@ import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.methods.BackupMethods;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.TabletAdminMethods;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,6 +179,33 @@ class OneHistoryTest {
     void aTableWhoseNewColumnTookAForgottenOnesPlaceLeavesServiceWhenAWitnessReturns() {
         cluster.createTable("docs", 1);
         long id = cluster.table("docs").getId();
+
+        ControlClient fresh = addAColumnInEachHistory();
+
+        cluster.runUntil(() -> catalog().table("docs").isEmpty());
+        cluster.await(fresh.recoverTable(id, "docs"));
+        assertThat(columns()).containsExactly("id", "_mixed_2");
+    }
+
+    @Test
+    @KnownBug(
+            value = "a column is known by its position, which two histories can both give out",
+            failsWith = "_mixed_2")
+    void theColumnsOfTwoHistoriesStayApart() {
+        cluster.createTable("docs", 1);
+        long id = cluster.table("docs").getId();
+
+        ControlClient fresh = addAColumnInEachHistory();
+
+        cluster.runSeconds(30);
+        if (catalog().table("docs").isEmpty()) {
+            cluster.await(fresh.recoverTable(id, "docs"));
+        }
+        assertThat(columns()).contains("clicks");
+    }
+
+    /** Only a node that is down remembers the first column, and it returns after the second. Gives a client of the restarted gateway. */
+    private ControlClient addAColumnInEachHistory() {
         Node witness = cluster.start("witness", NodeRole.GATEWAY);
         Map<Node, NodeMemory.OnHeap> memories = new LinkedHashMap<>();
         cluster.nodes.values().forEach(node -> memories.put(node, node.memory.copy()));
@@ -186,12 +220,8 @@ class OneHistoryTest {
         goBack.run();
         ControlClient fresh = new ControlClient(cluster.gateway.process, cluster.gateway.agent);
         cluster.await(fresh.addColumn("docs", Column.of("clicks", ColumnType.BIGINT)));
-
         witness.restart();
-
-        cluster.runUntil(() -> catalog().table("docs").isEmpty());
-        cluster.await(fresh.recoverTable(id, "docs"));
-        assertThat(columns()).containsExactly("id", "_mixed_2");
+        return fresh;
     }
 
     @Test
@@ -422,6 +452,74 @@ class OneHistoryTest {
         assertThat(present.gaveOut(lost.requireTable("payroll").id())).isFalse();
         assertThat(lost.accountsFor(present.version())).isFalse();
         assertThat(lost.gaveOut(present.requireTable("clicks").id())).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "only the controllers remember schedules", failsWith = "the schedules after the rollback")
+    void aScheduleThatWasEndedStaysSo() {
+        schedule(Duration.ofDays(7));
+        Runnable goBack = copyControllers();
+        cluster.call(
+                BackupMethods.COMMAND,
+                BackupCommand.newBuilder().setUnschedule("/backups").build());
+
+        goBack.run();
+
+        assertThat(schedules()).as("the schedules after the rollback").isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "only the controllers remember schedules", failsWith = "the keep after the rollback")
+    void aKeepThatWasLengthenedStaysSo() {
+        schedule(Duration.ofDays(7));
+        Runnable goBack = copyControllers();
+        schedule(Duration.ofDays(365));
+        long keepMicros = schedules().getFirst().getKeepMicros();
+
+        goBack.run();
+
+        assertThat(schedules().getFirst().getKeepMicros())
+                .as("the keep after the rollback")
+                .isEqualTo(keepMicros);
+    }
+
+    @Test
+    @KnownBug(value = "any id that was skipped passes for a forgotten table's", failsWith = "to raise a throwable")
+    void anIdThatNoTableHadCannotBeDiscarded() {
+        cluster.createTable("docs", 1);
+
+        cluster.assertRefused(client.discardTable(cluster.table("docs").getId() - 1), SqlState.UNDEFINED_OBJECT);
+    }
+
+    private void schedule(Duration keep) {
+        BackupSchedule.Builder daily = BackupSchedule.newBuilder()
+                .setLocation("/backups")
+                .setEveryMicros(TimeUnit.DAYS.toMicros(1))
+                .setFullEveryMicros(TimeUnit.DAYS.toMicros(1))
+                .setKeepMicros(TimeUnit.MICROSECONDS.convert(keep));
+        cluster.call(
+                BackupMethods.COMMAND,
+                BackupCommand.newBuilder().setSchedule(daily).build());
+    }
+
+    private List<BackupSchedule> schedules() {
+        return cluster.call(BackupMethods.LIST, Empty.getDefaultInstance()).getSchedulesList();
+    }
+
+    @Test
+    @KnownBug(value = "/safe-to-stop counts only the tablets in service", failsWith = "the objection")
+    void itIsNotSafeToStopTheLastReplicaOfAForgottenTable() {
+        Runnable goBack = copyControllers();
+        cluster.createTable("payroll", 1);
+        TabletListing tablet = cluster.tablets().getFirst();
+        goBack.run();
+        loseMajority(tablet);
+        Node last = cluster.node(replicas(tablet).getLast());
+        assertThat(kept()).hasSize(1);
+
+        assertThat(cluster.await(new CopyCheck(last.process, last.agent).objectionToStopping()))
+                .as("the objection")
+                .isPresent();
     }
 
     /** Returns what stops all the controllers, and starts them from their disks as they are now. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.MessageLite;
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.control.agent.NodeMemory;
 import io.minitable.core.Column;
@@ -20,7 +21,9 @@ import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletListing;
 import io.minitable.replication.disk.MemoryDisk;
+import io.minitable.rpc.Method;
 import io.minitable.rpc.Role;
+import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import java.time.Duration;
@@ -165,6 +168,12 @@ final class VirtualCluster {
 
     <T> T await(CompletableFuture<T> future) {
         return world.await(future);
+    }
+
+    /** Asks the controllers, from the gateway. */
+    <Q extends MessageLite, R extends MessageLite> R call(Method<Q, R> method, Q request) {
+        return await(
+                new ControllerChannel(gateway.process, gateway.agent).call(method, request, Duration.ofSeconds(30)));
     }
 
     void runSeconds(int seconds) {

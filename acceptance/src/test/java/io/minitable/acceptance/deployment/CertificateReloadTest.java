@@ -1,6 +1,7 @@
 package io.minitable.acceptance.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +12,10 @@ import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.node.CertificateAuthority;
 import io.minitable.rpc.net.Credentials;
+import io.minitable.testing.KnownBug;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -29,6 +34,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,14 +50,9 @@ class CertificateReloadTest {
 
     @Test
     void everyPortTakesANewSetAndKeepsTheOldOneWhileTheFilesDoNotFit() throws Exception {
-        gateway = SecureGateway.start(folder, "sesame");
-        Path old = folder.resolve("old");
+        Path old = startServing();
         Path next = folder.resolve("next");
-        TestCluster.copyTree(gateway.certificates(), old);
         Program.minitable(folder, "certs", "--dir=" + next).awaitExit(0);
-        await().atMost(TestCluster.PATIENCE)
-                .ignoreExceptions()
-                .until(() -> get(old, "/health").statusCode() == 200);
 
         try (Connection open = connect(old)) {
             install(next, "node.key");
@@ -117,6 +118,61 @@ class CertificateReloadTest {
         assertThat(Program.minitable(folder, "certs", "--dir=" + next).awaitExit(1))
                 .contains("cannot be renewed");
         assertThat(next.resolve("node.crt")).hasContent(good);
+    }
+
+    @Test
+    @KnownBug(value = "a peer's certificate is checked only as it connects", failsWith = "Read timed out")
+    void aPeerOfAReplacedAuthorityLosesItsConnection() throws Exception {
+        Path old = startServing();
+        Path next = folder.resolve("next");
+        Program.minitable(folder, "certs", "--dir=" + next).awaitExit(0);
+        var member = (JdkSslContext) SslContextBuilder.forClient()
+                .keyManager(
+                        old.resolve("node.crt").toFile(),
+                        old.resolve("node.key").toFile())
+                .trustManager(old.resolve("ca.crt").toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
+        try (SSLSocket peer = (SSLSocket) member.context()
+                .getSocketFactory()
+                .createSocket("127.0.0.1", gateway.ports().first())) {
+            peer.startHandshake();
+
+            install(next, "node.key", "node.crt", "ca.crt");
+            awaitLog("use the new certificates");
+
+            peer.setSoTimeout(3_000);
+            assertThatCode(peer.getInputStream()::readAllBytes).doesNotThrowAnyException();
+        }
+    }
+
+    /** The console remembers a login for 20 s. It takes a stall as long in every round to hide that. */
+    @Test
+    @KnownBug(value = "the console remembers logins", failsWith = "a dropped user's page")
+    void aDroppedUserLosesTheConsole() throws Exception {
+        Path trusted = startServing();
+        for (int round = 0; round < 3; round++) {
+            assertServesHoldersOf(trusted);
+            try (Connection admin = connect(trusted);
+                    var statement = admin.createStatement()) {
+                statement.execute("DROP USER user" + users);
+            }
+
+            assertThat(get(trusted, "/").statusCode())
+                    .as("a dropped user's page")
+                    .isEqualTo(401);
+        }
+    }
+
+    /** Gives a copy of the certificates that the node began with. */
+    private Path startServing() throws Exception {
+        gateway = SecureGateway.start(folder, "sesame");
+        Path old = folder.resolve("old");
+        TestCluster.copyTree(gateway.certificates(), old);
+        await().atMost(TestCluster.PATIENCE)
+                .ignoreExceptions()
+                .until(() -> get(old, "/health").statusCode() == 200);
+        return old;
     }
 
     private void install(Path from, String... names) throws IOException {

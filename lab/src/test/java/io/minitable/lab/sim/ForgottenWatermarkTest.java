@@ -8,6 +8,7 @@ import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -283,6 +284,35 @@ class ForgottenWatermarkTest {
         late.forEach(SimulatedNode::revive);
         scene.runSeconds(10);
         assertThat(scene.watermark()).isGreaterThan(last);
+    }
+
+    @Test
+    @KnownBug(
+            value = "controllers that a force has given up go on giving their last watermark",
+            failsWith = "the later watermark")
+    void aGatewayThatIsCutOffWithForcedOutControllersGivesNoLowerOne() {
+        SimulatedNode follower = scene.world.await(scene.cluster.control().listNodes()).stream()
+                .filter(listed -> !listed.getLeadsControllers())
+                .map(listed -> listed.getNode().getNode().getName())
+                .filter(SimulatedCluster.CONTROLLERS::contains)
+                .map(scene.cluster::node)
+                .findFirst()
+                .orElseThrow();
+        SimulatedNode gateway = scene.cluster.node("g1");
+        scene.cluster.cutOff(
+                Stream.concat(Stream.of(gateway), controllers.stream().filter(node -> !node.equals(follower)))
+                        .toList());
+        scene.runSeconds(5);
+        new Rescuer(scene.cluster, _ -> {}).forceControllers(follower);
+        scene.runSeconds(15);
+        long last = readAt("g2").watermark(tableId);
+
+        long later = scene.world.await(new WatermarkReader(gateway.process(), gateway.agent())
+                .read(List.of(tableId), Duration.ofSeconds(5))
+                .thenApply(reading -> reading.watermark(tableId))
+                .exceptionally(_ -> last));
+
+        assertThat(later).as("the later watermark").isGreaterThanOrEqualTo(last);
     }
 
     private WatermarkReading readAt(String name) {

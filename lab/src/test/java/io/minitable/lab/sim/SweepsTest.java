@@ -34,6 +34,7 @@ import io.minitable.simulation.World;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.TabletView;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -343,6 +344,22 @@ class SweepsTest {
         assertThatThrownBy(() -> world.await(table.sweep(request.build())))
                 .hasMessageContaining("has lost the snapshot");
         assertThat(storedKeys()).hasSize(ROWS + 1);
+    }
+
+    @Test
+    @KnownBug(value = "a leap of every date passes for a long stop", failsWith = "the row with minutes left")
+    void aLeapOfEveryDateExpiresNoRowThatIsNearlyDue() {
+        start(1);
+        world.await(table.put(List.of(0L, now().minus(TTL.minusMinutes(6)))));
+        world.await(alter(RULE));
+        awaitRows(keys(id -> !isOld(id)));
+
+        cluster.nodes().forEach(SimulatedNode::crash);
+        cluster.nodes().forEach(node -> node.setDateError(Duration.ofDays(3650)));
+        cluster.heal();
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(storedKeys().getFirst()).as("the row with minutes left").isEqualTo(Key.of(0L));
     }
 
     private CompletableFuture<Long> delete(KeyRange keys, long sequence) {

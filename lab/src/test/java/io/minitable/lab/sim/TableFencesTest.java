@@ -19,6 +19,7 @@ import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletListing;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.simulation.VirtualNetwork.Packet;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import picocli.CommandLine.Command;
 
 /** A command that erases rows or cells never erases a write that was acknowledged after its caller had been answered. */
 class TableFencesTest {
@@ -172,6 +174,18 @@ class TableFencesTest {
         scene.runSeconds(10);
         assertThat(scene.tablet(LAST_KEY).getRoute().getTabletId())
                 .isEqualTo(stuck.getRoute().getTabletId());
+        assertTakesWrites(FIRST_KEY, LAST_KEY);
+    }
+
+@Test
+@KnownBug(value = "only the controllers can lift a fence", failsWith = "takes no writes until")
+void writesGoOnIfTheControllersFailBeforeTheyLogTheCommand() {
+var _ = fenceAllBut(LAST_KEY);
+
+        controllers.forEach(SimulatedNode::crash);
+        scene.network.loseHeld();
+        scene.runSeconds(60);
+
         assertTakesWrites(FIRST_KEY, LAST_KEY);
     }
 
