@@ -1,13 +1,13 @@
-# Losing a zone's last sample server raises no warning
-
-Open.
+# Losing a zone's last sample server raised no warning
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Every shard then rests on one zone, and the status says nothing.
+**How it showed.** Every shard then rested on one zone, and the status said nothing.
 
-**Likely cause.** `ZoneRisks` counts replicas that are gone, and passes over a lone one.
+**Cause.** `ZoneRisks` counted replicas that were gone, and passed over a lone one.
 
-**Not yet tried.** Count only the replicas that stay.
+**Fix.** A shard is at risk if all its replicas that are not gone are in one zone, however few they are.
 
-**Test.** `LostSampleZoneTest`, marked `@KnownBug`.
+**Cost.** A cluster with zones and only one sample server is now warned too.
+
+**Test.** `LostSampleZoneTest`.

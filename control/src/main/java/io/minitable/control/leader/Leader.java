@@ -114,7 +114,7 @@ public final class Leader {
         applicants = new Applicants(time.nowMicros());
         tablets = new TabletTracker(term, nodes);
         absences = new Absences(term, time, nodes, tablets);
-        risks = new ZoneRisks(term);
+        risks = new ZoneRisks(term, nodes);
         survey = new Survey(term, PLACEMENT_PAUSE);
         listingSurvey = new Survey(term, LISTING_PAUSE);
         routeSurvey = new Survey(term, ROUTES_PAUSE);

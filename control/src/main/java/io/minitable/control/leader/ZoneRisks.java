@@ -1,8 +1,10 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.placement.Server;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.core.Locality;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.TabletDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +17,12 @@ import java.util.stream.Stream;
  */
 final class ZoneRisks {
     private final Term term;
+    private final NodeTracker tracker;
     private volatile Map<AtRisk, Integer> counts = Map.of();
 
-    ZoneRisks(Term term) {
+    ZoneRisks(Term term, NodeTracker tracker) {
         this.term = term;
+        this.tracker = tracker;
     }
 
     /** For people, if the tablet has most of its replicas in one zone. */
@@ -31,14 +35,22 @@ final class ZoneRisks {
         return zoneWithMost(tablet.getVotersList()).isPresent();
     }
 
+    /** A group of one voter does not expect to outlast anything. */
     private Optional<String> zoneWithMost(List<NodeRef> voters) {
-        return zoneWith(voters.size() / 2 + 1, voters);
+        return voters.size() < 2 ? Optional.empty() : zoneWith(voters.size() / 2 + 1, voters);
     }
 
-    /** What has only one replica does not expect to outlast anything. */
+    /** A replica that is gone stays listed until another server can take its place. */
+    private boolean restsOnOneZone(ShardDescriptor shard) {
+        List<NodeRef> left = shard.getReplicasList().stream()
+                .filter(replica -> tracker.liveness(replica.getId()) != Server.Liveness.GONE)
+                .toList();
+        return zoneWith(left.size(), left).isPresent();
+    }
+
     private Optional<String> zoneWith(int count, List<NodeRef> replicas) {
         NodeRegistry nodes = term.state().nodes();
-        return replicas.size() < 2 || nodes.zones().size() < 2
+        return nodes.zones().size() < 2
                 ? Optional.empty()
                 : Locality.zoneWith(
                         count,
@@ -54,8 +66,7 @@ final class ZoneRisks {
         long shards = term.state().catalog().tables().stream()
                 .filter(table -> table.descriptor().getBandsCount() > 0)
                 .flatMap(table -> table.descriptor().getShardsList().stream())
-                .filter(shard -> zoneWith(shard.getReplicasCount(), shard.getReplicasList())
-                        .isPresent())
+                .filter(this::restsOnOneZone)
                 .count();
         long unlabelled = nodes.all().stream()
                 .filter(node -> !nodes.zones().isEmpty() && !node.getReplaced() && !node.getDraining())

@@ -3,7 +3,6 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.simulation.World;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ class LostSampleZoneTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @KnownBug(value = "gone replicas count, and lone ones are passed over", failsWith = "the warnings")
     void theLossOfOneIsWarnedOf(boolean drained) {
         cluster.node("s2").crash();
         if (drained) {
