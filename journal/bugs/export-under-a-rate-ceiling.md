@@ -8,6 +8,8 @@ Open.
 
 **Likely cause.** `ExportCommand` always sets `minitable.sample` to `off`.
 
-**Not yet tried.** Leave the rate alone for a sample.
+**Tried.** Going on when that is refused. The gateway then refuses `TABLESAMPLE`, since the session has a rate.
+
+**Not yet tried.** Set the session's rate to the sample's, and leave `TABLESAMPLE` out.
 
 **Test.** `CappedExportTest`, marked `@KnownBug`.

@@ -1,18 +1,20 @@
 package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
-import io.minitable.protocol.NodeRole;
-import io.minitable.testing.KnownBug;
-import io.minitable.client.Table;
-import io.minitable.client.MinitableClient;
-import java.util.stream.LongStream;
+
 import io.minitable.client.ClientOptions;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Table;
+import io.minitable.protocol.NodeRole;
 import io.minitable.simulation.World;
+import io.minitable.testing.KnownBug;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
 /** A gateway is cut from 18 tablet servers. Two sample servers and another gateway could relay. */
 class CutFromAllServersTest {
     /** Relays are drawn at random, so one seed may be lucky. */
@@ -29,7 +31,9 @@ class CutFromAllServersTest {
         cluster.awaitHealthy();
         Workload workload = new Workload(cluster);
         workload.createTable("docs", 1, 1);
-        Table table = MinitableClient.on(cluster.node("g1").process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS).table(cluster.catalog().requireTable("docs"));
+        Table table = MinitableClient.on(
+                        cluster.node("g1").process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
+                .table(cluster.catalog().requireTable("docs"));
         world.await(table.put(List.of(1L, 1L)));
         world.runFor(Duration.ofSeconds(3));
 

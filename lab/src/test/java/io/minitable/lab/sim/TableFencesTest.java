@@ -177,10 +177,10 @@ class TableFencesTest {
         assertTakesWrites(FIRST_KEY, LAST_KEY);
     }
 
-@Test
-@KnownBug(value = "only the controllers can lift a fence", failsWith = "takes no writes until")
-void writesGoOnIfTheControllersFailBeforeTheyLogTheCommand() {
-var _ = fenceAllBut(LAST_KEY);
+    @Test
+    @KnownBug(value = "only the controllers can lift a fence", failsWith = "takes no writes until")
+    void writesGoOnIfTheControllersFailBeforeTheyLogTheCommand() {
+        var _ = fenceAllBut(LAST_KEY);
 
         controllers.forEach(SimulatedNode::crash);
         scene.network.loseHeld();
