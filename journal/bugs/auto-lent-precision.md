@@ -12,4 +12,11 @@
 
 **Cost.** Every refresh under `auto` computes bounds, and one with a sum or a mean is planned anew with its tails. A panel that ends at the source asks the largest sample first. An answer of over 16 MB cannot be judged, so it reads the source or is refused.
 
+Together with the stricter rules of the other fixes to `auto`, it refuses much more. This is `bench/questions/run --pages 1000000`, once each, with large scans refused:
+
+| | useful | far off | refused |
+| --- | --- | --- | --- |
+| 0.4.0 | 54 | 3 | 43 |
+| with these fixes | 26 | 2 | 72 |
+
 **Test.** `AutomaticAccuracyTest`, whose panels move from calm days to wild ones, and its `aPanelIsJudgedAnewWhenItsValuesChangeAndItsRowsDoNot`.
