@@ -143,8 +143,10 @@ public final class WriteService {
     }
 
     private CompletableFuture<WriteResponse> propose(WriteRequest request, WriteRequest screened, Replica replica) {
-        long bytes = takeRoom(request, screened);
-        return replica.write(screened).thenApply(result -> {
+        WriteRequest logged = Screening.forLog(screened, cluster.version());
+        KnownFields.requireAllowed(logged, cluster.version());
+        long bytes = takeRoom(request, logged);
+        return replica.write(logged).thenApply(result -> {
             pendingBytes.addAndGet(-bytes);
             return switch (result) {
                 case WriteResult.Committed committed -> {
@@ -175,7 +177,6 @@ public final class WriteService {
     }
 
     private void validate(WriteRequest request) {
-        KnownFields.requireAllowed(request, cluster.version());
         if (request.getMutationsCount() == 0) {
             throw SqlState.INVALID_PARAMETER_VALUE.error("a write needs at least one mutation");
         }
