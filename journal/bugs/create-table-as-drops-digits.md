@@ -10,6 +10,6 @@
 
 **Rejected.** Refusing whatever does not fit 20 decimals. A share as ordinary as `1 / 30000.0` has 24.
 
-**Cost.** The rows of such a statement pass through the spool twice; not timed.
+**Cost.** The rows of such a statement pass through the spool twice; not timed. `stddev(ms / 60.0)` and a product of two quotients have 40 decimals, and so now have to be rounded.
 
 **Test.** `StoredValuesTest.aSavedQueryKeepsEveryDigitAndNoPadding`.

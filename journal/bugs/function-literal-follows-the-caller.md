@@ -8,6 +8,8 @@
 
 **Fix.** A function with a `RETURN` body stores them too, and both are bound through `Relations.within`. A quoted body is still read by each caller, as in PostgreSQL, and now also inside a view.
 
+**What failed.** At first a function without a stored zone always took its caller's, so a view of 0.4.0 over one lost its own. A tester found that. Such a function now goes by its view, as before (`ReleasedFunctionsTest`).
+
 **Cost.** None in speed or format. A function of 0.4.0 has no stored zone, and nothing can tell which it was, so it must be defined again.
 
 **Test.** `StoredCallsTest.onlyAQuotedBodyReadsItsTimesInTheCallersZone`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `UpgradeRefusalTest`, of the error alone.
+**Test.** `UpgradeRefusalTest`, of the error alone. The tester's script now stops where it expects `55000`.

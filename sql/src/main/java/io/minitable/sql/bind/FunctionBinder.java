@@ -52,10 +52,11 @@ public final class FunctionBinder {
         var context = new BindContext(namespace, Parameters.toDescribe(List.of()));
         ViewDescriptor.Builder definition = ViewDescriptor.newBuilder()
                 .setName(nameOf(name, create.parameters()))
-                .setSql(create.sql());
+                .setSql(create.sql())
+                .setCreatedMicros(Micros.of(namespace.now()));
         // As in PostgreSQL, only the literals of a quoted body are read by each caller.
         if (!create.quoted()) {
-            definition.setTimeZone(Regions.nameOf(namespace.timeZone())).setCreatedMicros(Micros.of(namespace.now()));
+            definition.setTimeZone(Regions.nameOf(namespace.timeZone()));
         }
         ViewDescriptor.Function.Builder function = definition
                 .getFunctionBuilder()

@@ -49,6 +49,7 @@ final class Relations {
     /** The view or function whose text is being bound. */
     private @Nullable ViewDescriptor inside;
 
+    private Optional<Clock> storedClock = Optional.empty();
     private boolean isInDefault;
     private @Nullable ViewDescriptor supposed;
 
@@ -119,11 +120,19 @@ final class Relations {
     /** Binds the text of a view or a function. */
     <T> T within(ViewDescriptor definition, Supplier<T> binding) {
         ViewDescriptor outer = inside;
+        Optional<Clock> outerClock = storedClock;
         inside = definition;
+        // A function of release 0.4 has no time of its own, and goes by the view that calls it.
+        if (definition.getCreatedMicros() != 0 || !definition.hasFunction()) {
+            storedClock = Optional.of(definition.getTimeZone())
+                    .filter(zone -> !zone.isEmpty())
+                    .map(zone -> Clock.fixed(Micros.toInstant(definition.getCreatedMicros()), Regions.restored(zone)));
+        }
         try {
             return binding.get();
         } finally {
             inside = outer;
+            storedClock = outerClock;
         }
     }
 
@@ -194,10 +203,7 @@ final class Relations {
 
     /** How literals, such as {@code '2024-05-01'} or {@code 'now'}, are read in the view or function that is being bound, if it says. */
     Optional<Clock> storedClock() {
-        return Optional.ofNullable(inside)
-                .filter(view -> !view.getTimeZone().isEmpty())
-                .map(view ->
-                        Clock.fixed(Micros.toInstant(view.getCreatedMicros()), Regions.restored(view.getTimeZone())));
+        return storedClock;
     }
 
     /** From now on, notes the tables, views and columns that the statement itself names. */
