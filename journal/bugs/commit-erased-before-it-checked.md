@@ -18,7 +18,8 @@ with the block's own copy of it.
 hidden table and swapping it in would end that. It was not built: a successor must take no writes until its predecessor is sealed, and its samples would have to be filled again.
 
 **Cost.** The commit reads each key that has a condition once more, and asks the controllers once more if it makes a table. Two blocks that claim a row by `DELETE` and commit in the
-same moment may both write their other rows, and the loser then gets `40003`. A loader's checkpoint may be written before its block's deletes. A drop makes no room for a table of another name in the same block.
+same moment may both write their other rows, and the loser then gets `40003`. A loader's checkpoint is written before its block's drops, and before its deletes unless it is a plain `UPDATE` that ends the block.
+A row that is inserted and later updated is written at its insert's turn. A drop makes no room for a table of another name in the same block.
 Speed was not measured.
 
 **Tests.** `FailedCommitsTest`. `BufferedBlocksTest.aCommitThatWasOvertakenSaysWhetherAnythingIsWritten` expected `40003` and half a block for a key that was taken before the commit, and

@@ -12,3 +12,6 @@ defaults and `RESET ALL`.
 **Cost.** New refusals: `25001` as in PostgreSQL, and `0A000` for a write behind a read of the source in such a transaction, since it would not start from that snapshot.
 
 **Test.** `TransactionModesTest`.
+
+**Open.** Another tester found that `set_config('transaction_read_only', 'off', true)` still works in a block's first query. No fix has been tried.
+`theFirstQueryCannotMakeItsBlockWritable` is a `@KnownBug`.

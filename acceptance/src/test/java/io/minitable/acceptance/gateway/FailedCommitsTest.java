@@ -123,6 +123,26 @@ class FailedCommitsTest {
     }
 
     @Test
+    void aCopyThatIsUpdatedLaterIsStillStoredBeforeTheReload() throws Exception {
+        begin(loader, "INSERT INTO u@ SELECT * FROM t@; " + RELOAD + "; UPDATE u@ SET n = 0 WHERE id = 1");
+
+        assertThat(commit()).isEqualTo("C Z");
+        assertThat(other.rows(named("SELECT count(*) FROM u@, t@ WHERE u@._commit_ts > t@._commit_ts")))
+                .isEqualTo("0");
+    }
+
+    @Test
+    void anUpdatedCheckpointFollowsTheDeletes() throws Exception {
+        beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i");
+        begin(loader, "DELETE FROM u@; UPDATE t@ SET n = 0 WHERE id = 1");
+        loader.send(query("COMMIT"));
+        awaitRows("SELECT n FROM t@ WHERE id = 1", "0");
+
+        assertThat(other.rows(named("SELECT count(*) FROM u@"))).isEqualTo("0");
+        assertThat(loader.readThrough('Z')).isEqualTo("C Z");
+    }
+
+    @Test
     void moreKeysThanFitOnTheHeapAreFoldedInOrder() throws Exception {
         beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 20000) i");
         begin(loader, "DELETE FROM u@; INSERT INTO u@ SELECT i, 1 FROM generate_series(10001, 30000) i");

@@ -9,6 +9,7 @@ import static io.minitable.acceptance.gateway.Wire.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,16 @@ class TransactionModesTest {
                     SELECT id FROM written_first WHERE n = 3"""));
 
             assertThat(wire.readThrough('Z')).isEqualTo("C T D C C C C T D C Z");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "set_config in a block's first query can end its being read-only", failsWith = "25001")
+    void theFirstQueryCannotMakeItsBlockWritable() throws Exception {
+        try (Wire wire = new Wire(cluster)) {
+            wire.send(query("BEGIN READ ONLY; SELECT set_config('transaction_read_only', 'off', true)"));
+
+            assertThat(wire.readThrough('Z')).contains("25001");
         }
     }
 

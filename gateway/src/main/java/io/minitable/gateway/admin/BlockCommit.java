@@ -54,7 +54,6 @@ public final class BlockCommit {
         var commit = new BlockCommit(block, context);
         commit.check();
         commit.write();
-        commit.erase();
     }
 
     private void check() {
@@ -137,7 +136,24 @@ public final class BlockCommit {
 
     private void write() {
         carryOut(change -> !change.erases() && due.keySet().stream().noneMatch(change::makes));
-        for (Step step : block.steps()) {
+        List<Step> steps = block.steps();
+        int early = steps.size() - (!steps.isEmpty() && onlyUpdates(steps.getLast()) ? 1 : 0);
+        write(steps.subList(0, early));
+        due.values().forEach(written -> onTable(written, () -> written.rows().sendRemovals(context, written.table())));
+        write(steps.subList(early, steps.size()));
+        carryOut(TableChange::erases);
+    }
+
+    /** Such a last step holds no copy of a deleted row, and may be a loader's checkpoint, so it follows the deletes. */
+    private boolean onlyUpdates(Step step) {
+        Written written = due.get(step.tableId());
+        return written != null
+                && !HeldDefinitions.isHeld(step.tableId())
+                && written.rows().onlyUpdates(step.round());
+    }
+
+    private void write(List<Step> steps) {
+        for (Step step : steps) {
             Written written = due.get(step.tableId());
             if (written != null) {
                 onTable(written, () -> write(written, step.round()));
@@ -162,11 +178,6 @@ public final class BlockCommit {
                 .currentCatalog(filling.cancellation())
                 .table(id)
                 .ifPresent(now -> table.schema().requireUndropped(_ -> true, now.schema()));
-    }
-
-    private void erase() {
-        due.values().forEach(written -> onTable(written, () -> written.rows().sendRemovals(context, written.table())));
-        carryOut(TableChange::erases);
     }
 
     private void carryOut(Predicate<TableChange> which) {

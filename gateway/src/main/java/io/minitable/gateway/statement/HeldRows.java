@@ -27,6 +27,9 @@ public interface HeldRows extends AutoCloseable {
      */
     long prepare(StatementContext context, Table.Stored table);
 
+    /** Whether a prepared round only changes rows that exist, and no round removes one. */
+    boolean onlyUpdates(long round);
+
     /** Sends a round's writes that leave a row. If another session has come between, it sends all the others, and then fails. */
     void send(StatementContext context, Table.Stored table, long round);
 

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Folds a block's changes to each key into one, which has the condition of the first, and the effect and the timestamp of the last. A row
+ * Folds a block's changes to each key into one, which has the condition of the first, and the effect of the last. A row
  * then goes from its old state to its new one at once, or stays as it is.
  */
 final class NetChanges {
@@ -89,6 +89,12 @@ final class NetChanges {
                 .orElse(joined);
     }
 
+    /** An inserted row may be the copy of one that a later round erases, so it keeps its round. */
+    private static long roundOf(Change first, Change second) {
+        Mutation.Kind kind = first.write().kind();
+        return (kind == Mutation.Kind.INSERT || kind == Mutation.Kind.PUT ? first : second).timestamp();
+    }
+
     private static boolean leavesRow(Write write) {
         return write.kind() != Premise.of(write).leavingNone;
     }
@@ -125,7 +131,7 @@ final class NetChanges {
             Change earlier = folded.get(change.key());
             Change net = earlier == null
                     ? change
-                    : Change.of(join(earlier.write(), change.write(), schema)).committedAt(change.timestamp());
+                    : Change.of(join(earlier.write(), change.write(), schema)).committedAt(roundOf(earlier, change));
             folded.put(net.key(), net);
             heapBytes += net.heapBytes() - (earlier == null ? 0 : earlier.heapBytes());
             if (heapBytes > MAX_HEAP_BYTES) {

@@ -23,11 +23,13 @@ import io.minitable.sql.tree.Table.Stored;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -58,10 +60,13 @@ final class SpooledRows implements HeldRows {
     private final Table table;
     private final ReadSize readSize = new ReadSize(64, Spool.BATCH_ROWS);
     private NavigableMap<Long, Spool> byRound = new TreeMap<>();
+    private final Set<Long> addingRounds = new HashSet<>();
     private long count;
 
     /** Whether no key has two changes, and no change removes a row. */
     private boolean isPlain = true;
+
+    private boolean hasDeletes;
 
     /** Each key is marked if its last change leaves a row. */
     private SeenKeys keys;
@@ -144,6 +149,7 @@ final class SpooledRows implements HeldRows {
         count++;
         boolean leavesRow = change.write().kind() != Mutation.Kind.DELETE;
         isPlain &= leavesRow && !has(change.key());
+        hasDeletes |= !leavesRow;
         keys.put(change.key(), leavesRow);
     }
 
@@ -168,6 +174,7 @@ final class SpooledRows implements HeldRows {
         }
         keys.close();
         keys = new SeenKeys(services.memory(), services.spools());
+        hasDeletes = false;
         count = 0;
         isPlain = true;
         respool(all -> {
@@ -223,6 +230,9 @@ final class SpooledRows implements HeldRows {
     private void check(StatementContext context, Stored stored, List<Change> changes) {
         Map<Key, Change> byKey = new LinkedHashMap<>();
         for (Change change : changes) {
+            if (change.write().kind() != Mutation.Kind.UPDATE) {
+                addingRounds.add(change.timestamp());
+            }
             ByteString cells = change.write().value();
             if (isConditional(change.write())
                     || (change.isPatch()
@@ -253,6 +263,11 @@ final class SpooledRows implements HeldRows {
         if (missed != null) {
             throw overtaken(context, stored, missed);
         }
+    }
+
+    @Override
+    public boolean onlyUpdates(long round) {
+        return !hasDeletes && !addingRounds.contains(round);
     }
 
     @Override
