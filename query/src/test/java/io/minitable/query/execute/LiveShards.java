@@ -13,6 +13,7 @@ import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragments;
+import io.minitable.sql.fragment.Step;
 import io.minitable.sql.plan.Read;
 import io.minitable.vector.block.ShardView;
 import io.minitable.vector.derive.Derivations;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -142,7 +144,10 @@ final class LiveShards implements Shards, AutoCloseable {
     @Override
     public List<Feed> ask(Read.Partial read, NavigableMap<Integer, Subscription> shards) {
         List<Feed> answers = new ArrayList<>();
-        Fragment sent = Fragments.decode(Fragments.encode(read.fragment()));
+        // A large side travels apart from its fragment.
+        Iterator<Step.Join> joins = read.fragment().joins().iterator();
+        Fragment sent = Fragments.decode(Fragments.encode(read.fragment()))
+                .mapJoins(join -> join.withSide(joins.next().side()));
         shards.forEach((shard, subscription) -> {
             List<RowBatch> pages = run(read, parts.get(shard), atShard, query -> {
                 Results results = query.runWithReuse(sent, 0, subscription);
