@@ -94,6 +94,7 @@ class AwkwardPanelsTest {
     @ValueSource(
             strings = {
                 "count(DISTINCT sect) FROM pages WHERE sect NOT IN (SELECT sect FROM pages WHERE bytes < 100)",
+                "count(*) FROM pages WHERE status NOT IN (SELECT CASE WHEN tags[1] IS DISTINCT FROM 'lone 1' THEN 200 END FROM pages GROUP BY 1 ORDER BY count(*) DESC LIMIT 2)",
                 "count(*) FROM pages WHERE url <> ALL (SELECT sect FROM pages)",
                 "count(*) FROM pages WHERE (sect, status) NOT IN (SELECT sect, status FROM pages WHERE bytes < 100)",
                 "count(DISTINCT sect) FILTER (WHERE (sect IN (SELECT sect FROM pages WHERE bytes < 100)) IS FALSE) FROM pages",

@@ -124,12 +124,7 @@ record CheckSubqueries(ScalarReader reader) {
             case SCALAR -> scalar(subquery, inner, value, isCorrelated);
             case ARRAY -> array(subquery, inner, isCorrelated);
             case ANY, EXISTS ->
-                new Read(
-                        search(
-                                subquery,
-                                claims.includes(false) ? withLeadersKnown(subquery, inner) : inner,
-                                isCorrelated),
-                        value);
+                new Read(search(subquery, withLeadersKnown(subquery, inner, claims), isCorrelated), value);
         };
     }
 
@@ -197,12 +192,15 @@ record CheckSubqueries(ScalarReader reader) {
         return new Read(found, isCorrelated ? value.or(Meaning.of(Kind.POSITIONAL)) : value);
     }
 
-    /** An exact row is outside the top groups only if well-filled groups take all their places. */
-    private Lineage withLeadersKnown(Subquery subquery, Lineage inner) {
+    /**
+     * A group that the sample lacks may have any place that no well-filled group takes. That matters to an exact row which is said to
+     * be outside the top groups, and to every row if that group's key may be NULL.
+     */
+    private Lineage withLeadersKnown(Subquery subquery, Lineage inner, Claims claims) {
         Variable support = inner.support();
-        if (inner.shape() != Shape.LEADING_GROUPS
-                || support == null
-                || reader.input().readsSample()) {
+        boolean matters = (claims.includes(false) && !reader.input().readsSample())
+                || scaling().nullsInLists().mayOverturn(subquery);
+        if (inner.shape() != Shape.LEADING_GROUPS || support == null || !matters) {
             return inner;
         }
         return placesOf(subquery.relation())
@@ -267,7 +265,7 @@ record CheckSubqueries(ScalarReader reader) {
         if (RowPath.isMembership(subquery) && !isCorrelated && input.shape() != Shape.COMPLETE) {
             Lineage values = inner.shape() == Shape.ROWS ? reader.nested().distinct(inner) : inner;
             if (values.shape() == Shape.GROUPS) {
-                if (scaling().nullsInLists().matterTo(subquery) && !NullsInLists.lacksNulls(subquery)) {
+                if (scaling().nullsInLists().mayOverturn(subquery)) {
                     throw Refusal.NULL_IN_LIST.error();
                 }
                 return rewritten(subquery, ThinGroups.picked(values, Probe.Test.FILLED));
@@ -287,7 +285,7 @@ record CheckSubqueries(ScalarReader reader) {
                 || input.key().isEquatedWith(inner.key(), NullsInLists.twoValuedEqualities(list, input.relation()))) {
             return test;
         }
-        if (list.operands().size() > 1 || !NullsInLists.lacksNulls(list)) {
+        if (list.operands().size() > 1 || scaling().nullsInLists().mayOverturn(list)) {
             throw Refusal.NULL_IN_LIST.error();
         }
         return NullsInLists.unlessEmpty(test, scaling());

@@ -32,7 +32,7 @@ final class NullsInLists {
     }
 
     private void note(Scalar scalar, boolean asksOnlyIfTrue) {
-        if (!asksOnlyIfTrue && scalar instanceof Subquery list) {
+        if (!asksOnlyIfTrue && scalar instanceof Subquery list && list.kind() == SubqueryKind.ANY) {
             toldApart.add(list.relation().columns());
         }
         List<Scalar> operands = scalar.children();
@@ -54,9 +54,10 @@ final class NullsInLists {
         return toldApart.contains(list.relation().columns());
     }
 
-    /** Whether no row of the list can have a NULL. */
-    static boolean lacksNulls(Subquery list) {
-        return list.relation().columns().stream().allMatch(column -> Nulls.isNeverNull(column, list.relation()));
+    /** Whether they matter, and the list may have one. */
+    boolean mayOverturn(Subquery list) {
+        return matterTo(list)
+                && !list.relation().columns().stream().allMatch(column -> Nulls.isNeverNull(column, list.relation()));
     }
 
     /** Those of the equalities between the rows and the list that are never NULL. */

@@ -138,6 +138,8 @@ public final class Nulls {
             case Call call
             when Comparisons.isComparison(call.name()) ->
                 call.arguments().stream().anyMatch(isNullToo);
+            case Call call
+            when call.name().equals("in") -> isNullToo.test(call.arguments().getFirst());
             default -> isNullToo.test(test);
         });
     }
