@@ -71,7 +71,7 @@ class CheckedKeysTest {
 
             sql.run("ALTER TABLE swapped_keys RENAME TO swapped_out; ALTER TABLE swapped_in RENAME TO swapped_keys");
 
-            assertThat(altered.join()).isIn("22P02", "42P01", SUCCESS);
+            assertThat(altered.join()).isIn("55000", "42P01", SUCCESS);
             assertThat(sql.rows("SELECT * FROM swapped_keys")).isEqualTo("bad");
             assertWholeOrNothing(sql, "swapped_out");
         }

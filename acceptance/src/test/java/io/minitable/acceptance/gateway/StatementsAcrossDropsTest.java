@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,7 +58,11 @@ class StatementsAcrossDropsTest {
             new Case(
                     "INSERT INTO spanned (k, hits) SELECT 10, 5 WHERE SLOW",
                     "SELECT hits FROM spanned WHERE k = 10",
-                    "5"));
+                    "5"),
+            new Case(
+                    "INSERT INTO spanned SELECT 11, 7, 200 WHERE SLOW",
+                    "SELECT other FROM spanned WHERE k = 11",
+                    "42703"));
 
     @Test
     void aSlowStatementStartsOverWithTheColumnThatHasTheNameNow() throws Exception {
@@ -110,6 +115,8 @@ class StatementsAcrossDropsTest {
             }
             return new Case(
                     given.statement(), given.check(), sql.rows(given.check().isEmpty() ? slow : given.check()));
+        } catch (SQLException refusal) {
+            return new Case(given.statement(), given.check(), refusal.getSQLState());
         }
     }
 
@@ -134,7 +141,22 @@ class StatementsAcrossDropsTest {
         }
     }
 
+    @Test
+    @KnownBug(value = "a running write gives a new column the default that it was added with", failsWith = "1|null")
+    void aCopyGetsTheDefaultThatBothColumnsHave() throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            CopyIn copy = copyAcross(sql, "copied_late", "k", "1", "ADD hits bigint, ALTER hits SET DEFAULT 1");
+            assertThat(copy.endCopy()).isEqualTo(1);
+            assertThat(sql.rows("SELECT * FROM copied_late")).isEqualTo("1|1");
+        }
+    }
+
     private static CopyIn copyAcrossADrop(Sql sql, String table, String columns, String line) throws SQLException {
+        return copyAcross(sql, table, columns, line, "ADD hits bigint DEFAULT 2");
+    }
+
+    private static CopyIn copyAcross(Sql sql, String table, String columns, String line, String afterDrop)
+            throws SQLException {
         sql.run("CREATE TABLE " + table + " (k int PRIMARY KEY, hits int DEFAULT 1)");
         CopyIn copy = sql.connection()
                 .unwrap(PGConnection.class)
@@ -142,7 +164,7 @@ class StatementsAcrossDropsTest {
                 .copyIn("COPY " + table + " (" + columns + ") FROM STDIN");
         byte[] bytes = (line + "\n").getBytes(UTF_8);
         copy.writeToCopy(bytes, 0, bytes.length);
-        TestCluster.shared().execute("ALTER TABLE " + table + " DROP hits, ADD hits bigint DEFAULT 2");
+        TestCluster.shared().execute("ALTER TABLE " + table + " DROP hits, " + afterDrop);
         return copy;
     }
 }

@@ -242,6 +242,9 @@ public final class Definitions {
         }
         Catalog.Table table = catalog.requireTable(name);
         TableSchema schema = table.schema();
+        context.repeatOnlyIn(later -> later.table(name).stream()
+                .allMatch(named ->
+                        named.descriptor().getOrdinal() == table.descriptor().getOrdinal()));
         var changes = new ColumnChanges(context);
         List<Integer> cascading = new ArrayList<>();
         List<String> readers = new ArrayList<>();

@@ -202,7 +202,7 @@ final class Dispatcher {
                 Catalog newest = failure.is(SqlState.UNDEFINED_TABLE) || failure.is(SqlState.UNDEFINED_COLUMN)
                         ? context.confirmedCatalog()
                         : context.newestCatalog();
-                if (newest.version() == catalog.version()) {
+                if (newest.version() == catalog.version() || !context.keepsMeaningIn(newest)) {
                     throw failure;
                 }
                 catalog = newest;

@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one attempt at one statement works with. */
@@ -48,6 +49,7 @@ public final class StatementContext {
     private final Namespace namespace;
     private final Cancellation cancellation;
     private boolean repeatable = true;
+    private Predicate<Catalog> keepsMeaning = _ -> true;
     private boolean areRowsPutOff;
     private boolean ignoresSnapshot;
     private @Nullable BlockSnapshot ownSnapshot;
@@ -84,6 +86,15 @@ public final class StatementContext {
 
     public void markUnrepeatable() {
         repeatable = false;
+    }
+
+    /** Keeps a statement that has begun to run from starting over in a catalog where its text would mean something else. */
+    public void repeatOnlyIn(Predicate<Catalog> catalogs) {
+        keepsMeaning = keepsMeaning.and(catalogs);
+    }
+
+    public boolean keepsMeaningIn(Catalog catalog) {
+        return keepsMeaning.test(catalog);
     }
 
     /** For a cursor, whose answer is judged again when its first row is taken. */

@@ -15,10 +15,12 @@ import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.estimate.WriteGuard;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.KeySelection;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -39,7 +41,27 @@ public final class Writes {
         BoundWrite write = Binder.bindWrite(statement, context.namespace(), parameters);
         List<Table.Field> columns =
                 write.returning().isEmpty() ? null : Plan.fields(Binding.variables(write.returning()));
-        return new Plan(write.parameterTypes(), columns, () -> run(context, write));
+        return new Plan(write.parameterTypes(), columns, () -> {
+            if (statement instanceof Statement.Insert written && write.action() instanceof BoundWrite.Insert insert) {
+                // Values meet columns by their positions, which a star or a missing list of columns takes from a table.
+                context.repeatOnlyIn(later -> (!written.columns().isEmpty() || keepsPositions(write.table(), later))
+                        && Trees.scans(insert.source()).stream().allMatch(scan -> keepsPositions(scan.table(), later)));
+            }
+            return run(context, write);
+        });
+    }
+
+    private static boolean keepsPositions(Table table, Catalog later) {
+        return !(table instanceof Table.Stored stored)
+                || later.table(stored.id()).stream()
+                        .allMatch(now ->
+                                Collections.indexOfSubList(namesOf(now.schema()), namesOf(stored.schema())) == 0);
+    }
+
+    private static List<String> namesOf(TableSchema schema) {
+        return schema.visibleColumns().stream()
+                .map(position -> schema.columns().get(position).name())
+                .toList();
     }
 
     private static Result run(StatementContext context, BoundWrite bound) {
