@@ -28,7 +28,12 @@ interface Archive {
     /** Removes a folder, or with no name the location itself, if nothing is in it. */
     default void removeIfEmpty(String folder) {}
 
-    /** Whether the location is, or would lie under, an empty folder: all that can be seen of a share that is not mounted. */
+    /** Whether the location is there as a place for backups. A bucket has a folder only while something is under it. */
+    default boolean isPresent() {
+        return !folders().isEmpty();
+    }
+
+    /** Whether the location is, or would lie under, a folder with no file at any depth: all that can be seen of a share that is not mounted. */
     default boolean mayBeUnmounted() {
         return false;
     }

@@ -22,6 +22,7 @@ import java.util.function.UnaryOperator;
  * manifest, which the first to finish gets. Every method blocks, and may be repeated.
  */
 record BackupFiles(Archive archive, String location, long id) {
+    static final String PARTS = "parts-";
     private static final String CLAIMED = "/claimed";
     private static final String FIRST_PLAN = "/pinned";
     private static final String COMPLETE_PLAN = "/written";
@@ -195,8 +196,9 @@ record BackupFiles(Archive archive, String location, long id) {
                 "there is already a backup at \"" + location + "\"", "Give each backup a location of its own.");
     }
 
-    private String folder() {
-        return "parts-" + HexFormat.of().toHexDigits(id);
+    /** The name of the folder of its parts. */
+    String folder() {
+        return PARTS + HexFormat.of().toHexDigits(id);
     }
 
     private String path(String name) {

@@ -6,6 +6,7 @@ import io.minitable.protocol.BackupManifest;
 import io.minitable.protocol.BackupRef;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,10 +49,12 @@ final class Chain {
         if (manifest.getId() != base.id()) {
             throw SqlState.UNDEFINED_FILE.error("the backup at \"" + location + "\" has just been replaced");
         }
-        manifest.getBasesList().stream()
-                .map(this::open)
-                .filter(BackupFiles::isBegun)
-                .forEach(earlier -> new Claims(archives, earlier).add(own));
+        // An earlier base that takes no claim is still held by that of the next in the chain.
+        tryEach(manifest.getBasesList(), earlier -> {
+            if (earlier.isBegun()) {
+                new Claims(archives, earlier).add(own);
+            }
+        });
         own.writeClaimed(manifest.toBuilder()
                 .addBases(BackupRef.newBuilder().setId(base.id()).setLocation(location))
                 .getBasesList());
@@ -62,8 +65,10 @@ final class Chain {
     void delete() {
         var claims = new Claims(archives, own);
         claims.requireNone();
+        List<BackupRef> named = basesInManifest();
         own.manifest().delete();
         claims.requireNone();
+        endClaims(named);
         discard();
         claims.delete();
         own.archive().removeIfEmpty("");
@@ -75,11 +80,43 @@ final class Chain {
             return;
         }
         try {
-            own.readClaimed().forEach(base -> new Claims(archives, open(base)).end(own));
+            endClaims(own.readClaimed());
         } catch (IOException | MinitableException failure) {
             LOG.warn("The claims of the backup at {} stay: {}", own.location(), failure.getMessage());
         }
         own.discard();
+    }
+
+    /** Before 0.5 a backup kept no other note of its claims. None if the manifest is gone, damaged or another's. */
+    private List<BackupRef> basesInManifest() {
+        try {
+            BackupManifest manifest = own.readManifest();
+            return manifest.getId() == own.id() ? manifest.getBasesList() : List.of();
+        } catch (MinitableException failure) {
+            if (!failure.is(SqlState.UNDEFINED_FILE) && !failure.is(SqlState.DATA_CORRUPTED)) {
+                throw failure;
+            }
+            return List.of();
+        }
+    }
+
+    private void endClaims(List<BackupRef> claimed) {
+        tryEach(claimed, base -> new Claims(archives, base).end(own));
+    }
+
+    /** A base may be read-only or out of reach, which must not keep the change from the others. */
+    private void tryEach(List<BackupRef> claimed, Consumer<BackupFiles> changeClaim) {
+        for (BackupRef base : claimed) {
+            try {
+                changeClaim.accept(open(base));
+            } catch (MinitableException failure) {
+                LOG.warn(
+                        "The backup at {} could not change its claim at {}: {}",
+                        own.location(),
+                        base.getLocation(),
+                        failure.getMessage());
+            }
+        }
     }
 
     private BackupFiles open(BackupRef backup) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *
  * <p>A claim that leads nowhere proves nothing. Its increment may have been renamed, or have had increments of its own, which
  * before 0.5 claimed only their nearest base. So the manifests of the neighbouring locations then decide. Its share may also not be
- * mounted, so a claim that leads into an empty folder holds unless its increment has ended it.
+ * mounted, or a folder above it renamed. So a claim that its increment has not ended holds unless other files are seen where it leads.
  */
 record Claims(Function<String, Archive> archives, BackupFiles base) {
     private static final int MAX_CLAIM_BYTES = 16 << 10;
@@ -63,14 +63,27 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
                     "Drop that one first.");
         }
         for (BackupFiles claimant : claimants) {
-            if (claimant.archive().mayBeUnmounted() && !base.archive().exists(claimOf(claimant) + ENDED)) {
+            if (isOpen(claimant) && isOutOfSight(claimant)) {
                 throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
-                        "the backup at \"%s\" may be the base of one at \"%s\", whose share seems not to be mounted"
+                        "the backup at \"%s\" may be the base of one at \"%s\", whose folder seems to be moved or not mounted"
                                 .formatted(base.location(), claimant.location()),
                         "If that one is gone for good, delete the file %s/%s."
                                 .formatted(base.location(), claimOf(claimant)));
             }
         }
+    }
+
+    private boolean isOpen(BackupFiles claimant) {
+        return !base.archive().exists(claimOf(claimant) + ENDED);
+    }
+
+    private boolean isOutOfSight(BackupFiles claimant) {
+        return claimant.archive().mayBeUnmounted()
+                || ask(parentOf(claimant), parent -> !parent.isPresent()).orElse(false);
+    }
+
+    private static String parentOf(BackupFiles backup) {
+        return RelativeLocation.resolve("..", backup.location());
     }
 
     void delete() {
@@ -87,36 +100,55 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
 
     private Optional<String> incrementNear(List<BackupFiles> claimants) {
         return Stream.concat(Stream.of(base), claimants.stream())
-                .map(backup -> RelativeLocation.resolve("..", backup.location()))
+                .map(Claims::parentOf)
                 .distinct()
                 .flatMap(this::locationsIn)
                 .gather(Gatherers.mapConcurrent(
-                        MANIFESTS_AT_ONCE, location -> Optional.of(location).filter(this::buildsOnBase)))
+                        MANIFESTS_AT_ONCE,
+                        location -> Optional.of(location).filter(_ -> buildsOnBase(location, claimants))))
                 .flatMap(Optional::stream)
                 .findFirst();
     }
 
-    /** None if the parent is above all places where backups may be. */
     private Stream<String> locationsIn(String parent) {
+        return ask(parent, Archive::folders).orElse(List.of()).stream()
+                .map(name -> RelativeLocation.resolve(name, parent));
+    }
+
+    /** No answer if the parent is above all places where backups may be. */
+    private <T> Optional<T> ask(String parent, Function<Archive, T> question) {
         try {
-            return archives.apply(parent).folders().stream().map(name -> RelativeLocation.resolve(name, parent));
+            return Optional.of(question.apply(archives.apply(parent)));
         } catch (MinitableException failure) {
             if (!isNoLocation(failure)) {
                 throw failure;
             }
-            return Stream.empty();
+            return Optional.empty();
         }
     }
 
     /** A backup with a damaged manifest cannot be restored, and so needs nothing. */
-    private boolean buildsOnBase(String location) {
+    private boolean buildsOnBase(String location, List<BackupFiles> claimants) {
         try {
             return new BackupFiles(archives.apply(location), location, 0).namesAsBase(base.id());
         } catch (MinitableException failure) {
-            if (!isNoLocation(failure) && !failure.is(SqlState.DATA_CORRUPTED)) {
+            if (!isNoLocation(failure) && !failure.is(SqlState.DATA_CORRUPTED) && mayBeIncrement(location, claimants)) {
                 throw failure;
             }
             return false;
+        }
+    }
+
+    /** Judges without the manifest. A backup that left no claim can build on the base only through one whose claim is open. */
+    private boolean mayBeIncrement(String location, List<BackupFiles> claimants) {
+        boolean anyOpen = claimants.stream().anyMatch(this::isOpen);
+        try {
+            List<String> folders = archives.apply(location).folders();
+            return anyOpen
+                    ? folders.stream().anyMatch(name -> name.startsWith(BackupFiles.PARTS))
+                    : claimants.stream().map(BackupFiles::folder).anyMatch(folders::contains);
+        } catch (MinitableException unlisted) {
+            return anyOpen;
         }
     }
 

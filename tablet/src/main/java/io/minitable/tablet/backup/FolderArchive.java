@@ -157,12 +157,28 @@ final class FolderArchive implements Archive {
     }
 
     @Override
+    public boolean isPresent() {
+        return exists("");
+    }
+
+    @Override
     public boolean mayBeUnmounted() {
-        return use("list", "", whole -> {
-            try (Stream<Path> files = Files.list(nearestExisting(whole))) {
-                return files.findAny().isEmpty();
+        return use("list", "", whole -> hasOnlyFolders(nearestExisting(whole)));
+    }
+
+    /** A backup that fails while its share is not mounted leaves empty folders in the mount point. */
+    private static boolean hasOnlyFolders(Path path) throws IOException {
+        if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) || !Files.isReadable(path)) {
+            return false;
+        }
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+            for (Path entry : entries) {
+                if (!hasOnlyFolders(entry)) {
+                    return false;
+                }
             }
-        });
+        }
+        return true;
     }
 
     @Override

@@ -2,10 +2,13 @@ package io.minitable.tablet.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.minitable.protocol.BackupManifest;
+import io.minitable.protocol.BackupRef;
+import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +71,103 @@ class ClaimsTest {
         Files.createFile(share.resolve("daily/notes"));
 
         assertBaseGoes();
+    }
+
+    @Test
+    void theBaseStaysThoughAFailedIncrementLeftItsFolderInTheMountPoint() throws IOException {
+        Files.move(share, root.resolve("away"));
+        begin(share.resolve("daily/wednesday"), 3).discard();
+
+        assertBaseStays();
+    }
+
+    @Test
+    @KnownBug(
+            value = "an increment that is missing from among other files counts as deleted",
+            failsWith = "no finished backup")
+    void theBaseStaysThoughAFullBackupWasWrittenIntoTheMountPoint() throws IOException {
+        Files.move(share, root.resolve("away"));
+        begin(share.resolve("daily/wednesday"), 3)
+                .own()
+                .finish(BackupManifest.newBuilder().setId(3).build());
+
+        assertBaseStays();
+    }
+
+    @Test
+    void theBaseStaysWhenTheFolderOfIncrementsIsRenamed() throws IOException {
+        finishIncrement();
+        Files.move(share.resolve("daily"), share.resolve("daily-2026"));
+
+        assertBaseStays();
+    }
+
+    @Test
+    void aDropEndsTheClaimsOfAnIncrementThatDidNotNoteThem() throws IOException {
+        finishIncrement();
+        Files.delete(share.resolve("daily/tuesday/parts-0000000000000002/claimed"));
+        increment.delete();
+
+        assertBaseGoes();
+    }
+
+    @Test
+    void anotherToolsFolderHoldsNothing() throws IOException {
+        Files.createDirectories(root.resolve("other/manifest"));
+        increment.delete();
+
+        assertBaseGoes();
+    }
+
+    @Test
+    void anUnreadableBackupHoldsTheBaseOnlyWhileAClaimIsOpen() throws IOException {
+        begin(root.resolve("other"), 3);
+        Files.createDirectory(root.resolve("other/manifest"));
+        Files.delete(share.resolve("daily/tuesday/parts-0000000000000002/begun"));
+        assertThatThrownBy(base::delete).hasMessageContaining("could not read");
+
+        increment.delete();
+        assertBaseGoes();
+    }
+
+    @Test
+    void anUnreadableCopyOfADroppedIncrementHoldsTheBase() throws IOException {
+        begin(root.resolve("copy"), 2);
+        Files.createDirectory(root.resolve("copy/manifest"));
+        increment.delete();
+
+        assertThatThrownBy(base::delete).hasMessageContaining("could not read");
+    }
+
+    @Test
+    void onlyTheNearestBaseHasToTakeAClaim() throws IOException {
+        finishIncrement();
+        // Permissions would not stop a test that runs as root.
+        Path claims = root.resolve("monday/increments-0000000000000001");
+        Files.move(claims, root.resolve("away"));
+        Files.createFile(claims);
+        Chain next = begin(share.resolve("daily/wednesday"), 3);
+
+        assertThatThrownBy(() -> next.claimBase(base.own().location())).hasMessageContaining("could not");
+        assertThat(next.claimBase(increment.own().location()).getId()).isEqualTo(2);
+        assertThatThrownBy(increment::delete).hasMessageContaining("is the base");
+    }
+
+    private void finishIncrement() {
+        increment
+                .own()
+                .finish(BackupManifest.newBuilder()
+                        .setId(2)
+                        .addBases(BackupRef.newBuilder()
+                                .setId(1)
+                                .setLocation(base.own().location()))
+                        .build());
+    }
+
+    private void assertBaseStays() {
+        Throwable refusal = catchThrowable(base::delete);
+        assertThat(base.own().readManifest().getId()).isOne();
+        assertThat(refusal).hasMessageContaining("may be the base");
     }
 
     private void assertBaseGoes() {
