@@ -9,6 +9,7 @@ import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
+import io.minitable.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -230,7 +231,7 @@ class AutomaticRateTest {
     }
 
     @Test
-    void theLargestSampleAnswersIfTheHeadlineOfEveryColumnMeetsTheError() throws SQLException {
+    void theLargestSampleAnswersIfTheHeadlineOfEveryColumnMeetsTheErrorAndNoneIsMostlyNoise() throws SQLException {
         String twoFigures =
                 "SELECT kind, count(*), count(*) FILTER (WHERE weight < %d) FROM numbers GROUP BY 1 ORDER BY %s";
         String lateCrowd = "SELECT least(weight, 30), %s FROM numbers GROUP BY 1 ORDER BY 1";
@@ -242,8 +243,10 @@ class AutomaticRateTest {
                 analyst.assertFails(twoFigures.formatted(100, "3 DESC"), "0A000", "the least error is 1");
                 analyst.assertFails(twoFigures.formatted(7, "1"), "0A000", "the least error is");
             }
-            assertThat(rateOf(analyst, lateCrowd.formatted("count(*)"))).isEqualTo("10%");
+            assertThat(rateOf(analyst, lateCrowd.formatted("count(*)").replace("weight", "weight / 10")))
+                    .isEqualTo("10%");
             assertThat(analyst.notices()).anyMatch(notice -> notice.contains("only the leading figures"));
+            analyst.assertFails(lateCrowd.formatted("count(*)"), "0A000", "the least error is");
             analyst.assertFails(lateCrowd.formatted("avg(id)"), "0A000", "no sample meets");
 
             analyst.run(ALLOW);
@@ -286,15 +289,18 @@ class AutomaticRateTest {
         }
     }
 
-    @Test
-    void aDivisorThatIsZeroOnASampleAloneFailsNoQuery() throws SQLException {
-        long unsampled = LongStream.iterate(1, id -> id + 1)
+    private static long unsampledId() {
+        return LongStream.iterate(1, id -> id + 1)
                 .filter(id -> !Rate.parse("10%").hashes().contains(Key.of(id).hash()))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    @Test
+    void aDivisorThatIsZeroOnASampleAloneFailsNoQuery() throws SQLException {
         String share =
                 "SELECT 100 * count(*) FILTER (WHERE kind >= 0) / count(*) FROM numbers WHERE id * id < 1000000 AND weight = "
-                        + unsampled * 7919 % 1000;
+                        + unsampledId() * 7919 % 1000;
         try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
             analyst.assertFails(share, "0A000", "division by zero");
 
@@ -385,6 +391,100 @@ class AutomaticRateTest {
         try (Analyst analyst = new Analyst(cluster, 0, AUTO, "SET minitable.max_staleness = '1h'")) {
             assertThat(rateOf(analyst, "SELECT kind, sum(cost) FROM costs GROUP BY 1"))
                     .isEqualTo("20%");
+        }
+    }
+
+    @Test
+    void aDifferenceIsNotJudgedByItsOperands() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
+            for (String difference : List.of(
+                    "count(*) - lag(count(*)) OVER (ORDER BY kind)",
+                    "round(avg(weight) - first_value(avg(weight)) OVER (ORDER BY kind), 1) || ' g'",
+                    "CASE WHEN count(*) > 100 THEN count(*) END - 28000",
+                    "count(*) - max(count(*)) OVER ()")) {
+                assertThat(rateOf(analyst, BY_KIND.replace("count(*)", difference)))
+                        .as(difference)
+                        .isEqualTo("off");
+            }
+            assertThat(rateOf(analyst, BY_KIND.replace("count(*)", "count(*), rank() OVER (ORDER BY count(*)) - 1")))
+                    .isEqualTo(
+                            rateOf(analyst, BY_KIND.replace("count(*)", "count(*), rank() OVER (ORDER BY count(*))")));
+        }
+    }
+
+    @Test
+    void arithmeticWithAnExactMaximumIsJudgedByItsOwnBounds() throws SQLException {
+        cluster.execute("CREATE TABLE goals (goal int PRIMARY KEY)", "INSERT INTO goals VALUES (199000)");
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW, afterAllWrites())) {
+            String toGoal = "SELECT count(*) %s (SELECT max(goal) FROM goals) FROM numbers";
+
+            assertThat(rateOf(analyst, toGoal.formatted("-"))).isEqualTo("off");
+            assertThat(rateOf(analyst, toGoal.formatted("+"))).isEqualTo("1%");
+        }
+    }
+
+    private static String afterAllWrites() throws SQLException {
+        return "SET minitable.min_watermark = "
+                + cluster.value("UPDATE numbers SET kind = kind WHERE id = 1 RETURNING _commit_ts");
+    }
+
+    @Test
+    void aSeriesIsJudgedByTheEstimateThatEndsIt() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
+            assertThat(analyst.run("SELECT generate_series(1, count(*) / 80000) FROM numbers"))
+                    .hasSize(2);
+            assertThat(analyst.run("SELECT g FROM generate_series(1, (" + TOTAL + ") / 80000) g"))
+                    .hasSize(2);
+            assertThat(rateOf(analyst, "SELECT g FROM generate_series(1, (" + RARE + ")) g"))
+                    .isEqualTo("off");
+        }
+    }
+
+    @Test
+    void aMaximumReadsTheSourceUnderAnOuterLimit() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE listed_kinds (kind int PRIMARY KEY)", "INSERT INTO listed_kinds VALUES (1), (2), (3)");
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW, afterAllWrites())) {
+            String latest =
+                    "SELECT kind, (SELECT max(id) FROM numbers n WHERE n.kind = k.kind) FROM listed_kinds k LIMIT 2";
+
+            assertThat(rateOf(analyst, latest)).isEqualTo("off");
+        }
+    }
+
+    @Test
+    void aMeanOfNoSampledRowsIsNotGoodEnough() throws SQLException {
+        String mean = "avg(weight) FILTER (WHERE kind <> %1$d %% 7 OR id = %1$d)".formatted(unsampledId());
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
+            for (String form : List.of(mean, "coalesce(" + mean + ", 0)")) {
+                assertThat(rateOf(analyst, BY_KIND.replace("count(*)", form)))
+                        .as(form)
+                        .isEqualTo("off");
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(
+            value = "a running total has no bounds, so no sample answers it",
+            failsWith = "the rate of a running total")
+    void aRunningTotalIsAnsweredFromASample() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
+            assertThat(rateOf(analyst, BY_KIND.replace("count(*)", "sum(count(*)) OVER (ORDER BY kind)")))
+                    .as("the rate of a running total")
+                    .isIn("1%", "10%");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "a mean that an outer join pads is not judged", failsWith = "the rate of a padded mean")
+    void aMeanOfAGroupThatTheSampleLacksIsNotGoodEnoughInAnOuterJoin() throws SQLException {
+        String means = "SELECT kind, avg(weight) FROM numbers WHERE kind <> %1$d %% 7 OR id = %1$d GROUP BY 1"
+                .formatted(unsampledId());
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
+            assertThat(rateOf(analyst, "SELECT * FROM generate_series(0, 6) k LEFT JOIN (" + means + ") m ON kind = k"))
+                    .as("the rate of a padded mean")
+                    .isEqualTo("off");
         }
     }
 

@@ -1,6 +1,7 @@
 package io.minitable.query.execute;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +16,21 @@ final class FigureErrors {
     private static final int MOST_LEADERS = 5;
     private static final int FIGURES_TO_LEADERS = 4;
     private static final int HEADLINE_FIGURES = 3;
+    private static final int MOST_FOR_MEDIAN = 10;
+    private static final int MEDIAN_TO_HEADLINE = 5;
+    private static final Figure UNBOUNDED = new Figure(0, Double.POSITIVE_INFINITY);
 
     private final boolean areTotals;
     private final List<Figure> figures = new ArrayList<>();
 
-    /** Whether some figure is NULL for lack of sampled rows. Beside others it is like a group that is too rare to be listed. */
+    /** Whether a total is NULL for lack of sampled rows, or a join or a window has found no group. Beside others it is like a group that is too rare to be listed. */
     private boolean hasBlank;
 
-    private record Figure(double size, double margin) {}
+    private record Figure(double size, double margin) {
+        double error(double leastSize) {
+            return margin <= 0 ? 0 : margin / Math.max(size, leastSize);
+        }
+    }
 
     FigureErrors(boolean areTotals) {
         this.areTotals = areTotals;
@@ -32,7 +40,14 @@ final class FigureErrors {
     void add(@Nullable Object value, @Nullable Object margin) {
         double reach = margin instanceof Number known ? known.doubleValue() : Double.NaN;
         switch (value) {
-            case null -> hasBlank |= reach != 0;
+            case null -> {
+                if (!areTotals && reach > 0) {
+                    // A mean of rows that the sample lacks may have any size.
+                    figures.add(UNBOUNDED);
+                } else {
+                    hasBlank |= reach != 0;
+                }
+            }
             case List<?> values
             when margin instanceof List<?> margins -> {
                 for (int i = 0; i < values.size(); i++) {
@@ -42,7 +57,7 @@ final class FigureErrors {
             case Number number
             when Double.isFinite(number.doubleValue()) && !Double.isNaN(reach) ->
                 figures.add(new Figure(Math.abs(number.doubleValue()), reach));
-            default -> figures.add(new Figure(0, Double.POSITIVE_INFINITY));
+            default -> figures.add(UNBOUNDED);
         }
     }
 
@@ -61,9 +76,20 @@ final class FigureErrors {
         return worstAmong(Math.max(nearLargest(), leaders));
     }
 
-    /** The worst if only the three largest are, as far as they are a fifth of the first. */
+    /** The worst if only the three largest are, as far as they are a fifth of the first. It is at least a fifth of the median error, so no column passes that is mostly noise. */
     double ofHeadline() {
-        return worstAmong(Math.min(nearLargest(), HEADLINE_FIGURES));
+        return Math.max(worstAmong(Math.min(nearLargest(), HEADLINE_FIGURES)), median() / MEDIAN_TO_HEADLINE);
+    }
+
+    /** Among the larger half of the figures, up to ten, each by its own size. */
+    private double median() {
+        double[] errors = figures.stream()
+                .sorted(Comparator.comparingDouble(Figure::size).reversed())
+                .limit(Math.min(MOST_FOR_MEDIAN, Math.ceilDiv(sizes().length, 2)))
+                .mapToDouble(figure -> figure.error(0))
+                .sorted()
+                .toArray();
+        return errors.length == 0 ? 0 : errors[(errors.length - 1) / 2];
     }
 
     /** Those above zero, from the least up. */
@@ -89,7 +115,7 @@ final class FigureErrors {
 
     private double worst(double leastSize) {
         return figures.stream()
-                .mapToDouble(figure -> figure.margin <= 0 ? 0 : figure.margin / Math.max(figure.size, leastSize))
+                .mapToDouble(figure -> figure.error(leastSize))
                 .max()
                 .orElse(hasBlank ? Double.POSITIVE_INFINITY : 0);
     }

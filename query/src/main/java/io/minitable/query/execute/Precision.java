@@ -110,10 +110,10 @@ record Precision(
         return anyRowsWanted(query).isPresent();
     }
 
-    /** The {@code n} of {@code SELECT … FROM t WHERE … LIMIT n}. */
+    /** The {@code n} of {@code SELECT … FROM t WHERE … LIMIT n}, if no subquery reads a table. */
     private static OptionalLong anyRowsWanted(Relation query) {
         return switch (query) {
-            case Project project -> anyRowsWanted(project.input());
+            case Project project when Trees.scans(project).size() == 1 -> anyRowsWanted(project.input());
             case Limit(Relation rows, long count, long offset)
             when offset == 0
                     && Trees.scans(rows).size() == 1

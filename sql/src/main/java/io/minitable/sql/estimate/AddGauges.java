@@ -82,7 +82,7 @@ record AddGauges(Figures figures, Variables variables) {
                         input.gauges);
             }
             case Sort _, Limit _, Unnest _ ->
-                over(rows.scalars(), columns -> of(rows.inputs().getFirst(), Sets.union(wanted, columns)))
+                over(valuesIn(rows), columns -> of(rows.inputs().getFirst(), Sets.union(wanted, columns)))
                         .under(rows);
             case Filter filter ->
                 over(
@@ -95,6 +95,15 @@ record AddGauges(Figures figures, Variables variables) {
             case Aggregation groups -> grouped(groups, shown);
             default -> measuredColumns(new Gauged(rows, List.of()), shown);
         };
+    }
+
+    /** A call that returns a set has its elements' type but is no single value, so its arguments stand for it. */
+    private static List<Scalar> valuesIn(Relation operator) {
+        return operator.scalars().stream()
+                .flatMap(value -> operator instanceof Unnest && value instanceof Scalar.Call set
+                        ? set.arguments().stream()
+                        : Stream.of(value))
+                .toList();
     }
 
     private static List<Scalar> valuesOf(List<Binding> bindings, List<Variable> columns) {

@@ -98,7 +98,7 @@ final class Figures {
         return estimated.isEstimate(value);
     }
 
-    /** Each is a column, a subquery, or arithmetic that has bounds of its own. */
+    /** Each is a column, a subquery, or arithmetic. Where bounds cannot follow that, they are open. */
     Stream<Figure> in(Scalar value) {
         if (!isEstimate(value)) {
             return Stream.empty();
@@ -106,7 +106,7 @@ final class Figures {
         boolean isFigure = switch (value) {
             case Variable _ -> true;
             case Subquery rows -> rows.kind() == SubqueryKind.SCALAR || rows.kind() == SubqueryKind.ARRAY;
-            default -> !onlyFormats(value) && isArithmetic(value);
+            default -> !onlyFormats(value) && (isArithmetic(value) || mayMagnifyError(value));
         };
         if (isFigure) {
             return Stream.of(new Figure(value, List.of()));
@@ -119,6 +119,28 @@ final class Figures {
                                 value instanceof Call choice && choice.name().equals("case") && i > 0
                                         ? new Figure(figure.value, Trees.append(figure.branches, new Branch(choice, i)))
                                         : figure));
+    }
+
+    /** Whether it computes a number from others that have a sampling error. Precise operands do not make a precise difference. */
+    private boolean mayMagnifyError(Scalar value) {
+        return value instanceof Call call
+                && Numbers.isNumber(call.type())
+                && call.arguments().stream().allMatch(argument -> Numbers.isNumber(argument.type()))
+                && hasSamplingError(call);
+    }
+
+    /** A place has none, and a value that is picked from some rows has only what it had there. */
+    private boolean hasSamplingError(Scalar value) {
+        return isEstimate(value)
+                && reaches(value, new HashSet<>(), _ -> true, part -> {
+                    if (!(part instanceof Aggregate || part instanceof Window)) {
+                        return false;
+                    }
+                    Aggregate function = Aggregates.functionOf(part);
+                    return (PICKING.contains(function.name()) || picksFromGroup(function.name()))
+                            ? function.arguments().stream().anyMatch(this::hasSamplingError)
+                            : !PLACES.contains(function.name());
+                });
     }
 
     /** Whether it shows one estimate in another type or unit, rounded, with a filler, or by a bound. */

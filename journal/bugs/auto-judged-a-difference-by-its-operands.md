@@ -1,0 +1,13 @@
+# The automatic rate judged a difference by its operands
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `count(*) - lag(count(*)) OVER (…)` gave 1,570 for -141, with no notice of error.
+
+**Cause.** `Figures` took arithmetic over a `lag`, a `max` or a `CASE` with a threshold for formatting.
+
+**Fix.** Such arithmetic is a figure. Where bounds cannot follow it they are open, so its margin is infinite.
+
+**Cost.** These queries read the source or are refused, even if the result is far from zero.
+
+**Test.** `AutomaticRateTest.aDifferenceIsNotJudgedByItsOperands` and `arithmeticWithAnExactMaximumIsJudgedByItsOwnBounds`.
