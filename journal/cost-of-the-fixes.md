@@ -60,3 +60,17 @@ These follow from the design of the fixes. The changelog has each one's step.
 - After a restart of every node, a stuck table's samples are refused until it moves.
 - A query that runs out of memory makes its neighbours start again, and fails those that have begun to send rows.
 - More sample queries are refused as misleading, and more files stop an import.
+
+## After the fourth release
+
+47cfcb9a and f9d78399 ran alternately, three times each, on a quiet machine with 32 cores. `psql` drove a default local cluster.
+
+| seconds | 47cfcb9a | f9d78399 |
+| --- | --- | --- |
+| insert 600,000 rows | 11.8 (11.4–13.5) | 11.9 (11.2–11.9) |
+| 1,500 single updates | 9.2 (8.9–10.1) | 9.1 (8.9–9.4) |
+| 30 buffered blocks of 2,000 rows | 2.4 (2.1–2.5) | 2.5 (2.0–2.6) |
+| 300 new panels with a distinct count | 6.9 (6.8–7.4) | 6.2 (6.1–7.0) |
+| 400 repeats of a count and a sum under `auto` | 4.5 (4.3–4.9) | **15.7** (15.6–16.2) |
+
+The last row has not been profiled.

@@ -1,6 +1,6 @@
 # Status
 
-Each target, its latest figure, and the commit that it was measured on. † marks the second release, 50f0e81a, and ‡ the third, 363c5914: those have not been measured again.
+Each target, its latest figure, and the commit that it was measured on. † marks the second release, 50f0e81a, and ‡ the third, 363c5914: those have not been measured again. All timings predate the fixes since 0.4.0.
 
 ## Reads
 
@@ -58,20 +58,18 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 | 400 million rows in 20 shards | no miss, age p99 250 ms, dashboard p99 500 | **missed, and worse than before.** [One run](twenty-shards.md) with G1, answers unchecked: 5 of 3,000 missed, and an age p99 of 5 to 10 s. With ZGC, on other machines, 22c18646 had no miss and 680 ms. The collector is the likely cause, and the first thing to test |
 | 1,000 servers and 20,000 tablets | no miss, age p99 250 ms | **no miss, but the ages miss.** [One run of 175 s](a-thousand-servers.md) (a3761f88): age p99 2.3 s when calm, about 1 s under faults, and 4.2 s at a zone's return. Write p50 1.3 s. `check` passed. Simulated with 60,000 tablets, the controllers' loop is [36% busy](../docs/scale.md#simulated), where the target is 25% |
 | intervals | hold 93% of the time | [the design notes](../docs/internals/intervals.md) have each case. By site they hold 94.5% or more over six laws together, and 91.7% in the worst single one |
-| useful answers; far off | two thirds; a tenth | **met:** [69 and 2 of 100 unseen questions](a-hundred-questions.md), with samples of up to 10% of 3 million pages (4c5c3a65) |
+| useful answers; far off | two thirds; a tenth | **missed:** 26 and 2 of [100 questions](a-hundred-questions.md) on a million pages, just before b1ac9088, where the earlier rule gave 54 and 3. On 3 million pages 4c5c3a65 had 69 and 2, which has not been run again |
 | dashboards at `auto` | those for reads | **missed.** [59% refused, 145 misses and a dashboard p99 of 65 s](automatic-rate.md), in one run of the fifth set on 10 million rows (ebc373cb). Joins' look-ups wait for the source, which has no test |
 
 ## Open
 
-**`MainJobTest` failed in CI at 723f1b40,** and had passed at 22d3cdf4: within three minutes the automatic rate did not choose both the source and 10% five times. The cause is unknown.
+The [README](../README.md#known-issues) lists the open bugs. These have no test yet:
 
-**The promises were last checked independently at 8ddfd5cc,** whose [two finds](the-first-watermark.md) are mended. The controllers' log, relays and backups have changed since.
+- Controllers that return from a copy made during a restore drop the restored table. A tablet that is forced during a restore goes unreported. `salvage` cannot read writes that are filed under table 0. A restore unpins split points.
+- A buffered block's checkpoint can land before its deletes, **which 0.4.0 did not do.** A block also keeps a dropped temporary table's name, and does not check its defaults' functions at the commit. A `search_path` in capitals is not folded.
+- A top list of distinct counts on 48 shards and heaps of 512 MB timed out after 62 s, **where 0.4.0 answered in 7 s.** The likely cause is `Round.MAX_BYTES`, past which all groups are fetched.
 
-Wrong answers and losses with a `@KnownBug` test: a Java client that is cut off with a forced tablet's old replicas has writes acknowledged. Ages are short if all machines stand still with their dates.
-
-Without a test: if all dates leap ahead together, rows expire early. A generated column [reads NULL](../docs/known-issues.md#limits) for a bad key that is written during an `ADD COLUMN` whose gateway dies.
-
-Also without a test: `round(stddev(x / 60.0), 1)` gives `42883` on a sample, since `SplitAggregates` leaves `CoMoments.merged` a `float8`. `discard_table` accepts an id that never existed.
+**Independent testers (models) tried 0.4.0 and the first fixes after it.** They have not tried the fixes from 814f12f4 on, nor those of imports, certificates, restored owners, schedules, S3 and the Java client. The tests of 48428aec and b1ac9088 were not seen to fail without their code. No simulator seeds have run since 0.4.0 but those of CI.
 
 Dashboards:
 
@@ -87,7 +85,8 @@ Dashboards:
 
 Estimates:
 
-- Under `auto`, only an answer's headline must meet `max_error` on the largest sample. That took refusals from 61% to 39% of 200 panels, and is a weaker promise than the first form's.
+- Under `auto`, each column's headline must meet `max_error` on the largest sample, but not every figure. It refuses far more than 0.4.0, and a repeated panel takes [3.4 times as long](cost-of-the-fixes.md#after-the-fourth-release).
+- While samples are stuck, a read of the source under `auto` has no watermark, so a later read of a sample can be older.
 - A percentile of rows across sites has no bounds, and `auto` passed one that was 25% off. Sums with heavy tails do not use the source's tails in their estimates.
 - A backfill or an audit by small or scattered sites reads the whole table. Samples by site have not run above 3 million pages, and cost batches about 9% of their throughput. The checker covers their rows, not their estimates.
 - A new leader scans its tablet again for a column's limits, and a query waits at most 15 s for that. By extrapolation, a first window that ends at `max(ts)` is refused above 30 million rows a server.
@@ -110,7 +109,7 @@ A reviewer who wrote none of them found these tests weaker than before:
 
 - `RestoreTest` restarts its killed gateway before the restore ends, and no longer shows that a repeated restore drops leftovers.
 - `FearedFailuresTest` always has samples by site, and takes the number of audits from the system.
-- `CoverageThroughSqlTest` asks again while a notice says that a tail is missing. Without that it failed once, and the cause that was mended is only the likely one.
+- `BufferedBlocksTest` lost its case of a commit that is forced to stop halfway. `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
 - `CancellingSumsTest` lost two cases. `CountedValuesTest` and `PlanCacheTest` are below.
 
 `StalledLeaderTest` no longer covers the onset of a slow disk. Some planted bugs' remembered seeds are stale, which costs CI minutes.
