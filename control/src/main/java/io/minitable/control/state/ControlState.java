@@ -12,6 +12,7 @@ import io.minitable.protocol.ClockState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ControlSnapshot;
+import io.minitable.protocol.JavaClient;
 import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Outcome;
@@ -36,6 +37,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * All that the controllers replicate. Each has two: the committed state, which others may read on the loop and only {@link #apply}
@@ -85,6 +87,9 @@ public final class ControlState {
     private ClockState clock = ClockState.getDefaultInstance();
     private long clusterId;
     private long spreadVersion;
+    private long measuredDateMicros;
+    private long forcedVersion;
+    private List<JavaClient> javaClients = List.of();
 
     /** Plug-ins are added before the first command or snapshot, in the same order on every controller. */
     public void add(ControlPlugin plugin) {
@@ -142,6 +147,21 @@ public final class ControlState {
     /** No gateway can begin a statement under a catalog that is older than this. */
     public long spreadVersion() {
         return spreadVersion;
+    }
+
+    /** The first version of the catalog after the last force of the controllers, or 0. */
+    public long forcedVersion() {
+        return forcedVersion;
+    }
+
+    /** As of the last ceiling, or 0 if none has been measured yet. */
+    public long measuredDateMicros() {
+        return measuredDateMicros;
+    }
+
+    /** Those that may still run. */
+    public List<JavaClient> javaClients() {
+        return javaClients;
     }
 
     public TabletDirectory directory() {
@@ -317,7 +337,19 @@ public final class ControlState {
             throws InvalidProtocolBufferException {
         switch (command.getCommandCase()) {
             case TAKE_OVER -> takeOver(command.getTakeOver());
-            case RAISE_CEILING_MICROS -> raiseCeiling(command.getRaiseCeilingMicros());
+            case RAISE_CEILING_MICROS -> {
+                raiseCeiling(command.getRaiseCeilingMicros());
+                measuredDateMicros = command.getMeasuredDateMicros();
+            }
+            case LIST_CLIENT ->
+                javaClients = Stream.concat(javaClients.stream(), Stream.of(command.getListClient()))
+                        .distinct()
+                        .toList();
+            case FORGET_CLIENTS ->
+                javaClients = javaClients.stream()
+                        .filter(client ->
+                                !command.getForgetClients().getIdsList().contains(client.getId()))
+                        .toList();
             case REGISTER_NODE -> register(command.getRegisterNode());
             case DISMISS_NODE_ID ->
                 nodes.node(command.getDismissNodeId())
@@ -482,6 +514,9 @@ public final class ControlState {
                 .setNextId(nextId())
                 .setClock(clock)
                 .setSpreadVersion(spreadVersion)
+                .setMeasuredDateMicros(measuredDateMicros)
+                .setForcedVersion(forcedVersion)
+                .addAllJavaClients(javaClients)
                 .setCatalog(catalog().state())
                 .addAllNodes(nodes.all())
                 .addAllOrders(orders.all());
@@ -492,6 +527,9 @@ public final class ControlState {
         clusterId = snapshot.getClusterId();
         clock = snapshot.getClock();
         spreadVersion = snapshot.getSpreadVersion();
+        measuredDateMicros = snapshot.getMeasuredDateMicros();
+        forcedVersion = snapshot.getForcedVersion();
+        javaClients = snapshot.getJavaClientsList();
         catalog.restore(snapshot.getCatalog(), snapshot.getNextId());
         nodes.restore(snapshot.getNodesList());
         orders.restore(snapshot.getOrdersList());
