@@ -458,7 +458,7 @@ public final class Leader {
                         .thenApply(notice -> () -> catalogOperations.awaitGateways(requestId, notice));
             }
             case DISCARD_TABLE -> kept.discard(requestId, request.getDiscardTable());
-            case SPLIT_SHARD, MERGE_SHARDS, WITHDRAW, OPERATION_NOT_SET ->
+            case SPLIT_SHARD, MERGE_SHARDS, WITHDRAW, ACCEPT_DATE, OPERATION_NOT_SET ->
                 throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown operation");
         };
     }
