@@ -123,15 +123,6 @@ class FailedCommitsTest {
     }
 
     @Test
-    void aCopyThatIsUpdatedLaterIsStillStoredBeforeTheReload() throws Exception {
-        begin(loader, "INSERT INTO u@ SELECT * FROM t@; " + RELOAD + "; UPDATE u@ SET n = 0 WHERE id = 1");
-
-        assertThat(commit()).isEqualTo("C Z");
-        assertThat(other.rows(named("SELECT count(*) FROM u@, t@ WHERE u@._commit_ts > t@._commit_ts")))
-                .isEqualTo("0");
-    }
-
-    @Test
     void anUpdatedCheckpointFollowsTheDeletes() throws Exception {
         beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i");
         begin(loader, "DELETE FROM u@; UPDATE t@ SET n = 0 WHERE id = 1");

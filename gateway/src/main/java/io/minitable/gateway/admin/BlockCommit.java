@@ -1,10 +1,12 @@
 package io.minitable.gateway.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.CommitOrder;
 import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.HeldBlock;
-import io.minitable.gateway.statement.HeldBlock.Step;
 import io.minitable.gateway.statement.HeldBlock.Written;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.HeldDefinitions.Definition;
@@ -25,21 +27,22 @@ import java.util.function.Predicate;
  *
  * <ol>
  *   <li>It checks all that can be checked. A failure up to here changes nothing, and one after the next change is 40003.
- *   <li>It makes the tables that stay empty, and writes the rows, {@linkplain HeldBlock round by round}. A table that is new, or takes the
- *       place of another, is made just before its rows.
- *   <li>It erases: first rows, and then the tables that get no new ones.
+ *   <li>It makes the new tables that stay empty.
+ *   <li>It writes and erases in the block's {@link CommitOrder}. A table that is new, or takes the place of another, is made just before
+ *       its rows.
  * </ol>
  */
 public final class BlockCommit {
     private final HeldBlock block;
-    private final StatementContext context;
     private final Controllers controllers;
     private final Map<Long, Written> due;
 
     /** Those that have yet to be carried out. */
     private final List<TableChange> changes = new ArrayList<>();
 
+    private StatementContext context;
     private long chargedBytes;
+    private long sendsLeft;
 
     private BlockCommit(HeldBlock block, StatementContext context) {
         this.block = block;
@@ -135,30 +138,29 @@ public final class BlockCommit {
     }
 
     private void write() {
-        carryOut(change -> !change.erases() && due.keySet().stream().noneMatch(change::makes));
-        List<Step> steps = block.steps();
-        int early = steps.size() - (!steps.isEmpty() && onlyUpdates(steps.getLast()) ? 1 : 0);
-        write(steps.subList(0, early));
-        due.values().forEach(written -> onTable(written, () -> written.rows().sendRemovals(context, written.table())));
-        write(steps.subList(early, steps.size()));
-        carryOut(TableChange::erases);
-    }
-
-    /** Such a last step holds no copy of a deleted row, and may be a loader's checkpoint, so it follows the deletes. */
-    private boolean onlyUpdates(Step step) {
-        Written written = due.get(step.tableId());
-        return written != null
-                && !HeldDefinitions.isHeld(step.tableId())
-                && written.rows().onlyUpdates(step.round());
-    }
-
-    private void write(List<Step> steps) {
-        for (Step step : steps) {
-            Written written = due.get(step.tableId());
-            if (written != null) {
-                onTable(written, () -> write(written, step.round()));
+        List<CommitOrder.Action> actions = block.actions(context);
+        carryOutAll(change -> !change.erases() && due.keySet().stream().noneMatch(change::makes));
+        sendsLeft = actions.stream().filter(CommitOrder.Send.class::isInstance).count();
+        for (CommitOrder.Action action : actions) {
+            switch (action) {
+                case CommitOrder.Send(long tableId, long round) -> {
+                    Written written = requireNonNull(due.get(tableId));
+                    onTable(written, () -> write(written, round));
+                    sendsLeft--;
+                }
+                case CommitOrder.Erase(String table) -> erase(table);
             }
         }
+    }
+
+    private void erase(String table) {
+        for (Written written : due.values()) {
+            if (written.table().name().equals(table) && written.rows().removesRows()) {
+                beginErasing(false);
+                onTable(written, () -> written.rows().sendRemovals(context, written.table()));
+            }
+        }
+        carryOutAll(change -> change.erases() && change.definition().name().equals(table));
     }
 
     private void write(Written written, long round) {
@@ -170,30 +172,38 @@ public final class BlockCommit {
         }
         TableChange maker = makerOf(table);
         changes.remove(maker);
-        StatementContext filling = contextFor(maker);
-        long id = maker.carryOut(filling);
-        written.rows().send(filling, new Table.Stored(table.name(), id, table.schema()), round);
+        long id = carryOut(maker);
+        written.rows().send(context, new Table.Stored(table.name(), id, table.schema()), round);
         // Tablets take these rows whatever has been dropped since, so the loss of a column's values is told here.
         controllers
-                .currentCatalog(filling.cancellation())
+                .currentCatalog(context.cancellation())
                 .table(id)
                 .ifPresent(now -> table.schema().requireUndropped(_ -> true, now.schema()));
     }
 
-    private void carryOut(Predicate<TableChange> which) {
+    private void carryOutAll(Predicate<TableChange> which) {
         for (TableChange change : changes) {
             if (which.test(change)) {
-                long _ = change.carryOut(contextFor(change));
+                long _ = carryOut(change);
             }
         }
     }
 
-    /** Once a table may be gone, no cancel or time limit keeps out the one that replaces it, or its rows. */
-    private StatementContext contextFor(TableChange change) {
+    private long carryOut(TableChange change) {
         context.cancellation().check();
-        return change.replaces()
-                ? new StatementContext(context.services(), context.session(), context.namespace(), new Cancellation())
-                : context;
+        if (change.erases()) {
+            beginErasing(change.replaces());
+        }
+        return change.carryOut(context);
+    }
+
+    /** Once rows may be gone, no cancel or time limit keeps out what may be meant to take their place. */
+    private void beginErasing(boolean makesTable) {
+        context.cancellation().check();
+        if (makesTable || sendsLeft > 0) {
+            context = new StatementContext(
+                    context.services(), context.session(), context.namespace(), new Cancellation());
+        }
     }
 
     /** The tablets may know of another gateway's TRUNCATE or DROP before this gateway's catalog does. */

@@ -1,5 +1,7 @@
 package io.minitable.gateway.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.minitable.client.Write;
@@ -10,13 +12,14 @@ import io.minitable.core.SqlState;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,38 +27,31 @@ import org.jspecify.annotations.Nullable;
  * rollback or a lost connection leaves no trace.
  *
  * <p>Tablets do not have the block's writes, so whatever would read them is refused.
- *
- * <p>The writes fall into <em>rounds</em>, which the commit sends one after another. A table's first statement has a round to itself. Only
- * it and earlier ones can have read the table, so what they copied is stored before anything later overwrites the original. All the rows
- * of a table that the block has made or emptied go in its first round, so that no other table's failure leaves it half filled.
  */
 public final class HeldBlock implements AutoCloseable {
     private static final int MAX_TABLES = 1_000;
 
     /** How much the block held at a savepoint. */
-    record Mark(int definitions, Map<Long, Long> rowsByTableId) {}
+    record Mark(int definitions, Map<Long, Long> rowsByTableId, CommitOrder.Mark order) {}
 
     /**
      * The writes to one table.
      *
      * @param table as the first of their statements was planned on it, under its name in the catalog
      */
-    public record Written(Table.Stored table, HeldRows rows, long firstRound) {}
+    public record Written(Table.Stored table, HeldRows rows) {}
 
-    /** One table's writes of one round. */
-    public record Step(long round, long tableId) {}
-
-    private final HeldDefinitions definitions = new HeldDefinitions();
-
+    private final CommitOrder order = new CommitOrder();
+    private final HeldDefinitions definitions = new HeldDefinitions(order::addDefinition);
     private final Map<Long, Written> byTableId = new LinkedHashMap<>();
 
-    /** In a round, the table that was written last comes last, since it may hold a loader's checkpoint. */
-    private final SequencedSet<Step> steps = new LinkedHashSet<>();
+    /** A statement that has queried its own table. It has a round to itself, since the next may overwrite what it has copied. */
+    private @Nullable StatementContext selfCopier;
 
-    private long round;
+    /** The tables whose rows the client has seen, and those among them whose deleted rows it has. */
+    private final Set<String> queried = new HashSet<>();
 
-    /** The statement that has the present round to itself. */
-    private @Nullable StatementContext opener;
+    private final Set<String> handedOut = new HashSet<>();
 
     private Privilege needed = Privilege.ANALYST;
 
@@ -81,18 +77,30 @@ public final class HeldBlock implements AutoCloseable {
             if (byTableId.size() == MAX_TABLES) {
                 throw SqlState.LIMIT_EXCEEDED.error("a block can write to at most " + MAX_TABLES + " tables");
             }
-            written = new Written(table, empty.get(), ++round);
+            written = new Written(table, empty.get());
             byTableId.put(table.id(), written);
-            opener = statement;
-        } else if (opener != null && !opener.equals(statement)) {
-            round++;
-            opener = null;
         }
-        var step = new Step(HeldDefinitions.isHeld(table.id()) ? written.firstRound() : round, table.id());
-        if (step.round() == round) {
-            steps.addLast(step);
+        long before = written.rows().count();
+        if (before == 0 || (selfCopier != null && !selfCopier.equals(statement))) {
+            order.startRound();
         }
-        return written.rows().add(statement, step.round(), writes);
+        Set<String> sources = statement.queriedTables();
+        selfCopier = sources.contains(table.name()) ? statement : null;
+        List<CompletableFuture<WriteResult>> results = written.rows().add(statement, order.roundOf(table.id()), writes);
+        if (written.rows().count() > before) {
+            order.addWrites(written.table().name(), table.id(), sources);
+        }
+        return results;
+    }
+
+    void noteQueried(Set<String> tables) {
+        queried.addAll(tables);
+    }
+
+    /** Notes that a DELETE has returned rows of this table. */
+    public void noteHandedOut(String table) {
+        queried.add(table);
+        handedOut.add(table);
     }
 
     /** By table id, the writes that are to be sent: none to a table that the block has gone on to drop or truncate. */
@@ -103,9 +111,22 @@ public final class HeldBlock implements AutoCloseable {
                         && !definitions.hasEnded(written.table().id())));
     }
 
-    /** In the order in which they are to be sent. */
-    public List<Step> steps() {
-        return List.copyOf(steps);
+    /** What the commit is to do in turn, once the {@link #due} writes are {@linkplain HeldRows#prepare prepared}. */
+    public List<CommitOrder.Action> actions(StatementContext context) {
+        Map<Long, Written> due = due();
+        return order.actions(
+                due.keySet(),
+                definitions.net().stream()
+                        .filter(each -> each.formerId() != 0)
+                        .map(HeldDefinitions.Definition::name)
+                        .collect(Collectors.toSet()),
+                (id, source) -> mayTakeRows(requireNonNull(due.get(id)).rows(), source, context));
+    }
+
+    /** A client may add what it has seen to a total, which any rival's write makes miss. What a DELETE returns it can copy only afterwards. */
+    private boolean mayTakeRows(HeldRows writes, String source, StatementContext context) {
+        return (queried.contains(source) && writes.computesFromRows())
+                || (handedOut.contains(source) && writes.addsRows(context));
     }
 
     /** Refuses a query of a table that the block has written to, made or emptied. */
@@ -146,11 +167,12 @@ public final class HeldBlock implements AutoCloseable {
     Mark mark() {
         Map<Long, Long> counts = new LinkedHashMap<>();
         byTableId.forEach((id, written) -> counts.put(id, written.rows().count()));
-        return new Mark(definitions.count(), counts);
+        return new Mark(definitions.count(), counts, order.mark());
     }
 
     void rollBackTo(Mark mark) {
         definitions.keepFirst(mark.definitions());
+        order.rollBackTo(mark.order());
         byTableId.forEach(
                 (id, written) -> written.rows().keepFirst(mark.rowsByTableId().getOrDefault(id, 0L)));
     }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +40,14 @@ public final class HeldDefinitions {
     private record Applied(Catalog base, Catalog result) {}
 
     private final List<Definition> definitions = new ArrayList<>();
+    private final Consumer<String> onChange;
     private long lastId;
     private @Nullable Applied applied;
+
+    /** @param onChange is told the name in each definition */
+    HeldDefinitions(Consumer<String> onChange) {
+        this.onChange = onChange;
+    }
 
     /** Whether the table exists only in a block. */
     public static boolean isHeld(long tableId) {
@@ -65,6 +72,7 @@ public final class HeldDefinitions {
             throw SqlState.LIMIT_EXCEEDED.error("a block can hold at most " + MAX_DEFINITIONS + " definitions");
         }
         definitions.add(new Definition(name, idOf(name, seen), after, creation));
+        onChange.accept(name);
         applied = null;
     }
 

@@ -20,15 +20,21 @@ public interface HeldRows extends AutoCloseable {
     void keepFirst(long count);
 
     /**
-     * Makes one write of each key's, and fails if one would no longer have the result that it was given. It changes nothing in the
+     * Makes one write of each key's in a round, and fails if one would no longer have the result that it was given. It changes nothing in the
      * table. After it the writes can only be sent.
      *
      * @return the bytes of their keys and values
      */
     long prepare(StatementContext context, Table.Stored table);
 
-    /** Whether a prepared round only changes rows that exist, and no round removes one. */
-    boolean onlyUpdates(long round);
+    /** Whether the prepared writes may give a key its first row. */
+    boolean addsRows(StatementContext context);
+
+    /** Whether a prepared write has new values that rest on the old ones. */
+    boolean computesFromRows();
+
+    /** Whether {@link #sendRemovals} has anything to send. */
+    boolean removesRows();
 
     /** Sends a round's writes that leave a row. If another session has come between, it sends all the others, and then fails. */
     void send(StatementContext context, Table.Stored table, long round);

@@ -31,9 +31,11 @@ import io.minitable.sql.tree.Table;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -48,6 +50,7 @@ public final class StatementContext {
 
     private final Namespace namespace;
     private final Cancellation cancellation;
+    private Set<String> queriedTables = Set.of();
     private boolean repeatable = true;
     private Predicate<Catalog> keepsMeaning = _ -> true;
     private boolean areRowsPutOff;
@@ -185,6 +188,11 @@ public final class StatementContext {
         return session.transaction().held();
     }
 
+    /** Inside a block, the names in the catalog of the tables that the statement has queried so far. */
+    Set<String> queriedTables() {
+        return queriedTables;
+    }
+
     public Catalog.Table definitionOf(long tableId, String name) {
         return held().definitions()
                 .applyTo(services.cluster().catalog())
@@ -251,7 +259,9 @@ public final class StatementContext {
 
     /** Starts a user's query, and passes on its notices and its watermark. */
     public Rows query(BoundQuery query) {
-        return query(query, session.settings().reads());
+        Rows rows = query(query, session.settings().reads());
+        held().noteQueried(queriedTables);
+        return rows;
     }
 
     private Rows query(BoundQuery query, ReadSettings reads) {
@@ -279,6 +289,15 @@ public final class StatementContext {
 
     private QueryResult start(BoundQuery query, ReadSettings reads) {
         held().requireUnwritten(query.relation());
+        if (isInBlock()) {
+            Catalog catalog = services.cluster().catalog();
+            queriedTables = new HashSet<>(queriedTables);
+            for (Relation.Scan scan : Trees.scans(query.relation())) {
+                if (scan.table() instanceof Table.Stored stored) {
+                    catalog.table(stored.id()).ifPresent(table -> queriedTables.add(table.name()));
+                }
+            }
+        }
         LastRename rename = LastRename.of(query.relation(), services.cluster().catalog());
         try {
             return services.queries().open(query, queryContext(rename.restrict(reads)));

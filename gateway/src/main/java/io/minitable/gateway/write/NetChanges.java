@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 /**
  * Folds a block's changes to each key into one, which has the condition of the first, and the effect of the last. A row
  * then goes from its old state to its new one at once, or stays as it is.
+ *
+ * <p>A row that one round writes and a later one changes is written in both. Either may have to keep its place among the changes to other
+ * tables: the first as a copy, and the second as a checkpoint.
  */
 final class NetChanges {
     /** More than one key's change can take. Keys beyond it are divided among spools, each of which is folded by itself. */
@@ -89,12 +92,6 @@ final class NetChanges {
                 .orElse(joined);
     }
 
-    /** An inserted row may be the copy of one that a later round erases, so it keeps its round. */
-    private static long roundOf(Change first, Change second) {
-        Mutation.Kind kind = first.write().kind();
-        return (kind == Mutation.Kind.INSERT || kind == Mutation.Kind.PUT ? first : second).timestamp();
-    }
-
     private static boolean leavesRow(Write write) {
         return write.kind() != Premise.of(write).leavingNone;
     }
@@ -129,9 +126,12 @@ final class NetChanges {
                 return;
             }
             Change earlier = folded.get(change.key());
-            Change net = earlier == null
-                    ? change
-                    : Change.of(join(earlier.write(), change.write(), schema)).committedAt(roundOf(earlier, change));
+            Change net = change;
+            if (earlier != null && earlier.timestamp() != change.timestamp() && leavesRow(earlier.write())) {
+                sink.accept(earlier);
+            } else if (earlier != null) {
+                net = Change.of(join(earlier.write(), change.write(), schema)).committedAt(change.timestamp());
+            }
             folded.put(net.key(), net);
             heapBytes += net.heapBytes() - (earlier == null ? 0 : earlier.heapBytes());
             if (heapBytes > MAX_HEAP_BYTES) {

@@ -23,13 +23,11 @@ import io.minitable.sql.tree.Table.Stored;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -44,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No lock keeps that true. The commit tests every condition before it writes, and sends each write with its condition.
  *
- * <p>The timestamp of a change that is held here is its {@linkplain io.minitable.gateway.statement.HeldBlock round}.
+ * <p>The timestamp of a change that is held here is its {@linkplain io.minitable.gateway.statement.CommitOrder round}.
  */
 final class SpooledRows implements HeldRows {
     private static final WriteResult APPLIED = new WriteResult(Long.MAX_VALUE);
@@ -60,13 +58,19 @@ final class SpooledRows implements HeldRows {
     private final Table table;
     private final ReadSize readSize = new ReadSize(64, Spool.BATCH_ROWS);
     private NavigableMap<Long, Spool> byRound = new TreeMap<>();
-    private final Set<Long> addingRounds = new HashSet<>();
     private long count;
 
     /** Whether no key has two changes, and no change removes a row. */
     private boolean isPlain = true;
 
-    private boolean hasDeletes;
+    /** Whether a change is to a row that an earlier one has written. */
+    private boolean hasRewrites;
+
+    /** Whether the check has met a key with no row, or several whose rows it had no need to read. */
+    private boolean addsRows;
+
+    private @Nullable Key unreadKey;
+    private boolean computesFromRows;
 
     /** Each key is marked if its last change leaves a row. */
     private SeenKeys keys;
@@ -148,8 +152,9 @@ final class SpooledRows implements HeldRows {
         spoolOf(change.timestamp()).add(change);
         count++;
         boolean leavesRow = change.write().kind() != Mutation.Kind.DELETE;
-        isPlain &= leavesRow && !has(change.key());
-        hasDeletes |= !leavesRow;
+        Optional<Boolean> earlierLeftRow = keys.markOf(change.key());
+        isPlain &= leavesRow && earlierLeftRow.isEmpty();
+        hasRewrites |= earlierLeftRow.orElse(false);
         keys.put(change.key(), leavesRow);
     }
 
@@ -174,7 +179,7 @@ final class SpooledRows implements HeldRows {
         }
         keys.close();
         keys = new SeenKeys(services.memory(), services.spools());
-        hasDeletes = false;
+        hasRewrites = false;
         count = 0;
         isPlain = true;
         respool(all -> {
@@ -200,12 +205,32 @@ final class SpooledRows implements HeldRows {
     @Override
     public long prepare(StatementContext context, Stored stored) {
         keys.close();
+        if (!hasRewrites || byRound.size() == 1) {
+            foldRounds(context, stored);
+            return checkAll(context, stored, byRound.values());
+        }
+        // A key may be sent in several rounds. Only what they come to can be tested against its stored row.
+        try (Spool all = Spool.of(context);
+                Spool net = Spool.of(context)) {
+            byRound.values()
+                    .forEach(round -> round.peekBatches(batch -> batch.forEach(each -> all.add(each.committedAt(0)))));
+            new NetChanges(context, stored.schema(), net::add).fold(List.of(all));
+            foldRounds(context, stored);
+            return checkAll(context, stored, List.of(net));
+        }
+    }
+
+    private void foldRounds(StatementContext context, Stored stored) {
         if (!isPlain) {
             respool(new NetChanges(
                     context, stored.schema(), change -> spoolOf(turnOf(change)).add(change))::fold);
         }
+    }
+
+    /** Returns the bytes of their keys and values. */
+    private long checkAll(StatementContext context, Stored stored, Collection<Spool> rounds) {
         var bytes = new LongAdder();
-        for (Spool round : byRound.values()) {
+        for (Spool round : rounds) {
             try (Claim batches = services.memory().claim(Use.CHANGES)) {
                 context.cancellation().obtain(batches, round.heapBytes(1));
                 round.peekBatches(batch -> {
@@ -230,14 +255,15 @@ final class SpooledRows implements HeldRows {
     private void check(StatementContext context, Stored stored, List<Change> changes) {
         Map<Key, Change> byKey = new LinkedHashMap<>();
         for (Change change : changes) {
-            if (change.write().kind() != Mutation.Kind.UPDATE) {
-                addingRounds.add(change.timestamp());
-            }
             ByteString cells = change.write().value();
+            computesFromRows |= change.write().ifCommitTimestamp() != 0 && !cells.isEmpty();
             if (isConditional(change.write())
                     || (change.isPatch()
                             && stored.schema().mostBytesBesides(cells) + cells.size() > RowValue.MAX_BYTES)) {
                 byKey.put(change.key(), change);
+            } else {
+                addsRows |= unreadKey != null;
+                unreadKey = change.key();
             }
         }
         read(context, table.interruptedBy(context.cancellation()::check), List.copyOf(byKey.keySet()), (key, row) -> {
@@ -245,6 +271,7 @@ final class SpooledRows implements HeldRows {
             if (!Premise.holds(change.write(), row.map(Row::commitTimestamp).orElse(0L))) {
                 throw overtaken(context, stored, change);
             }
+            addsRows |= row.isEmpty();
             row.ifPresent(found -> RowGrowth.check(found, change));
         });
     }
@@ -266,8 +293,20 @@ final class SpooledRows implements HeldRows {
     }
 
     @Override
-    public boolean onlyUpdates(long round) {
-        return !hasDeletes && !addingRounds.contains(round);
+    public boolean addsRows(StatementContext context) {
+        return addsRows
+                || (unreadKey != null
+                        && readVersions(context, List.of(unreadKey)).isEmpty());
+    }
+
+    @Override
+    public boolean computesFromRows() {
+        return computesFromRows;
+    }
+
+    @Override
+    public boolean removesRows() {
+        return byRound.containsKey(REMOVALS);
     }
 
     @Override

@@ -113,6 +113,12 @@ public final class Writes {
                 case BoundWrite.Update update -> change(update.condition(), update.assignments(), mustScan);
                 case BoundWrite.Delete delete -> change(delete.condition(), List.of(), mustScan);
             };
+            if (context.isInBlock()
+                    && rows > 0
+                    && write.action() instanceof BoundWrite.Delete
+                    && !write.returning().isEmpty()) {
+                context.held().noteHandedOut(context.source(write.table()).name());
+            }
             return new Result(returning, sent -> tag(write, rows));
         } catch (RuntimeException failure) {
             returning.close();
