@@ -3,31 +3,52 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.protocol.NodeRole;
-import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
+/** The sample servers are away for longer than the change log's age. */
 class LongStopTest {
     private final SampleScene scene = new SampleScene(3, Map.of("tablet.change_log_age", "20s"), "100%");
+    private final List<SimulatedNode> samples = scene.cluster.nodes(NodeRole.SAMPLE);
 
     @Test
-    @KnownBug(
-            value = "a change log's start moves by the date, past replicas that lack nothing",
-            failsWith = "rows sent again")
     void samplesThatLackNoChangeAreNotRebuilt() {
-        List<SimulatedNode> samples = scene.cluster.nodes(NodeRole.SAMPLE);
         scene.put(1);
         scene.workload.awaitFresh(SampleScene.TABLE);
-        long sent = scene.count("sample.snapshot.rows");
         samples.forEach(SimulatedNode::stop);
+
+        assertNoRowIsSentAfter(this::stopTheRestForLong);
+    }
+
+    @Test
+    void norAreThoseThatLackTheLastChangesBeforeTheClusterStopped() {
+        samples.forEach(SimulatedNode::stop);
+        scene.put(1);
+
+        assertNoRowIsSentAfter(this::stopTheRestForLong);
+    }
+
+    @Test
+    void norThoseOfATableThatWasIdleWhileOnlyTheyWereStopped() {
+        scene.put(1);
+        scene.runSeconds(1);
+        samples.forEach(SimulatedNode::stop);
+
+        assertNoRowIsSentAfter(() -> scene.runSeconds(40));
+    }
+
+    private void stopTheRestForLong() {
         scene.cluster.nodes().forEach(SimulatedNode::stop);
         scene.runSeconds(25);
-
         scene.cluster.nodes().stream().filter(node -> !samples.contains(node)).forEach(SimulatedNode::revive);
         scene.runSeconds(8);
-        scene.finish();
+    }
 
+    private void assertNoRowIsSentAfter(Runnable absence) {
+        long sent = scene.count("sample.snapshot.rows");
+        absence.run();
+        scene.finish();
         assertThat(scene.count("sample.snapshot.rows") - sent)
                 .as("rows sent again")
                 .isZero();

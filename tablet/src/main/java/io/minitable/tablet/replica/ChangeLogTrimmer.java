@@ -1,25 +1,35 @@
 package io.minitable.tablet.replica;
 
+import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.LiveSettings;
 import io.minitable.core.Settings;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Loop;
 import io.minitable.rpc.Worker;
 import io.minitable.tablet.state.ChangeLog;
-import io.minitable.tablet.storage.StoreCursor;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Keeps the node's change log within its bytes and its age, whoever may still want it: the source never waits. */
+/**
+ * Keeps the node's change log within its bytes and its age, whoever may still want it: the source never waits. Changes age only
+ * while this process runs, since no sample can fetch them during a stop, or a leap of the clock.
+ */
 public final class ChangeLogTrimmer {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final long PRECISION_MICROS = 50_000;
 
+    /** Cuts slow reads until they are compacted, so each takes at least one of so many parts of the log. */
+    private static final int PARTS = 8;
+
     /** On a full disk the log gives way, and keeps one of so many parts. */
     private static final int PARTS_OF_THE_RESERVE = 16;
 
+    private final Loop loop;
     private final Worker worker;
     private final Replicas replicas;
     private final StoreKeeper keeper;
@@ -33,9 +43,16 @@ public final class ChangeLogTrimmer {
     /** While this is set, the worker reads {@link #cut}. */
     private boolean measuring;
 
-    private record Cut(long at, List<Long> tableIds) {}
+    /** Oldest first, and one of the age's parts apart. */
+    private final Deque<Notch> notches = new ArrayDeque<>();
+
+    private record Notch(long nanos, long newestTimestamp) {}
+
+    /** A table with nothing to drop has the end 0. */
+    private record Cut(long at, Map<Long, Long> endsByTable) {}
 
     private ChangeLogTrimmer(Environment environment, Replicas replicas, StoreKeeper keeper, TabletSettings settings) {
+        this.loop = environment.loop();
         this.worker = environment.newWorker("tablet-trim", 1);
         this.replicas = replicas;
         this.keeper = keeper;
@@ -61,24 +78,37 @@ public final class ChangeLogTrimmer {
         long maxBytes = keeper.isDiskFull()
                 ? Math.min(settings.get(LiveSettings.CHANGE_LOG_BYTES), reservedDiskBytes / PARTS_OF_THE_RESERVE)
                 : settings.get(LiveSettings.CHANGE_LOG_BYTES);
-        worker.call(() -> plan(tableIds, newest, maxBytes)).whenComplete((planned, failure) -> {
+        long aged = takeAged(newest);
+        worker.call(() -> plan(tableIds, aged, newest, maxBytes)).whenComplete((planned, failure) -> {
             measuring = false;
             keeper.haltUnlessWatched("read", failure);
             if (failure == null && keeper.canWrite()) {
                 cut = planned.at();
-                planned.tableIds().forEach(tableId -> replicas.cutChangeLog(tableId, planned.at()));
+                Maps.filterValues(planned.endsByTable(), end -> end != 0).forEach(replicas::cutChangeLog);
             }
         });
     }
 
-    private Cut plan(List<Long> tableIds, long newest, long maxBytes) {
-        long ageMicros = TimeUnit.MICROSECONDS.convert(settings.get(LiveSettings.CHANGE_LOG_AGE));
-        bytes.set(bytesSince(tableIds, cut));
-        // Each cut leaves some slack, so that cuts, which slow reads until they are compacted, are rare.
-        if (bytes.get() > maxBytes) {
-            return cutAt(tableIds, timeWithin(tableIds, maxBytes * 7 / 8, newest));
+    /** The timestamp that has just reached the log's age, or 0. */
+    private long takeAged(long newest) {
+        long nowNanos = loop.nanoTime();
+        long ageNanos = settings.get(LiveSettings.CHANGE_LOG_AGE).toNanos();
+        if (notches.isEmpty() || nowNanos - notches.getLast().nanos() >= ageNanos / PARTS) {
+            notches.addLast(new Notch(nowNanos, newest));
         }
-        return cut < newest - ageMicros - ageMicros / 8 ? cutAt(tableIds, newest - ageMicros) : new Cut(cut, List.of());
+        long aged = 0;
+        while (nowNanos - notches.getFirst().nanos() >= ageNanos) {
+            aged = notches.removeFirst().newestTimestamp();
+        }
+        return aged;
+    }
+
+    private Cut plan(List<Long> tableIds, long aged, long newest, long maxBytes) {
+        bytes.set(bytesSince(tableIds, cut));
+        if (bytes.get() > maxBytes) {
+            return cutAt(tableIds, timeWithin(tableIds, maxBytes - maxBytes / PARTS, newest));
+        }
+        return aged > cut ? cutAt(tableIds, aged) : new Cut(cut, Map.of());
     }
 
     /** The earliest time after which the log takes no more than these bytes. */
@@ -102,19 +132,9 @@ public final class ChangeLogTrimmer {
                 .sum();
     }
 
-    /** A table with nothing to drop keeps its completeness, so an idle one never needs a snapshot. */
+    /** Each table's log is cut just after the last change that goes, so a replica that has all of those needs no snapshot. */
     private Cut cutAt(List<Long> tableIds, long timestamp) {
         long at = Math.max(cut, ChangeLog.periodStart(timestamp));
-        return new Cut(
-                at,
-                tableIds.stream()
-                        .filter(tableId -> hasChangesBefore(tableId, at))
-                        .toList());
-    }
-
-    private boolean hasChangesBefore(long tableId, long timestamp) {
-        try (StoreCursor old = keeper.store().cursor(ChangeLog.before(tableId, timestamp))) {
-            return old.valid();
-        }
+        return new Cut(at, Maps.toMap(tableIds, tableId -> ChangeLog.endBefore(keeper.store(), tableId, at)));
     }
 }

@@ -48,6 +48,24 @@ public final class ChangeLog {
         return new Span(Space.CHANGES, position(tableId, 0, Key.EMPTY), position(tableId, timestamp, Key.EMPTY));
     }
 
+    /** The end of the last period before that of {@code timestamp} in which the table has a change, or 0. */
+    public static long endBefore(StoreReader reader, long tableId, long timestamp) {
+        try (StoreCursor cursor = reader.cursor(before(tableId, timestamp))) {
+            long reached = 0;
+            long unreached = cursor.valid() ? timestamp >>> PERIOD_BITS : 0;
+            while (unreached - reached > 1) {
+                long middle = (reached + unreached) / 2;
+                cursor.seek(position(tableId, middle << PERIOD_BITS, Key.EMPTY));
+                if (cursor.valid()) {
+                    reached = middle;
+                } else {
+                    unreached = middle;
+                }
+            }
+            return unreached << PERIOD_BITS;
+        }
+    }
+
     static void write(Batch batch, TabletRecord tablet, Change change) {
         ChangeRecord.Builder record =
                 ChangeRecord.newBuilder().setHash(change.hash()).setHistory(history(tablet, change.key()));
