@@ -22,6 +22,14 @@ public record Transport(
         IoHandlerFactory handlers,
         Class<? extends ServerSocketChannel> listener,
         Class<? extends SocketChannel> socket) {
+    private static final String MACHINE_ID = "io.netty.machineId";
+
+    static {
+        // Netty only names its channels by this. Without one it looks for a hardware address, and warns if there is
+        // none.
+        System.getProperties().putIfAbsent(MACHINE_ID, "02:00:00:00:00:00");
+    }
+
     public static final Transport BEST = Epoll.class.getModule().isNativeAccessEnabled() && Epoll.isAvailable()
             ? new Transport(EpollIoHandler.newFactory(), EpollServerSocketChannel.class, EpollSocketChannel.class)
             : new Transport(NioIoHandler.newFactory(), NioServerSocketChannel.class, NioSocketChannel.class);
