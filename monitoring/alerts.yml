@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: "Some {{ $labels.part }} may not outlast the loss of one zone."
           description: minitable cluster status says what is missing.
+      - alert: MinitableExpiryHeld
+        expr: minitable_control_expiry_held_tables > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The rows of {{ $value }} tables expire late, since all nodes were stopped or their dates have leapt."
+          description: Check the machines' dates, and then CALL minitable.accept_date().
       - alert: MinitableDataKept
         expr: minitable_control_kept_data > 0
         labels: { severity: warning }

@@ -44,6 +44,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.cluster.MeasuredDate;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.RoutingMethods;
 import java.time.Duration;
@@ -332,6 +333,13 @@ public final class ControlClient {
     /** Raises the cluster version. It is refused with 55000 unless every node runs that release, or has been drained and stopped. */
     public CompletableFuture<String> finishUpgrade(ClusterVersion version) {
         return operate(OperationRequest.newBuilder().setFinishUpgrade(version.number()));
+    }
+
+    /** Has expiry go by the date on which the controllers agree. The notice gives it. */
+    public CompletableFuture<String> acceptDate() {
+        return cluster.version().isAtLeast(MeasuredDate.SINCE)
+                ? operate(OperationRequest.newBuilder().setAcceptDate(Empty.getDefaultInstance()))
+                : CompletableFuture.failedFuture(cluster.version().refusalOf("accept_date", MeasuredDate.SINCE));
     }
 
     /** Lets a drained node hold replicas again. */

@@ -95,6 +95,15 @@ public final class ControllerRole implements Role {
                 .description(
                         "Servers that vanished together, and whose repair is held back, on the controllers' leader")
                 .register(meters);
+        Gauge.builder(
+                        "minitable.control.expiry.held.tables",
+                        () -> leadership
+                                .leader()
+                                .map(Leader::countTablesHeldByDate)
+                                .orElse(0))
+                .description(
+                        "Tables whose expiry is behind until an operator accepts the date, on the controllers' leader")
+                .register(meters);
         for (AtRisk part : AtRisk.values()) {
             Gauge.builder(
                             "minitable.control.zone.risks",

@@ -240,6 +240,10 @@ public final class NodeAgent implements Cluster, Role {
                 .setVotes(votes.getAsBoolean())
                 .setUnansweredMicros(hearsControllers() ? 0 : (sentNanos - lastAnswerNanos) / 1_000)
                 .putAllDetours(environment.rpc().detours());
+        if (hearsControllers() && !description.getRolesList().contains(NodeRole.CONTROLLER)) {
+            // The controllers measure a quick change of leader themselves.
+            request.getClockBuilder().clearUnmeasuredMicros();
+        }
         if (namesRoster) {
             request.setRosterFingerprint(rosterFingerprint);
         }

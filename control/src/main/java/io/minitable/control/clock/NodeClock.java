@@ -13,6 +13,9 @@ public final class NodeClock implements ClusterClock {
     private final LongSupplier nanoTime;
     private volatile @Nullable ClockEstimate estimate;
 
+    /** The last estimate whose reading tells the measured date. */
+    private volatile @Nullable ClockEstimate dated;
+
     private final Suspensions suspensions;
     /** The time that the monotonic clock may have missed, until a reading that was asked for after {@link #wokeNanos}. */
     private long missedMicros;
@@ -44,6 +47,7 @@ public final class NodeClock implements ClusterClock {
             estimate = fresh;
             missedMicros = 0;
         }
+        dated = estimate.latest().hasUnmeasuredMicros() ? estimate : dated;
     }
 
     @Override
@@ -67,6 +71,14 @@ public final class NodeClock implements ClusterClock {
     @Override
     public long upperBoundMicros() {
         return bounds().upperMicros();
+    }
+
+    @Override
+    public long measuredDateMicros() {
+        ClockEstimate known = dated;
+        return known == null
+                ? 0
+                : known.lowerAt(nanoTime.getAsLong()) - known.latest().getUnmeasuredMicros();
     }
 
     @Override
@@ -94,11 +106,13 @@ public final class NodeClock implements ClusterClock {
     /** The reading with the highest ceiling, carried forward to the lower bound, or one of epoch 0. It takes none of an earlier epoch. */
     public ClockReading latest() {
         ClockEstimate known = estimate;
-        return known == null
-                ? ClockReading.getDefaultInstance()
-                : known.latest().toBuilder()
-                        .setNowMicros(lowerBound(known, nanoTime.getAsLong()))
-                        .build();
+        if (known == null) {
+            return ClockReading.getDefaultInstance();
+        }
+        long measuredMicros = measuredDateMicros();
+        long nowMicros = lowerBound(known, nanoTime.getAsLong());
+        ClockReading.Builder reading = known.latest().toBuilder().setNowMicros(nowMicros);
+        return (measuredMicros == 0 ? reading : reading.setUnmeasuredMicros(nowMicros - measuredMicros)).build();
     }
 
     private static long lowerBound(ClockEstimate known, long nowNanos) {

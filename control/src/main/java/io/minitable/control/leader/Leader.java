@@ -102,6 +102,7 @@ public final class Leader {
     private final Timekeeper time;
     private final Permits permits;
     private final CatalogSpread spread;
+    private volatile int tablesHeldByDate;
     private boolean closed;
 
     public Leader(Term term, Timeline timeline, Supplier<CompletableFuture<OptionalLong>> agreedDate, Worker planner) {
@@ -148,7 +149,8 @@ public final class Leader {
         nodes.checkForStall();
         time.tick();
         if (nextCeiling.tryRenew(nowNanos, CEILING_INTERVAL)) {
-            time.raiseCeiling();
+            var _ = time.raiseCeiling();
+            tablesHeldByDate = time.date().heldTables().size();
             nodes.tick();
             absences.review();
         }
@@ -184,6 +186,11 @@ public final class Leader {
         return absences.countServersInOutage();
     }
 
+    /** Any thread may ask. */
+    public int countTablesHeldByDate() {
+        return tablesHeldByDate;
+    }
+
     public void afterApply() {
         polls.wake();
     }
@@ -207,8 +214,8 @@ public final class Leader {
     }
 
     /** A leader that cannot raise the ceiling has probably been deposed, so it sends nodes elsewhere. */
-    private ClockReading clockUnderCeiling() {
-        ClockReading reading = clock();
+    private ClockReading clockUnderCeiling(HeartbeatRequest heartbeat) {
+        ClockReading reading = time.readFor(heartbeat);
         if (reading.getNowMicros() > reading.getCeilingMicros()) {
             throw new NotLeaderException(null);
         }
@@ -265,7 +272,7 @@ public final class Leader {
                 .isPresent());
         response.addAllNearNodeIds(nodes.sampleServersNear(request.getNode()));
         return nodes.heardFrom(request)
-                .thenApply(_ -> response.setClock(clockUnderCeiling())
+                .thenApply(_ -> response.setClock(clockUnderCeiling(request))
                         .setCatalogVersion(term.state().catalog().version())
                         .build());
     }
@@ -332,6 +339,7 @@ public final class Leader {
                         .addAllCutLinks(nodes.cutLinks())
                         .addAllWarnings(absences.warning().stream().toList())
                         .addAllWarnings(risks.warnings())
+                        .addAllWarnings(time.date().warning().stream().toList())
                         .build());
     }
 
@@ -458,7 +466,8 @@ public final class Leader {
                         .thenApply(notice -> () -> catalogOperations.awaitGateways(requestId, notice));
             }
             case DISCARD_TABLE -> kept.discard(requestId, request.getDiscardTable());
-            case SPLIT_SHARD, MERGE_SHARDS, WITHDRAW, ACCEPT_DATE, OPERATION_NOT_SET ->
+            case ACCEPT_DATE -> time.acceptDate();
+            case SPLIT_SHARD, MERGE_SHARDS, WITHDRAW, OPERATION_NOT_SET ->
                 throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown operation");
         };
     }

@@ -2,9 +2,13 @@ package io.minitable.control.leader;
 
 import io.minitable.control.clock.Suspensions;
 import io.minitable.control.clock.Timeline;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.ControlResult;
+import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.rpc.NotLeaderException;
+import io.minitable.rpc.cluster.MeasuredDate;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +30,7 @@ final class Timekeeper {
     private final Supplier<CompletableFuture<OptionalLong>> agreedDate;
     private final Suspensions suspensions;
     private final Deadline nextAsking = new Deadline();
+    private final DateKeeper date;
     private Timeline timeline;
     private boolean leaping;
 
@@ -35,6 +40,7 @@ final class Timekeeper {
         this.timeline = timeline;
         this.agreedDate = agreedDate;
         this.suspensions = new Suspensions(term.environment());
+        this.date = new DateKeeper(term, this::nowMicros);
     }
 
     private Timeline timeline() {
@@ -50,12 +56,48 @@ final class Timekeeper {
     }
 
     ClockReading read() {
-        return timeline().read(term.nowNanos(), term.state().clock().getCeilingMicros());
+        long measuredMicros = date.nowMicros();
+        ClockReading reading =
+                timeline().read(term.nowNanos(), term.state().clock().getCeilingMicros());
+        return measuredMicros == 0
+                ? reading
+                : reading.toBuilder()
+                        .setUnmeasuredMicros(reading.getNowMicros() - measuredMicros)
+                        .build();
     }
 
-    void raiseCeiling() {
-        var _ = term.log()
+    ClockReading readFor(HeartbeatRequest heartbeat) {
+        return date.isNews() || heartbeat.getUnansweredMicros() > 0 || isOfAnotherEpoch(heartbeat.getClock())
+                ? read()
+                : read().toBuilder().clearUnmeasuredMicros().build();
+    }
+
+    private boolean isOfAnotherEpoch(ClockReading followed) {
+        return followed.getRun() != timeline.run() || followed.getEpoch() != timeline.epoch();
+    }
+
+    DateKeeper date() {
+        return date;
+    }
+
+    /** Carries out {@code accept_date}. It also takes a wrong date back that was accepted before. */
+    CompletableFuture<Operation> acceptDate() {
+        if (date.nowMicros() == 0) {
+            throw term.state().catalog().clusterVersion().refusalOf("accept_date", MeasuredDate.SINCE);
+        }
+        return agreedDate.get().thenCompose(agreed -> {
+            long dateMicros = agreed.orElseThrow(() -> SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "the controllers do not agree on the date", "Set their machines' dates, and call it again."));
+            date.set(dateMicros);
+            return raiseCeiling()
+                    .thenApply(_ -> () -> Operation.done("expiry goes by the date " + DateKeeper.shown(dateMicros)));
+        });
+    }
+
+    CompletableFuture<ControlResult> raiseCeiling() {
+        return term.log()
                 .propose(ControlCommand.newBuilder()
+                        .setMeasuredDateMicros(date.nowMicros())
                         .setRaiseCeilingMicros(timeline().state(term.nowNanos()).getCeilingMicros()));
     }
 
@@ -68,10 +110,10 @@ final class Timekeeper {
             commit(timeline.inEpochAfter(timeline.epoch()));
         } else if (isFarBehind(term.environment().wallClockMicros())
                 && nextAsking.tryRenew(term.nowNanos(), BETWEEN_ASKING_DATES)) {
-            agreedDate.get().thenAccept(date -> {
-                if (date.isPresent() && isFarBehind(date.getAsLong()) && !leaping) {
+            agreedDate.get().thenAccept(agreed -> {
+                if (agreed.isPresent() && isFarBehind(agreed.getAsLong()) && !leaping) {
                     LOG.warn("The clock is behind the controllers' date, and leaps to it");
-                    commitPastLostHistory(timeline().leapOver(date.getAsLong(), term.nowNanos()));
+                    commitPastLostHistory(timeline().leapOver(agreed.getAsLong(), term.nowNanos()));
                 }
             });
         }
@@ -94,9 +136,12 @@ final class Timekeeper {
 
     /**
      * Turns a node away if it has followed a clock that the controllers have forgotten or fallen behind, and moves past that clock.
-     * A deposed leader fails to.
+     * A deposed leader fails to. A node that comes from another epoch has also measured the time between the two.
      */
     void requireRemembered(ClockReading followed) {
+        if (followed.hasUnmeasuredMicros() && isOfAnotherEpoch(followed)) {
+            date.raise(followed.getNowMicros() - followed.getUnmeasuredMicros());
+        }
         if (timeline().hasForgotten(followed, term.state().clock().getCeilingMicros())
                 || timeline.hasLostTimeOn(followed, term.nowNanos())) {
             throw outrank(followed.getEpoch(), followed.getCeilingMicros());

@@ -146,6 +146,7 @@ public final class Procedures {
                     change(
                             List.of(VERSION),
                             call -> call.controllers.finishUpgrade(ClusterVersion.parse(call.text(0))))),
+            entry("accept_date", change(List.of(), call -> call.controllers.acceptDate())),
             entry("undrain_node", change(List.of(NODE), call -> call.controllers.undrainNode(call.text(0)))),
             entry("force_tablet", change(List.of(TABLET, ACCEPT_LOSS, ACCEPT_EMPTY), Procedures::forceTablet)),
             entry(

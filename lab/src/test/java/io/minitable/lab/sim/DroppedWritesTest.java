@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Writes that a log overwrites go to a file, of which an operator is told only if acknowledged ones are known to be lost. */
@@ -30,14 +32,23 @@ class DroppedWritesTest {
     @Test
     void theFileOfAnOrdinaryElectionIsNotListedAndExpires() {
         deposeAmidAWrite();
-        leader.setDateError(Duration.ofDays(6));
+        age(Duration.ofDays(6));
         scene.runSeconds(10);
         assertThat(files(leader)).singleElement().asString().endsWith(DurableFiles.UNLISTED_SUFFIX);
 
-        leader.setDateError(Duration.ofDays(8));
+        age(Duration.ofDays(2));
         scene.runSeconds(10);
-
         assertThat(leader.disks().aside()).isEmpty();
+    }
+
+    @Test
+    void aLeapOfEveryDateDoesNotExpireIt() {
+        deposeAmidAWrite();
+
+        scene.cluster.nodes().forEach(node -> node.setDateError(Duration.ofDays(8)));
+        scene.runSeconds(20);
+
+        assertThat(files(leader)).hasSize(1);
     }
 
     @Test
@@ -110,6 +121,18 @@ class DroppedWritesTest {
 
         assertThat(scene.cluster.lostWrites()).isNotEmpty();
         assertThat(files(witness)).singleElement().asString().endsWith(".writes");
+    }
+
+    /** A file's name says when it was made. */
+    private void age(Duration time) {
+        Map<String, ByteString> aside = leader.disks().aside();
+        for (String name : List.copyOf(aside.keySet())) {
+            String older = Pattern.compile("\\d+")
+                    .matcher(name)
+                    .replaceFirst(made ->
+                            "%016d".formatted(Long.parseLong(made.group()) - TimeUnit.MICROSECONDS.convert(time)));
+            aside.put(older, aside.remove(name));
+        }
     }
 
     private void deposeAmidAWrite() {

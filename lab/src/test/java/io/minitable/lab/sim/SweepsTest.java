@@ -34,7 +34,6 @@ import io.minitable.simulation.World;
 import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.TabletView;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -55,6 +54,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -346,20 +346,108 @@ class SweepsTest {
         assertThat(storedKeys()).hasSize(ROWS + 1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"P3650D, true", "PT15M, true", "P3650D, false", "PT1H, false"})
+    void aLeapOfEveryDateExpiresNoRowThatIsNearlyDue(Duration leap, boolean restarts) {
+        startWithARowThatHasMinutesLeft();
+
+        cluster.nodes().stream().filter(_ -> restarts).forEach(SimulatedNode::crash);
+        setDates(leap);
+        world.runFor(Duration.ofMinutes(1));
+
+        assertTheRowStays();
+    }
+
     @Test
-    @KnownBug(value = "a leap of every date passes for a long stop", failsWith = "the row with minutes left")
-    void aLeapOfEveryDateExpiresNoRowThatIsNearlyDue() {
+    void norDoManySmallLeaps() {
+        startWithARowThatHasMinutesLeft();
+
+        for (int leaps = 1; leaps <= 30; leaps++) {
+            setDates(Duration.ofSeconds(50L * leaps));
+            world.runFor(Duration.ofSeconds(2));
+        }
+
+        assertTheRowStays();
+    }
+
+    @Test
+    void aRuleThatIsSetWhileEveryDateIsWrongGoesByTheMeasuredOne() {
+        start(1);
+        setDates(Duration.ofDays(3650));
+        world.runFor(Duration.ofSeconds(5));
+
+        world.await(alter(RULE));
+
+        awaitRows(keys(id -> !isOld(id)));
+    }
+
+    @Test
+    void theStatusWarnsOfALeapUntilItIsAcceptedAndExpiryThenFollowsIt() {
+        startWithARowThatHasMinutesLeft();
+        assertThat(warnings()).isEmpty();
+        setDates(Duration.ofHours(1));
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(warnings()).singleElement().asString().contains(TABLE, "accept_date");
+
+        world.await(cluster.control().acceptDate());
+        cluster.nodes().forEach(SimulatedNode::restart);
+
+        awaitRows(keys(id -> id != 0 && !isOld(id)));
+        assertThat(warnings()).isEmpty();
+    }
+
+    @Test
+    void aWrongDateThatWasAcceptedCanBeTakenBack() {
+        startWithARowThatHasMinutesLeft();
+        for (Duration error : List.of(Duration.ofDays(3650), Duration.ZERO)) {
+            setDates(error);
+            world.runFor(Duration.ofSeconds(3));
+            world.await(cluster.control().acceptDate());
+            world.runFor(Duration.ofSeconds(3));
+        }
+
+        setDates(Duration.ofDays(3650));
+        world.await(table.put(List.of(-1L, Instant.EPOCH)));
+        world.runFor(Duration.ofSeconds(10));
+        assertTheRowStays();
+        world.runFor(Duration.ofMinutes(1));
+        assertTheRowStays();
+    }
+
+    @Test
+    void serversThatRanThroughAnOutageOfTheControllersHaveMeasuredIt() {
+        start(1);
+        world.await(table.put(List.of(-1L, now().plusSeconds(80))));
+        world.await(alter(new Expiry(1, 0, Duration.ZERO, RULE.every())));
+        world.runFor(Duration.ofSeconds(10));
+        cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
+        world.runFor(Duration.ofSeconds(80));
+        cluster.heal();
+
+        world.runFor(Duration.ofSeconds(25));
+
+        assertThat(warnings()).isEmpty();
+        assertThat(storedKeys()).doesNotContain(Key.of(-1L));
+    }
+
+    private void startWithARowThatHasMinutesLeft() {
         start(1);
         world.await(table.put(List.of(0L, now().minus(TTL.minusMinutes(6)))));
         world.await(alter(RULE));
         awaitRows(keys(id -> !isOld(id)));
+    }
 
-        cluster.nodes().forEach(SimulatedNode::crash);
-        cluster.nodes().forEach(node -> node.setDateError(Duration.ofDays(3650)));
+    private void setDates(Duration error) {
+        cluster.nodes().forEach(node -> node.setDateError(error));
         cluster.heal();
-        world.runFor(Duration.ofMinutes(1));
+    }
 
+    private void assertTheRowStays() {
         assertThat(storedKeys().getFirst()).as("the row with minutes left").isEqualTo(Key.of(0L));
+    }
+
+    private List<String> warnings() {
+        return world.await(cluster.control().describeNodes()).getWarningsList();
     }
 
     private CompletableFuture<Long> delete(KeyRange keys, long sequence) {

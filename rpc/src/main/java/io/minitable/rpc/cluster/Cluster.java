@@ -49,6 +49,13 @@ public interface Cluster {
 
     ClusterClock clock();
 
+    /** The time by which to end a life of this length: the given one, unless it is too far past the {@link MeasuredDate}. */
+    default long believedMicros(long nowMicros, long lifeMicros) {
+        return version().isAtLeast(MeasuredDate.SINCE)
+                ? nowMicros - MeasuredDate.doubtedMicros(nowMicros - clock().measuredDateMicros(), lifeMicros)
+                : nowMicros;
+    }
+
     /** On a gateway that has a zone, the sample servers of that zone. */
     default Set<Long> nearNodeIds() {
         return Set.of();

@@ -33,6 +33,11 @@ public interface ClusterClock {
     /** A time that the cluster's clock has not passed, unless it has jumped since this node heard. 0 without a clock. */
     long upperBoundMicros();
 
+    /** A lower bound of the {@link MeasuredDate}, or 0 if this node has not heard of one. */
+    default long measuredDateMicros() {
+        return lowerBoundMicros();
+    }
+
     /**
      * No less than the true time since the cluster's clock showed the timestamp. It is empty if that cannot be known:
      * this node has no clock, or the clock has had a break since.

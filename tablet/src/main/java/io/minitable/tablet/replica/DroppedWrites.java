@@ -188,7 +188,9 @@ final class DroppedWrites {
                 .exceptionally(_ -> Optional.empty())
                 .thenCompose(losses -> {
                     Catalog catalog = cluster.catalog();
-                    long expiredMicros = losses.isEmpty() ? 0 : environment.wallClockMicros() - LIFE_MICROS;
+                    long expiredMicros = losses.isEmpty()
+                            ? 0
+                            : cluster.believedMicros(environment.wallClockMicros(), LIFE_MICROS) - LIFE_MICROS;
                     long maxBytes = isDiskFull.getAsBoolean() ? MAX_BYTES_ON_A_FULL_DISK : MAX_BYTES;
                     return writer.run(() ->
                             prune(listSuspects(files, catalog, losses.orElse(List.of())), expiredMicros, maxBytes));

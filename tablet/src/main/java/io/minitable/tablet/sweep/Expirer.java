@@ -19,6 +19,7 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
+import io.minitable.rpc.cluster.MeasuredDate;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
@@ -148,17 +149,19 @@ public final class Expirer {
         TabletRecord record = replica.tablet().record();
         ClusterClock.Bounds clock = cluster.clock().bounds();
         ExpiryRule rule = ruleOf(table);
-        if (clock.lowerMicros() == 0 || !LoggedExpiry.allows(record, rule)) {
+        long believedMicros = cluster.believedMicros(clock.lowerMicros(), MeasuredDate.lifeMicros(rule));
+        var time = new ExpiryTime(clock, believedMicros, environment.wallClockMicros());
+        if (believedMicros == 0 || !LoggedExpiry.allows(record, rule)) {
             return Futures.done();
         }
         if (!record.getExpiryMark().getRule().equals(rule)) {
-            return log(replica, rule, ExpiryTime.first(clock, environment.wallClockMicros()));
+            return log(replica, rule, time.first());
         }
         ExpiryMark last = record.getExpiryMark();
-        if (last.getClockEra() != clock.era()) {
-            return log(replica, rule, ExpiryTime.carriedOver(last, clock));
+        if (!time.follows(last)) {
+            return log(replica, rule, time.carriedOver(last));
         }
-        ExpiryMark next = ExpiryTime.next(last, clock, environment.wallClockMicros());
+        ExpiryMark next = time.next(last);
         if (next.getTrustedMicros() - last.getTrustedMicros() < rule.getEveryMicros()) {
             return Futures.done();
         }

@@ -6,33 +6,35 @@ import io.minitable.rpc.cluster.ClusterClock;
 /**
  * The time by which rows expire. A delete cannot be taken back, so no one source is believed when it says that it is late.
  *
- * <p>The cluster's clock runs on monotonic clocks within an era, but begins the next at the controllers' date. Such a leap is trusted only
- * gradually, and the leader's own date must agree too. If all machines restart with dates ten years ahead, then a minute later rows
- * expire nine minutes early. After a true stop of nine hours, expiry has caught up in one.
+ * <p>The cluster's clock counts only as far as it is believed, and the leader's own date must agree too. A leap that comes to be
+ * believed is followed gradually, which leaves time to undo a mistake: nine hours take one.
  */
-final class ExpiryTime {
+record ExpiryTime(ClusterClock.Bounds clock, long believedMicros, long dateMicros) {
     private static final int CATCH_UP_FACTOR = 10;
 
-    private ExpiryTime() {}
-
     /** For a tablet that has just come under a rule. */
-    static ExpiryMark first(ClusterClock.Bounds clock, long dateMicros) {
-        return mark(clock, clock.lowerMicros(), Math.min(clock.lowerMicros(), dateMicros));
+    ExpiryMark first() {
+        return mark(believedMicros, Math.min(believedMicros, dateMicros));
     }
 
-    /** The same mark on the clock of a new era. No time passes between the two. */
-    static ExpiryMark carriedOver(ExpiryMark last, ClusterClock.Bounds clock) {
-        return mark(clock, Math.min(last.getTrustedMicros(), clock.lowerMicros()), last.getJudgedMicros());
+    /** Whether time can be counted from the mark: it is of this era, and is still believed. */
+    boolean follows(ExpiryMark last) {
+        return last.getClockEra() == clock.era() && last.getTrustedMicros() <= believedMicros;
     }
 
-    /** For a sweep that begins now, in the era of the last mark. */
-    static ExpiryMark next(ExpiryMark last, ClusterClock.Bounds clock, long dateMicros) {
+    /** The same mark on the present clock. No time passes between the two. */
+    ExpiryMark carriedOver(ExpiryMark last) {
+        return mark(Math.min(last.getTrustedMicros(), believedMicros), last.getJudgedMicros());
+    }
+
+    /** For a sweep that begins now. */
+    ExpiryMark next(ExpiryMark last) {
         long elapsedMicros = clock.lowerMicros() - last.getClockMicros();
-        long trustedMicros = Math.min(clock.lowerMicros(), last.getTrustedMicros() + CATCH_UP_FACTOR * elapsedMicros);
-        return mark(clock, trustedMicros, Math.min(trustedMicros, dateMicros));
+        long trustedMicros = Math.min(believedMicros, last.getTrustedMicros() + CATCH_UP_FACTOR * elapsedMicros);
+        return mark(trustedMicros, Math.min(trustedMicros, dateMicros));
     }
 
-    private static ExpiryMark mark(ClusterClock.Bounds clock, long trustedMicros, long judgedMicros) {
+    private ExpiryMark mark(long trustedMicros, long judgedMicros) {
         return ExpiryMark.newBuilder()
                 .setClockEra(clock.era())
                 .setClockMicros(clock.lowerMicros())
