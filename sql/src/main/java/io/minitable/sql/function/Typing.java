@@ -71,6 +71,10 @@ public final class Typing {
         this.session = session;
     }
 
+    ClusterVersion clusterVersion() {
+        return session.clusterVersion();
+    }
+
     Constant statementStart() {
         return new Constant(session.statementStart().truncatedTo(ChronoUnit.MICROS), SqlType.TIMESTAMPTZ);
     }
