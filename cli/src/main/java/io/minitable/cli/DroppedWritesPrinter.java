@@ -2,12 +2,18 @@ package io.minitable.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.Mutation;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.state.Mutations;
 import java.io.IOException;
@@ -15,7 +21,9 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +35,66 @@ final class DroppedWritesPrinter {
     private DroppedWritesPrinter() {}
 
     static void print(TableSchema schema, InputStream commands, CSVPrinter out) throws IOException {
-        for (String name : List.of("_sent_ts", "_write", "_if_commit_ts", "_sets")) {
-            out.print(name);
+        printHeader(schema.columns(), out);
+        for (TabletCommand command; (command = TabletCommand.parseDelimitedFrom(commands)) != null; ) {
+            print(schema, command, out);
         }
-        out.printRecord(schema.columns().stream().map(Column::name));
+    }
+
+    /**
+     * Prints one table's writes from a file of "table 0". There release 0.4 put every entry that began with the deletes of an expiry,
+     * which name no table and are left out.
+     */
+    static void printMixed(Catalog catalog, @Nullable String wanted, InputStream commands, CSVPrinter out)
+            throws IOException {
+        ListMultimap<Long, TabletCommand> byTable = ArrayListMultimap.create();
         for (TabletCommand command; (command = TabletCommand.parseDelimitedFrom(commands)) != null; ) {
             for (WriteRequest write : command.getWritesList()) {
-                for (Mutation mutation : write.getMutationsList()) {
-                    if (mutation.getRefusal() == Mutation.Refusal.NONE && mutation.getKind() != Mutation.Kind.CHECK) {
-                        print(schema, command.getProposedTimestamp(), mutation, out);
-                    }
+                if (write.getTableId() != 0) {
+                    byTable.put(
+                            write.getTableId(),
+                            command.toBuilder().clearWrites().addWrites(write).build());
+                }
+            }
+        }
+        if (byTable.isEmpty()) {
+            printHeader(List.of(), out);
+            System.err.println("The file has only deletes of rows that had expired.");
+            return;
+        }
+        TableDescriptor table = choose(byTable.keySet(), catalog, wanted);
+        TableSchema schema = Messages.schema(table.getSchema()).withoutDropped();
+        printHeader(schema.columns(), out);
+        for (TabletCommand command : byTable.get(table.getId())) {
+            print(schema, command, out);
+        }
+    }
+
+    private static TableDescriptor choose(Set<Long> ids, Catalog catalog, @Nullable String wanted) {
+        String names = ids.stream()
+                .map(id -> catalog.liveOrKept(id).map(TableDescriptor::getName).orElse("the unknown table " + id))
+                .collect(joining(", "));
+        return ids.stream()
+                .flatMap(id -> catalog.liveOrKept(id).stream())
+                .filter(table ->
+                        wanted == null ? ids.size() == 1 : table.getName().equals(wanted))
+                .findFirst()
+                .orElseThrow(() -> SqlState.INVALID_PARAMETER_VALUE.error(
+                        "the file has writes to " + names,
+                        "Name one with --table, and read the file in its place in the node's data folder."));
+    }
+
+    private static void printHeader(List<Column> columns, CSVPrinter out) throws IOException {
+        out.printRecord(Stream.concat(
+                Stream.of("_sent_ts", "_write", "_if_commit_ts", "_sets"),
+                columns.stream().map(Column::name)));
+    }
+
+    private static void print(TableSchema schema, TabletCommand command, CSVPrinter out) throws IOException {
+        for (WriteRequest write : command.getWritesList()) {
+            for (Mutation mutation : write.getMutationsList()) {
+                if (mutation.getRefusal() == Mutation.Refusal.NONE && mutation.getKind() != Mutation.Kind.CHECK) {
+                    print(schema, command.getProposedTimestamp(), mutation, out);
                 }
             }
         }

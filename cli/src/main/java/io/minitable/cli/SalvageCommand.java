@@ -49,9 +49,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code minitable salvage}. */
-@Command(
-        name = "salvage",
-        description = "Print, as CSV, the rows or writes that a tablet replica or a sample replica has set aside.")
+@Command(name = "salvage", description = "Print, as CSV, the rows, writes or changes that a node has set aside.")
 final class SalvageCommand implements Callable<Integer> {
     private static final int FORMAT_VERSION = 1;
 
@@ -67,7 +65,10 @@ final class SalvageCommand implements Callable<Integer> {
     @Option(names = "--all", description = "Also the rows that the force kept, or that damage has left in doubt.")
     private boolean all;
 
-    @Option(names = "--table", paramLabel = "NAME", description = "The table to print, of a damaged tablet store.")
+    @Option(
+            names = "--table",
+            paramLabel = "NAME",
+            description = "The table to print, if the file or store has several.")
     private @Nullable String table;
 
     @Option(names = "--tablet", paramLabel = "ID", description = "Only this tablet of that table.")
@@ -80,6 +81,8 @@ final class SalvageCommand implements Callable<Integer> {
             printDamagedStore(out);
         } else if (Files.isDirectory(file)) {
             printSampleStore(out);
+        } else if (ControllerEntriesPrinter.reads(file)) {
+            ControllerEntriesPrinter.print(file, out);
         } else {
             printTabletRows(out);
         }
@@ -184,6 +187,10 @@ final class SalvageCommand implements Callable<Integer> {
             AbandonedRowsHeader header = AbandonedRowsHeader.parseDelimitedFrom(rows);
             if (header == null || header.getFormatVersion() != FORMAT_VERSION) {
                 throw unknownFormat();
+            }
+            if (header.getHoldsCommands() && header.getTableId() == 0) {
+                DroppedWritesPrinter.printMixed(catalogAt("../../.."), table, rows, out);
+                return;
             }
             TableSchema schema = Messages.schema(tableOf(header).getSchema()).withoutDropped();
             if (header.getHoldsCommands()) {

@@ -6,12 +6,28 @@ import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.Program;
 import io.minitable.acceptance.TestCluster;
+import io.minitable.control.agent.NodeMemory;
+import io.minitable.control.state.ControlState;
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
+import io.minitable.core.TableSchema;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
+import io.minitable.protocol.AbandonedRowsHeader;
+import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.GroupEntry;
+import io.minitable.protocol.Mutation;
+import io.minitable.protocol.TabletCommand;
+import io.minitable.rpc.Messages;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -80,6 +96,60 @@ class SalvageTest {
                             "update,,body,1,,",
                             "delete,,,1,,");
         }
+    }
+
+    @Test
+    void aWriteThatTheLastReleaseFiledUnderTableZeroIsPrinted() throws Exception {
+        TableSchema schema =
+                TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT), Column.of("body", ColumnType.TEXT)), "id");
+        CatalogState.Builder catalog = CatalogState.newBuilder().setVersion(1);
+        catalog.addTablesBuilder().setId(7).setName("notes").setSchema(Messages.of(schema));
+        NodeMemory.in(folder).saveCatalog(catalog.build());
+        TabletCommand.Builder entry = TabletCommand.newBuilder();
+        entry.addWritesBuilder()
+                .addMutationsBuilder()
+                .setKind(Mutation.Kind.DELETE)
+                .setKey(Key.of(1L).toByteString());
+        entry.addWritesBuilder()
+                .setTableId(7)
+                .addMutationsBuilder()
+                .setKind(Mutation.Kind.PUT)
+                .setKey(Key.of(2L).toByteString())
+                .setValue(schema.encode(List.of(2L, "hidden")));
+        Path file = Files.createDirectories(folder.resolve("tablet/aside")).resolve("dropped-1-of-table-0-1.writes");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            AbandonedRowsHeader.newBuilder()
+                    .setFormatVersion(1)
+                    .setHoldsCommands(true)
+                    .build()
+                    .writeDelimitedTo(out);
+            entry.build().writeDelimitedTo(out);
+        }
+
+        assertThat(salvage(file, "notes", 0)).contains("\"put\",,,\"2\",\"hidden\"");
+    }
+
+    @Test
+    void theEntriesOfAControllerArePrintedAsChanges() throws Exception {
+        ControlCommand.Builder command = ControlCommand.newBuilder().setFormatVersion(ControlState.FORMAT_VERSION);
+        command.getChangeCatalogBuilder()
+                .getChangeBuilder()
+                .getCreateRoleBuilder()
+                .setName("ada");
+        Path file = folder.resolve("entries-1-from-9-1");
+        try (OutputStream out = Files.newOutputStream(file)) {
+            GroupEntry.newBuilder()
+                    .setIndex(9)
+                    .setCommand(new ControlState()
+                            .decide(command.build())
+                            .getFirst()
+                            .toByteString())
+                    .build()
+                    .writeDelimitedTo(out);
+        }
+
+        assertThat(salvage(file, "notes", 0).replace("\"", ""))
+                .contains("9,catalog.roles,the first 0, [{ name: ada }], the last 0");
     }
 
     @Test

@@ -59,10 +59,7 @@ public final class Patches {
         Message before = target.build();
         Message values = KnownFields.parse(before.getParserForType(), patch.getValues());
         for (MessagePatch.Edit edit : patch.getEditsList()) {
-            FieldDescriptor field = before.getDescriptorForType().findFieldByNumber(edit.getFieldNumber());
-            if (field == null) {
-                throw new InvalidProtocolBufferException("a patch of the unknown field " + edit.getFieldNumber());
-            }
+            FieldDescriptor field = fieldOf(edit, before);
             target.clearField(field);
             if (field.isRepeated()) {
                 List<?> old = (List<?>) before.getField(field);
@@ -82,5 +79,13 @@ public final class Patches {
             }
         }
         return target;
+    }
+
+    static FieldDescriptor fieldOf(MessagePatch.Edit edit, Message patched) throws InvalidProtocolBufferException {
+        FieldDescriptor field = patched.getDescriptorForType().findFieldByNumber(edit.getFieldNumber());
+        if (field == null) {
+            throw new InvalidProtocolBufferException("a patch of the unknown field " + edit.getFieldNumber());
+        }
+        return field;
     }
 }

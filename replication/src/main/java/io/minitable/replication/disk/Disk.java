@@ -55,6 +55,9 @@ public interface Disk extends AutoCloseable {
     /** The same for a whole file, which leaves the folder without being read. It replaces what has that name. */
     void moveAside(String name, String note);
 
+    /** Of what is aside under a name with this ending, deletes all but so many, from the first name on. */
+    void pruneAside(String ending, int kept);
+
     /** Leaves a bookmark in the machine's memory, if it has a place for one. It is no part of the folder or its copies. */
     void setBookmark(Bookmark bookmark);
 

@@ -16,6 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -156,6 +157,17 @@ public final class FileDisk implements Disk {
             aside.replace(name + ".txt", StandardCharsets.UTF_8.encode(note + "\n"));
             aside.replace(name, bytes);
             return true;
+        }
+    }
+
+    @Override
+    public void pruneAside(String ending, int kept) {
+        try (FileDisk aside = new FileDisk(folder.resolve(ASIDE))) {
+            aside.list().stream()
+                    .filter(name -> name.endsWith(ending))
+                    .sorted(Comparator.reverseOrder())
+                    .skip(kept)
+                    .forEach(name -> List.of(name + ".txt", name).forEach(aside::delete));
         }
     }
 

@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -174,6 +175,16 @@ public final class MemoryDisk implements Disk {
         Content file = file(name);
         aside.put(name, ByteString.copyFrom(file.bytes, 0, file.size));
         delete(name);
+    }
+
+    @Override
+    public synchronized void pruneAside(String ending, int kept) {
+        aside.keySet().stream()
+                .filter(name -> name.endsWith(ending))
+                .sorted(Comparator.reverseOrder())
+                .skip(kept)
+                .toList()
+                .forEach(aside::remove);
     }
 
     /** What was put aside, by name. */

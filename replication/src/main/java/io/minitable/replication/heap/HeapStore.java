@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.minitable.core.DurableFiles;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.GroupMembers;
@@ -22,6 +23,8 @@ import io.minitable.replication.disk.ReadableContent;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Worker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -38,11 +41,16 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps each group's {@link HeapState} in one checksummed file, which a flush replaces. Its groups do not split. */
 public final class HeapStore<R> implements StateStore<R> {
+    /** Starts the name of a file of entries that were set aside. */
+    public static final String ENTRIES_PREFIX = "entries-";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(HeapStore.class);
     private static final String PREFIX = "state-";
     private static final int VERSION = 1;
     private static final int CHUNK_BYTES = 1 << 20;
+    private static final int MAX_UNLISTED_FILES = 64;
 
+    private final Environment environment;
     private final Disk disk;
     private final Worker worker;
     private final Function<Long, HeapState<R>> states;
@@ -56,6 +64,7 @@ public final class HeapStore<R> implements StateStore<R> {
      * @param states gives a group's state whenever one is created or about to be restored; it may be the same object
      */
     public HeapStore(Environment environment, Disk disk, Function<Long, HeapState<R>> states) {
+        this.environment = environment;
         this.disk = disk;
         this.worker = environment.newWorker("checkpoint", 1);
         this.states = states;
@@ -124,24 +133,48 @@ public final class HeapStore<R> implements StateStore<R> {
         return Optional.of(new Sink(groupId, header.isEmpty() ? 0 : Longs.fromByteArray(header.toByteArray())));
     }
 
-    /** Keeps only the suspect entries. The controllers' state also lives in the catalog of every node, which outlasts a rollback. */
+    /** Any election can drop entries that were never committed, so only suspect ones are listed, and stay for good. */
     @Override
     public CompletableFuture<Void> setAside(List<DroppedEntries> dropped) {
+        long dateMicros = environment.wallClockMicros();
         return worker.run(() -> {
             for (DroppedEntries part : dropped) {
-                if (part.suspect() && !part.entries().isEmpty()) {
-                    ByteString.Output out = ByteString.newOutput();
-                    for (GroupEntry entry : part.entries()) {
-                        entry.writeDelimitedTo(out);
-                    }
-                    GroupEntry first = part.entries().getFirst();
-                    var _ = disk.putAside(
-                            "entries-%d-from-%d-%x".formatted(part.groupId(), first.getIndex(), first.getTerm()),
-                            out.toByteString().asReadOnlyByteBuffer(),
-                            "Entries of the replication log that could not be applied, and may be their last copy.");
+                if (part.suspect()) {
+                    putAside(part, "", "");
+                } else if (part.entries().stream()
+                        .anyMatch(entry -> !entry.getCommand().isEmpty())) {
+                    putUnlisted(part, dateMicros);
                 }
             }
         });
+    }
+
+    private void putUnlisted(DroppedEntries part, long dateMicros) throws IOException {
+        try {
+            disk.pruneAside(DurableFiles.UNLISTED_SUFFIX, MAX_UNLISTED_FILES - 1);
+            putAside(part, "%016d-of-".formatted(dateMicros), DurableFiles.UNLISTED_SUFFIX);
+        } catch (UncheckedIOException failure) {
+            // On a full disk they would keep the log from making room, for ever.
+            LOGGER.warn("entries that group {} has dropped are not kept: {}", part.groupId(), failure.getMessage());
+        }
+    }
+
+    private void putAside(DroppedEntries part, String date, String ending) throws IOException {
+        if (part.entries().isEmpty()) {
+            return;
+        }
+        ByteString.Output out = ByteString.newOutput();
+        for (GroupEntry entry : part.entries()) {
+            entry.writeDelimitedTo(out);
+        }
+        GroupEntry first = part.entries().getFirst();
+        var _ = disk.putAside(
+                ENTRIES_PREFIX
+                        + date
+                        + "%d-from-%d-%x".formatted(part.groupId(), first.getIndex(), first.getTerm())
+                        + ending,
+                out.toByteString().asReadOnlyByteBuffer(),
+                "Entries of the replication log that were not applied, and may be their last copy; `minitable salvage FILE` prints them");
     }
 
     @Override

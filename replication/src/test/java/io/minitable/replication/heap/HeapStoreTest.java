@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.Settings;
+import io.minitable.protocol.GroupEntry;
+import io.minitable.replication.DroppedEntries;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.replication.SnapshotSink;
@@ -68,6 +70,24 @@ class HeapStoreTest {
         assertThat(new HeapStore<>(node, disk, _ -> new LastCommand()).load().values())
                 .extracting(StateMachine::appliedTerm)
                 .containsExactly(7L, 7L);
+    }
+
+    @Test
+    void theLatestEntriesThatElectionsDroppedAreKeptBesideAllSuspectOnes() {
+        HeapStore<Boolean> store = new HeapStore<>(world.start("node", settings), disk, _ -> new LastCommand());
+
+        for (int index = 1; index <= 100; index++) {
+            GroupEntry entry =
+                    GroupEntry.newBuilder().setIndex(index).setCommand(COMMAND).build();
+            world.await(store.setAside(List.of(new DroppedEntries(GROUP, List.of(entry), index == 1))));
+            world.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(disk.aside().keySet())
+                .hasSize(65)
+                .contains("entries-1-from-1-0")
+                .anyMatch(name -> name.endsWith("from-37-0.unlisted"))
+                .anyMatch(name -> name.endsWith("from-100-0.unlisted"));
     }
 
     private static final class LastCommand implements HeapState<Boolean> {
