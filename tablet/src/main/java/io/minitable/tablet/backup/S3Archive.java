@@ -1,6 +1,5 @@
 package io.minitable.tablet.backup;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -18,7 +17,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.metrics.CoreMetric;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.metrics.MetricCollection;
+import software.amazon.awssdk.metrics.MetricPublisher;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
@@ -117,14 +119,32 @@ record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implement
 
     @Override
     public boolean delete(String name) {
-        Stopwatch watch = Stopwatch.createStarted();
-        var _ = use("delete", name, () -> deleteKey(path.key(name)));
-        return watch.elapsed().compareTo(timeAMegabyte.multipliedBy(SPARE_MEGABYTES)) < 0;
+        var attempts = new Attempts();
+        var _ = use(
+                "delete",
+                name,
+                () -> deleteKey(
+                        path.key(name),
+                        timeFor(0).toBuilder().addMetricPublisher(attempts).build()));
+        return attempts.wereOne;
     }
 
-    private DeleteObjectResponse deleteKey(String key) {
+    /** Hears from the SDK how a request went. An attempt that it gave up, for whatever reason, may still be in the store's queue. */
+    private static final class Attempts implements MetricPublisher {
+        private boolean wereOne;
+
+        @Override
+        public void publish(MetricCollection request) {
+            wereOne = request.metricValues(CoreMetric.RETRY_COUNT).equals(List.of(0));
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private DeleteObjectResponse deleteKey(String key, AwsRequestOverrideConfiguration options) {
         return client.deleteObject(
-                delete -> delete.bucket(path.bucket()).key(key).overrideConfiguration(timeFor(0)));
+                delete -> delete.bucket(path.bucket()).key(key).overrideConfiguration(options));
     }
 
     /** The limit of one attempt to move so many bytes. */
@@ -147,7 +167,7 @@ record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implement
 
     private boolean deleteListed(String folder) {
         return keysIn(folder)
-                        .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, this::deleteKey))
+                        .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, key -> deleteKey(key, timeFor(0))))
                         .count()
                 > 0;
     }

@@ -35,6 +35,7 @@ final class MockS3 implements AutoCloseable {
     final Map<String, byte[]> objects = new ConcurrentHashMap<>();
     final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
     volatile String lastAuthorization = "";
+    volatile boolean hangsUpOnNextDelete;
     private final HttpServer server;
 
     MockS3() throws IOException {
@@ -54,6 +55,9 @@ final class MockS3 implements AutoCloseable {
         lastAuthorization = exchange.getRequestHeaders().getFirst("Authorization");
         if (exchange.getRequestMethod().equals("PUT")) {
             put(exchange, path, faults.isEmpty() ? Fault.NONE : faults.remove());
+        } else if (exchange.getRequestMethod().equals("DELETE") && hangsUpOnNextDelete) {
+            hangsUpOnNextDelete = false;
+            exchange.close();
         } else if (exchange.getRequestMethod().equals("DELETE")) {
             objects.remove(path);
             answer(exchange, 204, new byte[0]);

@@ -100,6 +100,19 @@ class VerifiedUploadsTest {
     }
 
     @Test
+    void aDeleteWhoseConnectionBrokeMayYetLand() {
+        assertThat(files.archive().delete("manifest"))
+                .as("settled by one attempt")
+                .isTrue();
+
+        store.hangsUpOnNextDelete = true;
+
+        assertThat(files.archive().delete("manifest"))
+                .as("settled after a retry")
+                .isFalse();
+    }
+
+    @Test
     void aPartThatAnUnansweredAttemptLeftIsChecked() {
         files.write(PART, CONTENT);
         store.objects.values().forEach(bytes -> bytes[0] ^= 1);
