@@ -1,13 +1,18 @@
-# Controllers that went back follow an old schedule of backups
-
-Open.
+# Controllers that went back followed an old schedule of backups
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Restored or forced controllers revive a schedule that had been ended, and it deletes its backups. They also forget a longer `keep`.
+**How it showed.** Restored or forced controllers revived a schedule that had been ended, and it deleted its backups. They also forgot a longer `keep`.
 
-**Likely cause.** Schedules are only in the controllers' ledger. The nodes remember the catalog, so nobody reminds the controllers of them.
+**Cause.** Schedules were only in the controllers' ledger, of which no node reminds them.
 
-**Not yet tried.** Recall schedules with the catalog, or expire nothing after a rollback until an operator has set the schedule again.
+**Fix.** The catalog lists the last change of each schedule, and the ledger follows it after a recall. Nothing expires until most tablet servers, and all that are not gone, have [confirmed the history](old-restore-job-drops-the-live-table.md).
+Ending a schedule also cancels its expiry.
 
-**Test.** `OneHistoryTest.aScheduleThatWasEndedStaysSo` and `aKeepThatWasLengthenedStaysSo`, marked `@KnownBug`.
+**Rejected.** Expiring nothing after a break until the schedule is set again. A plain restart looks the same, and stores would fill.
+
+**Cost.** A version of the catalog for each change. After a change of leader, expiry waits for a silent server for up to `controller.repair_after`.
+
+**What is left.** The list needs cluster version 5, so a change that was made before `finish_upgrade` can still be forgotten. It has the last 256 ended schedules. Backups that only the forgotten history took never expire.
+
+**Test.** `ControllersGoBackTest`, `OneHistoryTest.aScheduleThatWasEndedStaysSo` and `aKeepThatWasLengthenedStaysSo`.

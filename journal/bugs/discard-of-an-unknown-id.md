@@ -1,13 +1,13 @@
-# `discard_table` takes an id that no table had
-
-Open.
+# `discard_table` took an id that no table had
 
 **Found by** review.
 
-**How it shows.** A mistyped id is reported as discarded, while the table that was meant stays listed.
+**How it showed.** A mistyped id was reported as discarded, while the table that was meant stayed listed.
 
-**Likely cause.** `CatalogStore.isForgottenTable` holds for any id below the counter that the controllers have no record of, since a forgotten history may have given it out.
+**Cause.** Any id below the counter of which the controllers have no record may be a forgotten table's.
 
-**Not yet tried.** Refuse an id that `minitable.kept_data` does not list, once all servers have reported. A repeat of a call that succeeded must still succeed.
+**Fix.** The leader refuses an id that `minitable.kept_data` does not list, with `42704`, once the servers that are up have reported.
 
-**Test.** `OneHistoryTest.anIdThatNoTableHadCannotBeDiscarded`, marked `@KnownBug`.
+**Cost.** A nameless table whose servers are all down cannot be discarded until one has reported it.
+
+**Test.** `OneHistoryTest.anIdThatNoTableHadCannotBeDiscarded`.

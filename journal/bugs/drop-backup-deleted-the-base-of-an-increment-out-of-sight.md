@@ -1,15 +1,18 @@
 # `drop_backup` deleted the base of an increment that was out of sight
 
-**Found by** an independent tester (a model), on real processes.
+**Found by** an independent tester (a model), on real processes. Review found that dropping a copy of an increment ended the original's claim.
 
-**How it showed.** The increments' folder was renamed, or their share was not mounted and a failed backup had left an empty folder in the mount point. The base could be dropped, and the increment's restore gave `XX001`.
+**How it showed.** The increment or its folder was moved, or its share was not mounted. The base could be dropped, and the increment's restore gave `XX001`.
 
-**Cause.** A claim that led nowhere held only if the nearest existing folder had no entry at all.
+**Cause.** What was seen where a claim led decided whether its increment was gone. But a move looks just like a removal.
 
-**Fix.** A claim that was never ended also holds if the increment's parent folder is gone, or if only empty folders are there. Letting every such claim hold would pin the base of each increment that 0.4 or a person removed.
+**Fix.** A claim is *firm*: it holds until a drop or a clean-up ends it. A drop at another location does not, while the original is in its place or out of sight.
+The drop of an increment that was removed by hand ends the claims at the bases that the controllers remember.
 
-**Cost.** After a whole folder or S3 prefix of increments is removed by hand or emptied by 0.4, dropping the base gives `2BP01` until the file that the hint names is deleted.
+**What failed.** Holding a claim only if its folder was missing or had no files. A full backup that was written into the bare mount point defeated that. It remains the rule for claims from before cluster version 5, since 0.4 ends none.
 
-**Test.** `ClaimsTest.theBaseStaysThoughAFailedIncrementLeftItsFolderInTheMountPoint` and `theBaseStaysWhenTheFolderOfIncrementsIsRenamed`.
+**Cost.** One empty file for each claim. An increment that is removed by hand holds its bases, even against a schedule, until it is dropped too or the file that the hint names is deleted.
 
-**What is left.** An increment that is missing from among other files counts as deleted, even if those were written into the bare mount point. `theBaseStaysThoughAFullBackupWasWrittenIntoTheMountPoint` is a `@KnownBug`.
+**Release 0.4 and the side files.** By reading its code: it takes only names of 16 digits for claims, so it ignores `.firm` and `.ended`, and deletes them and `claimed` with their folders. It leaves `deleting` and `manifest.spare`, and a spare without parts counts for nothing.
+
+**Test.** `ClaimsTest`.

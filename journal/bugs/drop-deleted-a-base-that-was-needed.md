@@ -13,6 +13,6 @@ A claim that leads into an empty folder holds, unless a drop or a clean-up has e
 **Cost.** One small file for each earlier base. Dropping a former base lists its parent folder, and reads each manifest there; not measured. One that cannot be read, or is of a later release, refuses the drop.
 So does an increment that 0.4 or a person removed from a folder that is now empty, until the file that the hint names is deleted.
 
-**What is left.** Nothing leads to an increment that was moved without its base to a third folder, or to one of 0.4 that lies in a third folder and has lost its nearest base.
+**Since then** a claim [holds until it is ended](drop-backup-deleted-the-base-of-an-increment-out-of-sight.md), unless 0.4 may have made it.
 
 **Test.** `ClaimsTest`, and the three tests of `ChainTest` in which a base stays. `BackupUnderLoadTest` drops a chain in S3.

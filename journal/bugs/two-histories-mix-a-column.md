@@ -1,13 +1,19 @@
-# Two histories' new columns share one place
-
-Open.
+# Two histories' new columns shared one place
 
 **Found by** review.
 
-**How it shows.** The controllers forget a new column that only stopped nodes remember, and another is added. When such a node returns, the table leaves service. Once recovered, it has the values of both in one `bytea` column.
+**How it showed.** The controllers forgot a new column that only stopped nodes remembered, and another was added. It read the first one's cells. When such a node returned, the table left service, and was recovered with both in one `bytea` column.
 
-**Likely cause.** A cell is stored under the position of its column, which both histories gave out.
+**Cause.** A cell is stored under the position of its column. One server of the table was witness enough for a new column, even one that had missed the last.
 
-**Not yet tried.** Column ids that are never given out twice, as those of tables.
+**Fix.** A column is added only while half of the table's servers are up, and waits for them to save it. After a break of the controllers, over half must have [confirmed their history](old-restore-job-drops-the-live-table.md).
+So a place is given out twice only if most of those servers never knew the first column, as when their disks went back too. The table then still leaves service, but is recovered with the later column.
 
-**Test.** `OneHistoryTest.theColumnsOfTwoHistoriesStayApart`, marked `@KnownBug`.
+**Rejected.** Column ids that are never reused, which would change every stored row. Asking all servers, which would refuse `ADD COLUMN` after the loss of one machine.
+
+**Cost.** `ADD COLUMN` gives `55000` while too few of the table's servers are up.
+
+**What is left.** Servers that lose the controllers in the seconds before a column is added, and never hear from them again before the rollback, can take its cells without knowing of it. That is why the table still leaves service.
+Until an upgrade from 0.4 is finished, the column is recovered as `bytea`.
+
+**Test.** `OneHistoryTest.noColumnIsAddedOnTheWordOfAServerThatMissedTheLastOne` and `theColumnsOfTwoHistoriesStayApart`.

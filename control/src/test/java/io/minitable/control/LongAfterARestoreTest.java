@@ -80,6 +80,21 @@ class LongAfterARestoreTest {
     }
 
     @Test
+    void aTableThatIsDroppedUnderANameThatItHadLostIsKept() {
+        long docs = lost.table("docs").getId();
+        lost.await(lost.client.rename("docs", "archive"));
+        restored.world.network().hold(packet -> packet.method().equals(TabletAdminMethods.SEAL));
+        restored.assertRefused(restored.client.dropTable("docs"), SqlState.OUTCOME_UNKNOWN);
+
+        returnFromTheLostHistory(true);
+
+        assertThat(kept()).extracting(KeptData::getName).containsExactly("archive");
+        restored.await(restored.client.recoverTable(docs, "archive"));
+        restored.runUntil(restored::allReady);
+        assertThat(replicasOf(docs)).isEqualTo(3);
+    }
+
+    @Test
     void aForgottenColumnComesBack() {
         lost.await(lost.client.addColumn("docs", Column.of("salary", ColumnType.BIGINT)));
         makeTables(restored, MANY);

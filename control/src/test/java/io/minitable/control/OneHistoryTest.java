@@ -184,13 +184,10 @@ class OneHistoryTest {
 
         cluster.runUntil(() -> catalog().table("docs").isEmpty());
         cluster.await(fresh.recoverTable(id, "docs"));
-        assertThat(columns()).containsExactly("id", "_mixed_2");
+        assertThat(columns()).containsExactly("id", "clicks");
     }
 
     @Test
-    @KnownBug(
-            value = "a column is known by its position, which two histories can both give out",
-            failsWith = "_mixed_2")
     void theColumnsOfTwoHistoriesStayApart() {
         cluster.createTable("docs", 1);
         long id = cluster.table("docs").getId();
@@ -202,6 +199,29 @@ class OneHistoryTest {
             cluster.await(fresh.recoverTable(id, "docs"));
         }
         assertThat(columns()).contains("clicks");
+    }
+
+    @Test
+    void noColumnIsAddedOnTheWordOfAServerThatMissedTheLastOne() {
+        cluster.createTable("docs", 1);
+        Node absent = cluster.node(replicas(cluster.tablets().getFirst()).getFirst());
+        NodeMemory.OnHeap gatewayMemory = cluster.gateway.memory.copy();
+        Runnable goBack = copyControllers();
+        absent.crash();
+        addColumn("salary");
+        cluster.nodes.values().forEach(Node::crash);
+        cluster.gateway.memory = gatewayMemory;
+        List.of(cluster.gateway, absent).forEach(Node::restart);
+        goBack.run();
+        ControlClient fresh = new ControlClient(cluster.gateway.process, cluster.gateway.agent);
+        Column clicks = Column.of("clicks", ColumnType.BIGINT);
+
+        cluster.assertRefused(fresh.addColumn("docs", clicks), SqlState.NOT_IN_PREREQUISITE_STATE);
+
+        cluster.nodes.values().stream().filter(node -> !node.process.isAlive()).forEach(Node::restart);
+        cluster.runSeconds(2);
+        cluster.await(fresh.addColumn("docs", clicks));
+        assertThat(columns()).containsExactly("id", "salary", "clicks");
     }
 
     /** Only a node that is down remembers the first column, and it returns after the second. Gives a client of the restarted gateway. */
@@ -455,7 +475,6 @@ class OneHistoryTest {
     }
 
     @Test
-    @KnownBug(value = "only the controllers remember schedules", failsWith = "the schedules after the rollback")
     void aScheduleThatWasEndedStaysSo() {
         schedule(Duration.ofDays(7));
         Runnable goBack = copyControllers();
@@ -469,7 +488,6 @@ class OneHistoryTest {
     }
 
     @Test
-    @KnownBug(value = "only the controllers remember schedules", failsWith = "the keep after the rollback")
     void aKeepThatWasLengthenedStaysSo() {
         schedule(Duration.ofDays(7));
         Runnable goBack = copyControllers();
@@ -484,7 +502,6 @@ class OneHistoryTest {
     }
 
     @Test
-    @KnownBug(value = "any id that was skipped passes for a forgotten table's", failsWith = "to raise a throwable")
     void anIdThatNoTableHadCannotBeDiscarded() {
         cluster.createTable("docs", 1);
 

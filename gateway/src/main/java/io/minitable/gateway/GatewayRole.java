@@ -62,7 +62,7 @@ public final class GatewayRole implements Role {
                 client,
                 queries,
                 queries.maxRowBytes(),
-                new Backups(environment, cluster, controllers.commands(), client),
+                new Backups(environment, cluster, controllers.commands(), client, queries),
                 new SpoolSpace(
                         dataDir.resolve("spool"),
                         () -> settings.get(LiveSettings.WRITE_SPOOL_DISK),

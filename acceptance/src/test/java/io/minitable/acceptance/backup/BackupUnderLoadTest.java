@@ -16,6 +16,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -261,6 +262,40 @@ class BackupUnderLoadTest {
         assertThat(assertThrows(ExecutionException.class, slow::get)).hasMessageContaining("already a backup");
         target.execute("CALL minitable.restore" + location);
         assertThat(target.query("SELECT * FROM docs")).containsExactly(List.of("1"));
+    }
+
+    @Test
+    void incrementsInS3StoreOnlyChangesAndEachRestoresExactly() throws Exception {
+        assumeTrue(Minio.isInstalled(), "run .ci/install-minio");
+        String chain = Minio.BUCKET + "/nightly/increments/";
+        String rows = "SELECT *, _commit_ts FROM docs ORDER BY id";
+        source.execute(
+                "CREATE TABLE docs (id int PRIMARY KEY, body text) WITH (tablet_splits = '{500}')",
+                "INSERT INTO docs SELECT n, md5(n::text) FROM generate_series(1, 1000) n");
+        long fullBytes = bytesOf("CALL minitable.backup('" + chain + "0')");
+        List<List<List<String>>> states = new ArrayList<>(List.of(source.query(rows)));
+
+        for (String change : List.of(
+                "UPDATE docs SET body = 'changed' WHERE id % 100 = 0",
+                "DELETE FROM docs WHERE id % 200 = 0; INSERT INTO docs VALUES (0, 'new')")) {
+            source.execute(change, "CALL minitable.split_tablet('docs', '" + 150 * states.size() + "')");
+            assertThat(bytesOf("CALL minitable.backup('%s%d', incremental_from => '%s%d')"
+                            .formatted(chain, states.size(), chain, states.size() - 1)))
+                    .isLessThan(fullBytes / 10);
+            states.add(source.query(rows));
+        }
+
+        for (int number = 0; number < states.size(); number++) {
+            target.execute(
+                    "DROP TABLE IF EXISTS docs",
+                    "CALL minitable.verify_backup('" + chain + number + "')",
+                    "CALL minitable.restore('" + chain + number + "', 'docs')");
+            assertThat(target.query(rows)).isEqualTo(states.get(number));
+        }
+    }
+
+    private static long bytesOf(String backup) throws SQLException {
+        return Long.parseLong(source.query(backup).getFirst().get(3));
     }
 
     @Test

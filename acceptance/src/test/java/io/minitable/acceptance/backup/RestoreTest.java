@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.minitable.acceptance.Program;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import io.minitable.protocol.BackupManifest;
+import io.minitable.protocol.BackupTable;
 import io.minitable.tablet.backup.ManifestFormat;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -100,14 +100,6 @@ class RestoreTest {
                 .toList();
     }
 
-    private Path aPart() throws IOException {
-        try (Stream<Path> files = Files.walk(backup)) {
-            return files.filter(file -> file.toString().endsWith(".zst"))
-                    .findAny()
-                    .orElseThrow();
-        }
-    }
-
     @Test
     void aRestoredTableKeepsItsExpiry() throws Exception {
         backup = folder.resolve("expiring");
@@ -148,7 +140,7 @@ class RestoreTest {
     @Test
     void aFileThatIsChangedCutShortOrMissingIsRefusedAndLeavesNoTable() throws Exception {
         Path manifest = backup.resolve("manifest");
-        for (Path file : List.of(aPart(), manifest)) {
+        for (Path file : List.of(StalledPart.anyIn(backup), manifest)) {
             byte[] whole = Files.readAllBytes(file);
             byte[] changed = whole.clone();
             changed[whole.length / 2] ^= 1;
@@ -173,14 +165,9 @@ class RestoreTest {
     }
 
     private OutputStream stall(Statement statement, String restore) throws Exception {
-        Path part = aPart();
-        Path real = Files.move(part, backup.resolve("real"));
-        Program.start(folder, Map.of(), "mkfifo", part.toString()).awaitExit(0);
+        var part = new StalledPart(backup);
         running = inBackground(() -> statement.execute(restore));
-        OutputStream pipe =
-                inBackground(() -> Files.newOutputStream(part)).get(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS);
-        Files.move(real, part, StandardCopyOption.ATOMIC_MOVE);
-        return pipe;
+        return part.awaitReader();
     }
 
     @Test
@@ -214,6 +201,8 @@ class RestoreTest {
         try {
             asAda(drops);
             assertThat(tables()).isEmpty();
+            cluster.execute(restore("other"));
+            asAda("DROP TABLE other");
         } finally {
             cluster.execute("DROP ROLE ada", "DROP VIEW IF EXISTS hers", "DROP FUNCTION IF EXISTS one");
         }
@@ -253,11 +242,53 @@ class RestoreTest {
             cluster.kill(cluster.node("gateway-2"));
             assertThrows(ExecutionException.class, running::get);
         }
-        cluster.restart();
 
         awaitValue("done", "SELECT max(state) FROM minitable.backup_history WHERE location = '" + backup + "'");
+        cluster.restart();
         assertThat(tables()).containsExactlyInAnyOrder("docs", "No Rows");
         assertThat(cluster.query(ROWS)).isEqualTo(rows);
+    }
+
+    @Test
+    void aRestoreDropsWhatAnEarlierOneCouldNotCleanUp() throws Exception {
+        try (Connection connection = cluster.connect();
+                OutputStream _ = stall(connection.createStatement(), restore("docs"))) {
+            // Its job cleans up only the tables that bear its own number.
+            cluster.execute(
+                    "ALTER TABLE " + tables().getFirst() + " RENAME TO unfinished_restore_left",
+                    "CALL minitable.cancel_backup('" + backup + "')");
+        }
+        assertThat(tables()).containsExactly("unfinished_restore_left");
+
+        try (Connection connection = cluster.connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute(restore());
+            assertThat(Lists.newArrayList(statement.getWarnings()))
+                    .anyMatch(notice -> notice.getMessage().contains("dropping unfinished_restore_left"));
+        }
+
+        assertThat(tables()).containsExactlyInAnyOrder("docs", "No Rows");
+        assertThat(cluster.query(ROWS)).isEqualTo(rows);
+    }
+
+    @Test
+    void chosenBoundariesStayPinnedAndNoOthersAre() throws Exception {
+        backup = backup.resolveSibling("pinned");
+        Path again = backup.resolveSibling("again");
+        cluster.execute(
+                "CREATE TABLE other (id int PRIMARY KEY, body text) WITH (tablet_splits = '{10}', shard_splits = '{20}')",
+                "INSERT INTO other SELECT n, md5(n::text) FROM generate_series(1, 5000) n",
+                "CALL minitable.split_tablet('other', '30')",
+                "CALL minitable.backup('" + backup + "')",
+                "DROP TABLE other",
+                restore(),
+                "CALL minitable.backup('" + again + "')");
+        BackupTable before = editManifest(_ -> {}).getTables(0);
+        backup = again;
+        BackupTable after = editManifest(_ -> {}).getTables(0);
+
+        assertThat(after.getPinnedTabletKeysList()).hasSize(2).isEqualTo(before.getPinnedTabletKeysList());
+        assertThat(after.getPinnedShardKeysList()).hasSize(1).isEqualTo(before.getPinnedShardKeysList());
     }
 
     private static void awaitValue(String expected, String query) {

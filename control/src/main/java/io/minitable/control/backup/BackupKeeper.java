@@ -1,9 +1,11 @@
 package io.minitable.control.backup;
 
 import io.micrometer.core.instrument.Gauge;
+import io.minitable.control.plugin.Confirmation;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.plugin.PluginState;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupCommand;
 import io.minitable.protocol.BackupJob;
@@ -11,6 +13,7 @@ import io.minitable.protocol.BackupOrders;
 import io.minitable.protocol.BackupProgress;
 import io.minitable.protocol.BackupRecords;
 import io.minitable.protocol.BackupRuns;
+import io.minitable.protocol.BackupSchedule;
 import io.minitable.protocol.Empty;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
@@ -33,6 +36,11 @@ public final class BackupKeeper implements ControlPlugin {
     private static final Duration RUN_PATIENCE = Duration.ofSeconds(5);
 
     private static final int MAX_WAITING_DECISIONS = 256;
+    private static final ClusterVersion SCHEDULES_IN_CATALOG = new ClusterVersion(5);
+    private static final Duration SAVE_POLL = Duration.ofMillis(20);
+
+    /** A server with a full disk never saves its catalog. */
+    private static final int MAX_SAVE_POLLS = 100;
 
     private final ControlContext context;
     private final Loop loop;
@@ -57,7 +65,9 @@ public final class BackupKeeper implements ControlPlugin {
         context.serve(BackupMethods.AWAIT_JOB, job -> await(job.getId()));
         context.serve(
                 BackupMethods.COMMAND,
-                command -> decide(now -> changeFor(command, now)).thenApply(_ -> Empty.getDefaultInstance()));
+                command -> decide(now -> forCatalog(changeFor(command, now)))
+                        .thenCompose(_ -> awaitSaved(context.catalog().version(), MAX_SAVE_POLLS))
+                        .thenApply(_ -> Empty.getDefaultInstance()));
         context.serve(BackupMethods.LIST, _ -> context.confirmLeadership().thenApply(_ -> list()));
         Gauge.builder("minitable.control.backups.failed", () -> health.failed())
                 .description(
@@ -112,9 +122,16 @@ public final class BackupKeeper implements ControlPlugin {
         var _ = decide(now -> {
             health = BackupHealth.of(ledger, !context.catalog().tables().isEmpty(), now);
             BackupRecords.Builder change = BackupRecords.newBuilder();
-            ledger.schedules()
-                    .forEach(schedule ->
-                            new Scheduler(ledger, schedule, now).addDueJobs(change, context.environment()::entropy));
+            // Any one server may be the last to remember that a schedule was ended, and expiry is in no hurry.
+            boolean mayExpire = !ledger.schedules().isEmpty() && context.confirmation() == Confirmation.ALL;
+            for (BackupSchedule schedule : ledger.schedules()) {
+                var scheduler = new Scheduler(ledger, schedule, now);
+                if (mayExpire) {
+                    scheduler.addDueJobs(change, context.environment()::entropy);
+                } else {
+                    scheduler.addDueBackup(change, context.environment()::entropy);
+                }
+            }
             return change.build();
         });
     }
@@ -148,28 +165,42 @@ public final class BackupKeeper implements ControlPlugin {
     }
 
     private CompletableFuture<BackupJob> save(BackupJob asked) {
-        return decide(now -> JobRules.save(ledger, asked, now)).thenApply(_ -> {
-            BackupJob stored = require(asked.getId());
-            if (stored.getEnded()) {
-                reportsByJob.remove(stored.getId());
-                round();
-            } else if (stored.getRun() == asked.getRun()) {
-                reportsByJob.put(stored.getId(), new Report(stored.getProgress(), loop.nanoTime()));
-            }
-            return stored;
-        });
+        return decide(now -> JobRules.save(
+                        ledger,
+                        JobRules.afterBreak(ledger, asked, context.clock().getUnbrokenSinceMicros()),
+                        now))
+                .thenApply(_ -> {
+                    BackupJob stored = require(asked.getId());
+                    if (stored.getEnded()) {
+                        reportsByJob.remove(stored.getId());
+                        round();
+                    } else if (stored.getRun() == asked.getRun()) {
+                        reportsByJob.put(stored.getId(), new Report(stored.getProgress(), loop.nanoTime()));
+                    }
+                    return stored;
+                });
     }
 
     private BackupRecords changeFor(BackupCommand command, long now) {
         return switch (command.getCommandCase()) {
             case CANCEL_JOB_ID -> JobRules.cancel(ledger, job -> job.getId() == command.getCancelJobId());
             case SCHEDULE -> Schedules.set(ledger, command.getSchedule(), now);
-            case UNSCHEDULE ->
-                BackupRecords.newBuilder()
-                        .addRemovedSchedules(command.getUnschedule())
-                        .build();
+            case UNSCHEDULE -> Schedules.end(ledger, command.getUnschedule());
             case COMMAND_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown command about backups");
         };
+    }
+
+    private BackupRecords forCatalog(BackupRecords change) {
+        return change.getSchedulesCount() + change.getRemovedSchedulesCount() > 0
+                        && context.catalog().clusterVersion().isAtLeast(SCHEDULES_IN_CATALOG)
+                ? change.toBuilder().setForCatalog(true).build()
+                : change;
+    }
+
+    private CompletableFuture<Void> awaitSaved(long catalogVersion, int polls) {
+        return polls == 0 || context.isSavedByServers(catalogVersion)
+                ? Futures.done()
+                : loop.after(SAVE_POLL).thenCompose(_ -> awaitSaved(catalogVersion, polls - 1));
     }
 
     private BackupOrders ordersFor(BackupRuns reported) {
@@ -187,11 +218,20 @@ public final class BackupKeeper implements ControlPlugin {
             }
         }
         for (BackupJob job : ledger.running()) {
-            if (job.getRun() == 0 || loop.nanoTime() - reportOf(job).heardNanos() > RUN_PATIENCE.toNanos()) {
+            boolean isUnattended =
+                    job.getRun() == 0 || loop.nanoTime() - reportOf(job).heardNanos() > RUN_PATIENCE.toNanos();
+            if (isUnattended && !awaitsWitnesses(job)) {
                 orders.addUnattended(job);
             }
         }
         return orders.build();
+    }
+
+    /** The tablet servers may remember that a restore has ended. */
+    private boolean awaitsWitnesses(BackupJob job) {
+        return job.getKind() == BackupJob.Kind.RESTORE
+                && !job.getMarks().getCancelled()
+                && context.confirmation() == Confirmation.TOO_FEW;
     }
 
     /** A new leader gives each run the whole time to report. */

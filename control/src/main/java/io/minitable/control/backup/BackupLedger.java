@@ -8,6 +8,7 @@ import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupRecords;
 import io.minitable.protocol.BackupSchedule;
 import io.minitable.rpc.KnownFields;
+import io.minitable.rpc.cluster.Catalog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** The replicated records. It stores what it is given, and decides nothing. */
+/** The replicated records. It stores what it is given, and keeps the schedules in step with the catalog's list of their changes. */
 final class BackupLedger implements PluginState {
     private final Map<Long, BackupJob> jobs = new LinkedHashMap<>();
     private final Map<Long, BackupJob> running = new LinkedHashMap<>();
@@ -25,9 +26,24 @@ final class BackupLedger implements PluginState {
 
     @Override
     public ByteString apply(ByteString command, CatalogEditor catalog) throws InvalidProtocolBufferException {
-        store(command);
-        untaken = command;
+        BackupRecords change = KnownFields.parse(BackupRecords.parser(), command);
+        if (change.getForCatalog()) {
+            catalog.listScheduleChanges(Schedules.changesIn(change, catalog.nextVersion()));
+        }
+        make(change);
         return ByteString.EMPTY;
+    }
+
+    /** The two differ only after a recall. */
+    @Override
+    public void catalogChanged(Catalog catalog) {
+        catalog.state().getScheduleChangesList().forEach(change -> make(Schedules.follow(this, change)));
+    }
+
+    /** Messages that are written one after another parse as one. */
+    private void make(BackupRecords change) {
+        apply(change);
+        untaken = untaken.concat(change.toByteString());
     }
 
     /** It is called after each command. */

@@ -4,6 +4,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupJobMarks;
 import io.minitable.protocol.BackupRecords;
+import io.minitable.rpc.Messages;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,29 @@ final class JobRules {
             change.addAllRemovedJobIds(surplus(ledger));
         }
         return change.addJobs(job).build();
+    }
+
+    /**
+     * The job as a new run may take it over. One from before a break of the clock may be a copy of a job that ended long ago. It must not
+     * drop a backup that was kept or replaced since, nor restore its tables once more. Tables that it has on record show what became of it.
+     */
+    static BackupJob afterBreak(BackupLedger ledger, BackupJob asked, long unbrokenSince) {
+        boolean mayRepeatItself = ledger.job(asked.getId())
+                .filter(job -> job.getRun() != asked.getRun()
+                        && !job.hasFailure()
+                        && job.getMarks().getStartedAt() < unbrokenSince)
+                .filter(job -> job.getKind() == BackupJob.Kind.DROP
+                        || (job.getKind() == BackupJob.Kind.RESTORE && job.getStagedTableIdsCount() == 0))
+                .isPresent();
+        if (!mayRepeatItself) {
+            return asked;
+        }
+        SqlState state = asked.getSchedule().isEmpty() ? SqlState.OUTCOME_UNKNOWN : SqlState.QUERY_CANCELED;
+        return asked.toBuilder()
+                .setFailure(Messages.of(state.error(
+                        "the job was given up, since the controllers have restarted and cannot tell how far it had come",
+                        "Look for the backup or the tables, and repeat the call if need be.")))
+                .build();
     }
 
     /** A schedule's drop rests on the verification just before it, which says nothing once the cluster has been down meanwhile. */

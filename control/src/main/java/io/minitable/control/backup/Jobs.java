@@ -2,7 +2,10 @@ package io.minitable.control.backup;
 
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupJob;
+import io.minitable.protocol.BackupRef;
 import io.minitable.protocol.BackupSchedule;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
@@ -41,6 +44,24 @@ public final class Jobs {
     /** Whether the job reads or writes the backup at the location. */
     static boolean uses(BackupJob job, String location) {
         return job.getLocation().equals(location) || job.getBase().equals(location);
+    }
+
+    /** The backups that one builds on, nearest first, as far as these jobs tell. They are in the order in which they began. */
+    public static List<BackupRef> basesOf(long backupId, List<BackupJob> jobs) {
+        List<BackupRef> bases = new ArrayList<>();
+        String next = "";
+        for (BackupJob job : jobs.reversed()) {
+            if (job.getKind() == BackupJob.Kind.BACKUP && job.getBackupId() == backupId) {
+                next = job.getBase();
+            } else if (hasFiles(job) && hasSucceeded(job) && job.getLocation().equals(next)) {
+                bases.add(BackupRef.newBuilder()
+                        .setId(job.getBackupId())
+                        .setLocation(next)
+                        .build());
+                next = job.getBase();
+            }
+        }
+        return bases;
     }
 
     /** The first of the schedule's times that it has yet to begin a backup for. Of those that it has missed, one is made up for. */

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /** Decides which jobs of one schedule are due at one moment. A schedule runs one backup at a time and, beside it, one step of {@link Expiry}. */
 final class Scheduler {
@@ -32,15 +31,21 @@ final class Scheduler {
     }
 
     void addDueJobs(BackupRecords.Builder change, LongSupplier ids) {
-        Optional<BackupJob.Builder> backup = dueBackup();
-        if (backup.isPresent()) {
-            change.addSchedules(schedule.toBuilder().setLastStartedAt(now));
-        }
-        Stream.concat(backup.stream(), new Expiry(ledger, schedule, own, now).dueStep().stream())
-                .forEach(job -> change.addJobs(job.setId(ids.getAsLong())
-                        .setRevision(1)
-                        .setSchedule(schedule.getLocation())
-                        .setMarks(BackupJobMarks.newBuilder().setStartedAt(now))));
+        addDueBackup(change, ids);
+        new Expiry(ledger, schedule, own, now).dueStep().ifPresent(step -> change.addJobs(begun(step, ids)));
+    }
+
+    void addDueBackup(BackupRecords.Builder change, LongSupplier ids) {
+        dueBackup()
+                .ifPresent(backup -> change.addSchedules(schedule.toBuilder().setLastStartedAt(now))
+                        .addJobs(begun(backup, ids)));
+    }
+
+    private BackupJob.Builder begun(BackupJob.Builder job, LongSupplier ids) {
+        return job.setId(ids.getAsLong())
+                .setRevision(1)
+                .setSchedule(schedule.getLocation())
+                .setMarks(BackupJobMarks.newBuilder().setStartedAt(now));
     }
 
     /** Whether two periods have passed without a good backup, of which one is the time that a backup may take. */

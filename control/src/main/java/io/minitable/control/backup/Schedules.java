@@ -4,8 +4,11 @@ import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupRecords;
 import io.minitable.protocol.BackupSchedule;
+import io.minitable.protocol.ScheduleChange;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Decides what an operator's change to the schedules changes in the ledger. */
 final class Schedules {
@@ -35,15 +38,58 @@ final class Schedules {
         if (asked.getStartingAt() == 0) {
             schedule.setStartingAt(before.map(BackupSchedule::getStartingAt).orElse(now));
         }
-        // What expiry has decided under one keep does not hold under another. The mark also keeps an ended step from
-        // being followed up.
-        BackupRecords.Builder change = BackupRecords.newBuilder().addSchedules(schedule);
-        if (before.filter(old -> old.getKeepMicros() == asked.getKeepMicros()).isEmpty()) {
-            ledger.latest(job -> Expiry.isStepOf(asked, job))
-                    .map(JobRules::cancelled)
-                    .ifPresent(change::addJobs);
+        return put(ledger, schedule.build());
+    }
+
+    private static BackupRecords put(BackupLedger ledger, BackupSchedule schedule) {
+        boolean keepsAlike = ledger.schedule(schedule.getLocation())
+                .filter(old -> old.getKeepMicros() == schedule.getKeepMicros())
+                .isPresent();
+        return (keepsAlike ? BackupRecords.newBuilder() : stopExpiry(ledger, schedule))
+                .addSchedules(schedule)
+                .build();
+    }
+
+    static BackupRecords end(BackupLedger ledger, String location) {
+        return ledger.schedule(location)
+                .map(schedule -> stopExpiry(ledger, schedule))
+                .orElseGet(BackupRecords::newBuilder)
+                .addRemovedSchedules(location)
+                .build();
+    }
+
+    /** What expiry has decided under one keep does not hold under another. The mark also keeps an ended step from being followed up. */
+    private static BackupRecords.Builder stopExpiry(BackupLedger ledger, BackupSchedule schedule) {
+        BackupRecords.Builder change = BackupRecords.newBuilder();
+        ledger.latest(job -> Expiry.isStepOf(schedule, job))
+                .map(JobRules::cancelled)
+                .ifPresent(change::addJobs);
+        return change;
+    }
+
+    /** A command's changes, as this version of the catalog lists them. */
+    static List<ScheduleChange> changesIn(BackupRecords command, long version) {
+        return Stream.concat(
+                        command.getSchedulesList().stream()
+                                .map(set -> ScheduleChange.newBuilder()
+                                        .setLocation(set.getLocation())
+                                        .setSchedule(set)),
+                        command.getRemovedSchedulesList().stream()
+                                .map(ended -> ScheduleChange.newBuilder().setLocation(ended)))
+                .map(change -> change.setVersion(version).build())
+                .toList();
+    }
+
+    /** Makes a listed change again, if the ledger lacks it. */
+    static BackupRecords follow(BackupLedger ledger, ScheduleChange change) {
+        Optional<BackupSchedule> present = ledger.schedule(change.getLocation());
+        if (!change.hasSchedule()) {
+            return present.isEmpty() ? BackupRecords.getDefaultInstance() : end(ledger, change.getLocation());
         }
-        return change.build();
+        BackupSchedule wanted = change.getSchedule().toBuilder()
+                .setLastStartedAt(present.orElse(change.getSchedule()).getLastStartedAt())
+                .build();
+        return present.equals(Optional.of(wanted)) ? BackupRecords.getDefaultInstance() : put(ledger, wanted);
     }
 
     private static void requireSensible(BackupSchedule schedule) {

@@ -7,6 +7,9 @@ import io.minitable.control.clock.Timeline;
 import io.minitable.control.leader.ControlSettings;
 import io.minitable.control.leader.Leader;
 import io.minitable.control.leader.Term;
+import io.minitable.control.leader.Witnesses;
+import io.minitable.control.placement.Server;
+import io.minitable.control.plugin.Confirmation;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlContext.Member;
 import io.minitable.control.plugin.ControlPlugin;
@@ -63,10 +66,13 @@ public final class Leadership implements ControlContext {
     private boolean historyLost;
     private long lastForce;
 
+    private Witnesses witnesses;
+
     public Leadership(Environment environment, ControlState state, ControllerProbes probes, ClusterClock ownClock) {
         this.environment = environment;
         this.settings = ControlSettings.from(environment.settings());
         this.state = state;
+        this.witnesses = new Witnesses(state);
         this.ownClock = ownClock;
         this.takeover = new ClockTakeover(environment, probes, state);
         this.planner = environment.newWorker("placement", 1);
@@ -138,8 +144,12 @@ public final class Leadership implements ControlContext {
             LOG.info("Leading the controllers, in epoch {} of the clock", timeline.epoch());
             long nowNanos = environment.loop().nanoTime();
             ownClock.observe(timeline.read(nowNanos, state.clock().getCeilingMicros()), nowNanos);
+            witnesses = new Witnesses(state);
             leader = new Leader(
-                    new Term(environment, settings, state, termLog), timeline, takeover::agreedDate, planner);
+                    new Term(environment, settings, state, termLog, witnesses),
+                    timeline,
+                    takeover::agreedDate,
+                    planner);
             state.plugins().forEach(ControlPlugin::lead);
         }
     }
@@ -218,6 +228,20 @@ public final class Leadership implements ControlContext {
     @Override
     public boolean hasHeardEveryone() {
         return requireLeader().hasHeardEveryone();
+    }
+
+    @Override
+    public Confirmation confirmation() {
+        return witnesses.confirmationBy(tabletServers());
+    }
+
+    @Override
+    public boolean isSavedByServers(long version) {
+        return witnesses.haveSaved(tabletServers(), version);
+    }
+
+    private List<Server> tabletServers() {
+        return nodes(NodeRole.TABLET).stream().map(Member::server).toList();
     }
 
     @Override

@@ -87,11 +87,11 @@ final class CatalogOperations {
         if (change.hasAddColumn()) {
             // Whatever cannot be decoded has to fail here, because in the state machine it would halt every controller.
             var _ = Messages.column(change.getAddColumn().getColumn());
-            requireWitness(change.getAddColumn().getTable());
+            requireWitnesses(change.getAddColumn().getTable(), true);
         }
         if (change.hasAlterTable()) {
             var _ = Messages.schema(change.getAlterTable().getAfter());
-            requireWitness(change.getAlterTable().getTable());
+            requireWitnesses(change.getAlterTable().getTable(), CatalogWaits.addsColumn(change));
         }
         boolean renamesNothing =
                 change.hasRename() && !isInUse(change.getRename().getName());
@@ -242,18 +242,13 @@ final class CatalogOperations {
         }
     }
 
-    /** If the controllers have forgotten a column, the table's servers remind them before a new one takes its place. */
-    private void requireWitness(String table) {
+    private void requireWitnesses(String table, boolean addsColumn) {
         if (!nodes.hasHeardEveryone()) {
             throw term.tryAgain();
         }
         long tableId = term.state().catalog().requireTable(table).id();
-        boolean witnessed = term.directory().table(tableId).orElseThrow().tablets().stream()
-                .flatMap(entry -> entry.getTablet().getVotersList().stream())
-                .anyMatch(voter -> nodes.isUp(voter.getId()));
-        if (!witnessed) {
-            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
-                    "all the tablet servers of \"" + table + "\" are down", "Start one, and alter the table then.");
+        if (!term.witnesses().allowAltering(term.directory().table(tableId).orElseThrow(), addsColumn, nodes::isUp)) {
+            throw term.tryAgain();
         }
     }
 

@@ -35,6 +35,9 @@ final class CatalogWaits {
     /** A truncated table's samples are empty, so they are ready again in a moment unless sample servers are down. */
     private static final Duration SAMPLE_PATIENCE = Duration.ofSeconds(5);
 
+    /** A server with a full disk never saves its catalog. */
+    private static final Duration SAVE_PATIENCE = Duration.ofSeconds(2);
+
     /** Since when a request that was applied has been waiting, and for which version to spread. */
     private record Wait(long sinceNanos, long catalogVersion) {}
 
@@ -88,6 +91,13 @@ final class CatalogWaits {
                                 .equals(after.get(position).getName()));
     }
 
+    static boolean addsColumn(CatalogChange change) {
+        AlterTable alteration = change.getAlterTable();
+        return change.hasAddColumn()
+                || alteration.getAfter().getColumnsCount()
+                        > alteration.getBefore().getColumnsCount();
+    }
+
     private OperationResponse progress(long requestId, CatalogChange change, long tableId) {
         if (change.hasCreateSample() || change.hasDropSample()) {
             return Operation.done();
@@ -106,6 +116,14 @@ final class CatalogWaits {
         if (!ofTablets.getDone()
                 || (ofGateways.getDone() && !ofTablets.getDetail().isEmpty())) {
             return ofTablets;
+        }
+        if ((addsColumn(change) || change.hasRename() || change.hasFinishRestore())
+                && isWithin(SAVE_PATIENCE, requestId)
+                && !term.witnesses()
+                        .haveSaved(
+                                nodes.servers(NodeRole.TABLET),
+                                waitOf(requestId).catalogVersion())) {
+            return Operation.waiting("not every tablet server has saved the change");
         }
         return ofGateways;
     }

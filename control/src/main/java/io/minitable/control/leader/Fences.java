@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.state.Restores;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
@@ -71,10 +72,7 @@ final class Fences {
         Optional<TableTablets> table = term.state()
                 .catalog()
                 .table(erasedTable(change))
-                .filter(listed -> listed.descriptor().getRestoringAs().isEmpty())
-                .map(Catalog.Table::id)
-                .flatMap(term.directory()::table)
-                .filter(this::mayBeWritten);
+                .flatMap(listed -> term.directory().table(listed.id()).filter(placed -> mayBeInUse(listed, placed)));
         if (table.isEmpty()) {
             return propose.get();
         }
@@ -86,6 +84,12 @@ final class Fences {
         }
         fence.proposals++;
         return propose.get().whenComplete((_, _) -> fence.proposals--);
+    }
+
+    /** A table that has not started, or is still being restored, may have gone into service in a history that is forgotten. */
+    private boolean mayBeInUse(Catalog.Table listed, TableTablets table) {
+        return term.state().catalog().mayHaveGoneBackSince(table.id())
+                || (!Restores.isUnfinished(listed) && mayBeWritten(table));
     }
 
     /** Clients learn of a first tablet through the log. If that record is not proposed yet, it cannot commit ahead of the command. */
@@ -158,7 +162,10 @@ final class Fences {
         /** The commands that are in the log, and not applied yet. */
         int proposals;
 
-        /** It first waits until every tablet has a leader, so that a command which cannot succeed stops no writes. */
+        /**
+         * It first waits until every tablet has a leader, so that a command which cannot succeed stops no writes, and until its servers
+         * have confirmed what the table is.
+         */
         Fence(TableTablets table) {
             tableId = table.id();
             abandonedTablets = table.abandonedIds().size();
@@ -166,7 +173,7 @@ final class Fences {
                     term,
                     tableId,
                     tablet -> CompletableFuture.completedFuture(
-                            tablets.leader(tablet).map(_ -> tablet)));
+                            tablets.leader(tablet).map(_ -> tablet).filter(term.witnesses()::haveConfirmed)));
             sweep.done().thenRun(() -> sweep = new TableSweep(term, tableId, this::raiseAt));
         }
 

@@ -12,6 +12,7 @@ import io.minitable.protocol.KeptData;
 import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.LostWrites;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.RecoverTable;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
@@ -176,10 +177,27 @@ final class KeptDataKeeper {
     }
 
     CompletableFuture<Operation> discard(long requestId, long tableId) {
+        if (term.state().resultOf(requestId).isEmpty()) {
+            requireListed(tableId);
+        }
         return commit(ControlCommand.newBuilder()
                 .setDiscardTable(ControlCommand.DiscardTable.newBuilder()
                         .setRequestId(requestId)
                         .setTableId(tableId)));
+    }
+
+    /** Any id that was skipped may be a forgotten table's, so only the servers' reports tell a mistyped one. */
+    private void requireListed(long id) {
+        Catalog catalog = term.state().catalog();
+        if (list().stream().anyMatch(kept -> kept.getTableId() == id)
+                || catalog.state().getForgottenChangesList().stream().anyMatch(change -> change.getId() == id)) {
+            return;
+        }
+        if (nodes.servers(NodeRole.TABLET).stream()
+                .anyMatch(server -> server.up() && !tablets.hasReported(server.id()))) {
+            throw term.tryAgain();
+        }
+        var _ = catalog.requireKeptTable(id);
     }
 
     /** Gives the notice for the operator. */

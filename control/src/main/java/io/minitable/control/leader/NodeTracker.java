@@ -49,7 +49,7 @@ final class NodeTracker {
     private final Map<Long, TabletServerReport> vitals = new LinkedHashMap<>();
     private final Map<Long, HeartbeatRequest> heartbeats = new LinkedHashMap<>();
     private final Map<Long, Long> catalogVersions = new HashMap<>();
-    private final Map<Long, Long> savedVersions = new HashMap<>();
+
     private final Set<Long> reportedDown = new HashSet<>();
     private final SlowServers slowServers = new SlowServers();
     private long listeningSinceNanos;
@@ -105,6 +105,7 @@ final class NodeTracker {
                 heartbeat.getCatalogVersion(),
                 heartbeat.getUnsaved() ? 0 : heartbeat.getRememberedVersion());
         if (isRegisteredAs(description)) {
+            term.witnesses().noteHeartbeat(node.getId());
             lastHeardNanos.put(node.getId(), term.nowNanos());
             if (!heartbeat.getYetToLook() && !hasListedFiles(node.getId())) {
                 var _ = recordSetAside(node.getId(), heartbeat.getSetAsideList());
@@ -112,6 +113,7 @@ final class NodeTracker {
             return Futures.done();
         }
         requireFreeName(node);
+        term.witnesses().noteHeartbeat(node.getId());
         lastHeardNanos.put(node.getId(), term.nowNanos());
         return term.log()
                 .propose(ControlCommand.newBuilder().setRegisterNode(description))
@@ -121,19 +123,21 @@ final class NodeTracker {
 
     /** A node never goes back to an older catalog: after a restart it has none until it is given the newest. */
     void noteCatalog(long nodeId, long version, long savedVersion) {
-        note(catalogVersions, nodeId, version);
-        note(savedVersions, nodeId, savedVersion);
+        if (counts(nodeId, version)) {
+            catalogVersions.merge(nodeId, version, Math::max);
+        }
+        if (counts(nodeId, savedVersion)) {
+            term.witnesses().noteSaved(nodeId, savedVersion);
+        }
     }
 
-    private void note(Map<Long, Long> versions, long nodeId, long version) {
-        if (term.state().nodes().node(nodeId).isPresent() && term.state().accountsFor(version)) {
-            versions.merge(nodeId, version, Math::max);
-        }
+    private boolean counts(long nodeId, long version) {
+        return term.state().nodes().node(nodeId).isPresent() && term.state().accountsFor(version);
     }
 
     /** What the node would still know after a restart. */
     long savedVersion(long nodeId) {
-        return savedVersions.getOrDefault(nodeId, 0L);
+        return term.witnesses().savedVersion(nodeId);
     }
 
     long catalogVersion(long nodeId) {
@@ -213,7 +217,7 @@ final class NodeTracker {
         vitals.remove(nodeId);
         heartbeats.remove(nodeId);
         catalogVersions.remove(nodeId);
-        savedVersions.remove(nodeId);
+        term.witnesses().forget(nodeId);
         reportedDown.remove(nodeId);
     }
 

@@ -137,7 +137,7 @@ final class TableLifecycle {
 
     void deleteOrphans(TabletTracker.Inventory inventory) {
         NodeRef node = inventory.node();
-        if (nodes.isUp(node.getId())) {
+        if (nodes.isUp(node.getId()) && term.witnesses().hasConfirmed(node.getId())) {
             for (TabletReplicaReport replica : inventory.replicas().values()) {
                 Optional<TableTablets> table = term.directory().table(replica.getTableId());
                 if (replica.getTableId() == 0 && hasEnded(replica.getTabletId())) {

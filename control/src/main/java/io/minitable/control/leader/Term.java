@@ -6,7 +6,8 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.NotLeaderException;
 
 /** What all the parts of one leadership share. */
-public record Term(Environment environment, ControlSettings settings, ControlState state, ControlLog log) {
+public record Term(
+        Environment environment, ControlSettings settings, ControlState state, ControlLog log, Witnesses witnesses) {
     long nowNanos() {
         return environment.loop().nanoTime();
     }

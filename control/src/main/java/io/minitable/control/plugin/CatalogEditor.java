@@ -1,7 +1,9 @@
 package io.minitable.control.plugin;
 
+import io.minitable.protocol.ScheduleChange;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.List;
 
 /** The catalog, while a command is being applied. */
 public interface CatalogEditor {
@@ -13,6 +15,12 @@ public interface CatalogEditor {
 
     /** Makes a new version that changes nothing else. */
     void touch();
+
+    /** Lists each in the place of an earlier change of its schedule. */
+    void listScheduleChanges(List<ScheduleChange> changes);
+
+    /** The version that the next change will make. */
+    long nextVersion();
 
     /** An id that nothing in the cluster has had. */
     long nextId();

@@ -55,6 +55,11 @@ public interface ControlContext {
     /** Whether every node has sent this leader a heartbeat, or has had the time to. */
     boolean hasHeardEveryone();
 
+    Confirmation confirmation();
+
+    /** Whether every tablet server that is up has this version of the catalog, or a later one, on its disk. */
+    boolean isSavedByServers(long version);
+
     /** How many {@link #nodes} there are, or a few more just after some were replaced. */
     int countNodes(NodeRole role);
 

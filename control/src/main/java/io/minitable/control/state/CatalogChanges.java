@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
@@ -21,6 +22,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Views;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 
@@ -129,19 +131,22 @@ final class CatalogChanges {
                 .setRestoringAs(request.getRestoringAs())
                 .setSchema(request.getSchema());
         List<KeySpan> shardRanges = SplitKeys.ranges(request.getShardSplitKeysList());
+        Set<ByteString> pinned = Set.copyOf(request.getPinnedShardKeysList());
         for (int shard = 0; shard < shardRanges.size(); shard++) {
             table.addShardsBuilder()
                     .setId(ids.getAsLong())
                     .setKeys(shardRanges.get(shard))
-                    .setPinned(hasChosenSplits(request) && shard > 0)
+                    .setPinned(shard > 0
+                            && (!isRestore(request)
+                                    || pinned.contains(shardRanges.get(shard).getStart())))
                     .addAllReplicas(replicasOfShard.apply(shard));
         }
         return table;
     }
 
-    /** A restore's boundaries are those that the table had come to have. */
-    private static boolean hasChosenSplits(CreateTable request) {
-        return request.getRestoringAs().isEmpty();
+    /** Its boundaries are those that the table had come to have, so it says which were chosen. */
+    private static boolean isRestore(CreateTable request) {
+        return !request.getRestoringAs().isEmpty();
     }
 
     private long create(CreateTable request, ControlCommand.ChangeCatalog placement) {
@@ -149,8 +154,8 @@ final class CatalogChanges {
         TableDescriptor.Builder table = describe(
                 request, store::nextId, shard -> placement.getShards(shard).getNodesList());
         ownerOf(placement.getChange()).ifPresent(table::setOwner);
-        boolean chosen = hasChosenSplits(request);
-        if (chosen && !Messages.schema(request.getSchema()).generatedColumns().isEmpty()) {
+        if (!isRestore(request)
+                && !Messages.schema(request.getSchema()).generatedColumns().isEmpty()) {
             // Tablets log the columns of an altered table, and so can refuse keys that do not fit while they have no
             // catalog.
             table.setAlteredVersion(store.nextVersion());
@@ -158,9 +163,10 @@ final class CatalogChanges {
         store.requireRoomFor(table.build());
 
         TableTablets tablets = directory.add(table.getId(), table.getName(), 0);
-        if (chosen) {
-            request.getTabletSplitKeysList().forEach(key -> tablets.pin(Key.from(key)));
-        }
+        Set<ByteString> pinned = Set.copyOf(request.getPinnedTabletKeysList());
+        request.getTabletSplitKeysList().stream()
+                .filter(key -> !isRestore(request) || pinned.contains(key))
+                .forEach(key -> tablets.pin(Key.from(key)));
         List<KeySpan> tabletRanges = SplitKeys.ranges(request.getTabletSplitKeysList());
         for (int tablet = 0; tablet < tabletRanges.size(); tablet++) {
             List<NodeRef> voters = placement.getTablets(tablet).getNodesList();

@@ -8,6 +8,7 @@ import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Dismissal;
 import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.RecentChanges;
+import io.minitable.protocol.ScheduleChange;
 import io.minitable.protocol.Skipped;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
@@ -122,6 +123,12 @@ final class CatalogStore implements CatalogEditor {
     @Override
     public void touch() {
         edit(next -> next.setTouches(next.getTouches() + 1));
+    }
+
+    @Override
+    public void listScheduleChanges(List<ScheduleChange> changes) {
+        edit(next -> next.clearScheduleChanges()
+                .addAllScheduleChanges(ScheduleChanges.joined(catalog.state().getScheduleChangesList(), changes)));
     }
 
     /** Lowers nothing, since a command may come late, or be a forgotten catalog's. */
@@ -343,8 +350,8 @@ final class CatalogStore implements CatalogEditor {
         nextId = restoredNextId;
     }
 
-    /** The version that the next change will make. */
-    long nextVersion() {
+    @Override
+    public long nextVersion() {
         return catalog.version() + 1 + versionGap;
     }
 

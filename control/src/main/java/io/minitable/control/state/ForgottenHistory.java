@@ -1,5 +1,7 @@
 package io.minitable.control.state;
 
+import com.google.common.collect.Streams;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Expiry;
@@ -28,13 +30,19 @@ import java.util.stream.IntStream;
 /**
  * Makes up for what controllers forgot by going back in time, from a catalog that a node remembers.
  *
- * <p>What can only be added to is taken over: columns, and the tablets that a force gave up. So are roles, views, sample rates and
+ * <p>What can only be added to is taken over: columns, and the tablets that a force gave up. So are roles, views, sample rates, schedules and
  * the names and defaults of tables and columns, unless they have changed since. A table whose making or end was forgotten, or whose tablets may have forgotten
  * that a column was dropped, is kept out of service with all its data, until an operator
  * recovers or discards it, or its tablets show that they know of the drop.
  */
 final class ForgottenHistory {
     private static final String MIXED = "a column was added in the place of one that the controllers had forgotten";
+    private static final String DROPPED_UNAWARES =
+            "it was dropped or truncated while the controllers had forgotten its restore, rename or alteration";
+
+    /** From then on most of a table's servers show that they know no column in a new one's place, so its cells are its own. */
+    private static final ClusterVersion COLUMNS_ARE_WITNESSED = new ClusterVersion(5);
+
     private static final String NAME_LOST =
             "the controllers forgot that a column was dropped, and its name has been dropped or used again since";
 
@@ -85,6 +93,7 @@ final class ForgottenHistory {
                         both, older.map(LongDivergence::doubts).orElse(List.of())),
                 () -> recallAllRolesAndViews(reminder));
         store.listChanges(remembered.state().getChanges());
+        store.listScheduleChanges(remembered.state().getScheduleChangesList());
     }
 
     private void reconcileRolesAndViews(Reconciler reconciler, List<Subjects.Difference> doubts) {
@@ -179,7 +188,7 @@ final class ForgottenHistory {
                     reconciler);
             if (!mayDrop && Reminder.dropsColumn(remembered, present)) {
                 takeOutOfService(doubted);
-            } else if (keepsColumns(doubted.getTable(), present)) {
+            } else if (keepsColumns(doubted.getTable(), present) && !hasRivalColumn(remembered, present)) {
                 store.put(doubted.getTable());
             } else {
                 takeOutOfService(doubted.toBuilder().setReason(MIXED).build());
@@ -191,7 +200,36 @@ final class ForgottenHistory {
                             .anyMatch(version -> version > reminder.catalog().version());
             store.keep(kept(
                     remembered, hasEnded ? ControlState.FORGOTTEN_END : "the controllers forgot that it was made"));
+        } else if (wasEndedUnawares(remembered)) {
+            directory.table(id).ifPresent(_ -> directory.forget(id));
+            store.keep(kept(remembered, DROPPED_UNAWARES));
         }
+    }
+
+    /** One that is being dropped under the name that both histories gave it was meant to go, and its tablets must yet be sealed. */
+    private boolean wasEndedUnawares(TableDescriptor remembered) {
+        long altered = remembered.getAlteredVersion();
+        return store.keepsLastChanges()
+                && store.annals().hasEnded(remembered.getId())
+                && !store.accountsFor(altered)
+                && store.catalog().state().getRecalledVersionsList().stream().allMatch(recalled -> recalled < altered)
+                && directory.table(remembered.getId()).stream()
+                        .noneMatch(retired -> retired.name().equals(remembered.getName()));
+    }
+
+    /** Whether the two have different columns in one place, and no operator has recovered the present one in spite of that. */
+    private boolean hasRivalColumn(TableDescriptor remembered, TableDescriptor present) {
+        return areColumnsWitnessed()
+                && present.getRecovery().getVersion() < remembered.getAlteredVersion()
+                && !Streams.zip(
+                                remembered.getSchema().getColumnsList().stream(),
+                                present.getSchema().getColumnsList().stream(),
+                                Alterations::isSameColumn)
+                        .allMatch(same -> same);
+    }
+
+    private boolean areColumnsWitnessed() {
+        return store.catalog().clusterVersion().isAtLeast(COLUMNS_ARE_WITNESSED);
     }
 
     /** Nodes remind the controllers in any order, and an operator chooses what to recover or discard by its name. */
@@ -224,7 +262,8 @@ final class ForgottenHistory {
         if (next.getDropsVersion() != 0) {
             next.setAfterDrops(merged(withRates(afterDrops, remembered, reconciler), remembered, true));
         }
-        if (kept.getReason().equals(ControlState.FORGOTTEN_DROP) && !keepsColumns(next.getTable(), own)) {
+        if (kept.getReason().equals(ControlState.FORGOTTEN_DROP)
+                && (!keepsColumns(next.getTable(), own) || hasRivalColumn(remembered, own))) {
             next.setReason(MIXED);
         }
         return next.build();
@@ -246,7 +285,7 @@ final class ForgottenHistory {
                 .orElse(own);
     }
 
-    /** Rows know their columns by position. Where the histories differ, a cell may be either's, so it is left as bytes. */
+    /** Rows know their columns by position. Where the histories differ and no witnesses were asked, a cell may be either's, so it is left as bytes. */
     private TableDescriptor merged(TableDescriptor present, TableDescriptor remembered, boolean mayDrop) {
         SchemaDescriptor.Builder schema = present.getSchema().toBuilder();
         List<ColumnDescriptor> columns = remembered.getSchema().getColumnsList();
@@ -262,7 +301,7 @@ final class ForgottenHistory {
                         position,
                         ((column.getDropped() ? mayDrop : isNewer && !known.getDropped()) ? column : known)
                                 .toBuilder().setNotNull(column.getNotNull() && known.getNotNull()));
-            } else if (!schema.getKeyColumnsList().contains(position)) {
+            } else if (!schema.getKeyColumnsList().contains(position) && !areColumnsWitnessed()) {
                 schema.setColumns(position, Messages.of(Column.of("_mixed_" + (position + 1), ColumnType.BYTEA)));
             }
         }
@@ -275,9 +314,10 @@ final class ForgottenHistory {
         }
         SchemaDescriptor newer = (isNewer ? remembered : present).getSchema();
         schema.clearExpiry();
+        int expiring = newer.getExpiry().getColumn();
         if (newer.hasExpiry()
-                && Expiry.suits(
-                        Messages.column(schema.getColumns(newer.getExpiry().getColumn())))) {
+                && Alterations.isSameColumn(newer.getColumns(expiring), schema.getColumns(expiring))
+                && Expiry.suits(Messages.column(schema.getColumns(expiring)))) {
             schema.setExpiry(newer.getExpiry());
         }
         Set<Long> abandoned = new LinkedHashSet<>(present.getAbandonedTabletIdsList());
@@ -311,7 +351,7 @@ final class ForgottenHistory {
         TableDescriptor.Builder table = (knowsDrops ? kept.getAfterDrops() : kept.getTable()).toBuilder();
         List<Integer> keptColumns = Reminder.droppedColumns(kept.getAfterDrops(), table.build());
         boolean hadEnded = kept.getReason().equals(ControlState.FORGOTTEN_END);
-        if (hadEnded || !keptColumns.isEmpty()) {
+        if (hadEnded || !keptColumns.isEmpty() || (kept.getReason().equals(MIXED) && areColumnsWitnessed())) {
             table.getRecoveryBuilder()
                     .setVersion(store.nextVersion())
                     .setHadEnded(hadEnded || table.getRecovery().getHadEnded())

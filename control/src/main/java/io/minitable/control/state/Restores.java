@@ -1,5 +1,6 @@
 package io.minitable.control.state;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
@@ -20,6 +21,11 @@ import java.util.stream.Stream;
 public final class Restores {
     /** Starts the name of a table that is being filled. */
     public static final String STAGING_PREFIX = "unfinished_restore_";
+
+    /** From then on each definition lists the tablets that its staged table had given up when its rows were counted. */
+    public static final ClusterVersion FORCES_ARE_CHECKED = new ClusterVersion(5);
+
+    public static final ClusterVersion PINS_ARE_KEPT = new ClusterVersion(5);
 
     private Restores() {}
 
@@ -100,10 +106,17 @@ public final class Restores {
                 .map(Catalog.Table::descriptor)
                 .filter(table -> table.getSchema().equals(saved.getSchema()))
                 .orElseThrow(() -> disturbed(saved.getName()));
+        if (catalog.clusterVersion().isAtLeast(FORCES_ARE_CHECKED)
+                && !saved.getAbandonedTabletIdsList().containsAll(staged.getAbandonedTabletIdsList())) {
+            throw SqlState.SERIALIZATION_FAILURE.error(
+                    "a tablet of \"" + saved.getName() + "\" was forced while it was being restored",
+                    "Restore it again.");
+        }
         return saved.toBuilder()
                 .setId(staged.getId())
                 .setOrdinal(staged.getOrdinal())
                 .addAllShards(staged.getShardsList())
+                .clearAbandonedTabletIds()
                 .addAllAbandonedTabletIds(staged.getAbandonedTabletIdsList())
                 .build();
     }

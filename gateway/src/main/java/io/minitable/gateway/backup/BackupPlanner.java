@@ -1,7 +1,10 @@
 package io.minitable.gateway.backup;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import io.minitable.client.MinitableClient;
 import io.minitable.control.ControlClient;
 import io.minitable.control.state.Restores;
@@ -15,6 +18,7 @@ import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.PinnedTablets;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletListing;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Snapshot;
@@ -56,12 +60,16 @@ final class BackupPlanner {
             if (tables.isEmpty()) {
                 return plan.build();
             }
+            ListMultimap<Long, ByteString> pinnedKeys = pinnedKeysByTable(cancellation);
             Optional<Snapshot> taken = snapshotOf(tables, cancellation);
             if (taken.isPresent()) {
                 try (Snapshot snapshot = taken.get()) {
                     if (definitionsOf(cancellation.await(cluster.refreshCatalog()))
                             .equals(definitions)) {
                         addRanges(plan.getManifestBuilder().setTimestamp(snapshot.timestamp()), tables, snapshot);
+                        if (catalog.clusterVersion().isAtLeast(Restores.PINS_ARE_KEPT)) {
+                            addPinnedKeys(plan.getManifestBuilder(), tables, pinnedKeys);
+                        }
                         return plan.setPins(spread(snapshot.handOver())).build();
                     }
                 }
@@ -135,6 +143,7 @@ final class BackupPlanner {
                 .clearChanges()
                 .clearSettings()
                 .clearSettingsVersion()
+                .clearScheduleChanges()
                 .clearTables()
                 .addAllTables(tables)
                 .build();
@@ -150,6 +159,26 @@ final class BackupPlanner {
             table.descriptor().getShardsList().stream()
                     .filter(shard -> !shard.getBuilding())
                     .forEach(shard -> entry.addShardStartKeys(shard.getKeys().getStart()));
+        }
+    }
+
+    private ListMultimap<Long, ByteString> pinnedKeysByTable(Cancellation cancellation) {
+        return cancellation.await(controllers.listTablets()).stream()
+                .filter(TabletListing::getPinned)
+                .map(TabletListing::getRoute)
+                .collect(ImmutableListMultimap.toImmutableListMultimap(
+                        TabletRoute::getTableId, route -> route.getKeys().getStart()));
+    }
+
+    private static void addPinnedKeys(
+            BackupManifest.Builder manifest, List<Catalog.Table> tables, ListMultimap<Long, ByteString> tabletKeys) {
+        for (int i = 0; i < tables.size(); i++) {
+            manifest.getTablesBuilder(i)
+                    .addAllPinnedTabletKeys(tabletKeys.get(tables.get(i).id()))
+                    .addAllPinnedShardKeys(tables.get(i).descriptor().getShardsList().stream()
+                            .filter(shard -> shard.getPinned() && !shard.getBuilding())
+                            .map(shard -> shard.getKeys().getStart())
+                            .toList());
         }
     }
 

@@ -12,6 +12,7 @@ import io.minitable.protocol.BackupRecords;
 import io.minitable.protocol.BackupSchedule;
 import io.minitable.protocol.BackupTask;
 import io.minitable.protocol.Empty;
+import io.minitable.query.execute.QueryRunner;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Snapshots;
 import io.minitable.rpc.Environment;
@@ -41,7 +42,12 @@ public final class Backups {
     private final ControllerChannel controllers;
     private final JobRunner runner;
 
-    public Backups(Environment environment, Cluster cluster, ControlClient commands, MinitableClient client) {
+    public Backups(
+            Environment environment,
+            Cluster cluster,
+            ControlClient commands,
+            MinitableClient client,
+            QueryRunner queries) {
         this.environment = environment;
         this.commands = commands;
         this.controllers = new ControllerChannel(environment, cluster);
@@ -52,9 +58,9 @@ public final class Backups {
             TabletServers servers = serversAt(run.job().getLocation());
             return switch (run.job().getKind()) {
                 case BACKUP -> new Backup(run, servers, planner, snapshots, partBytes);
-                case RESTORE -> new Restore(run, servers, cluster, commands);
+                case RESTORE -> new Restore(run, servers, cluster, commands, new RowCounter(queries));
                 case VERIFY -> new StoredBackup(run, servers)::verify;
-                case DROP -> new StoredBackup(run, servers)::drop;
+                case DROP -> () -> new StoredBackup(run, servers).drop(this::list);
                 case UNRECOGNIZED ->
                     () -> {
                         throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown kind of backup job");

@@ -39,7 +39,7 @@ final class Boundaries {
         return bounded(table.getShardStartKeysList());
     }
 
-    private static List<ByteString> bounded(List<ByteString> keys) {
+    static List<ByteString> bounded(List<ByteString> keys) {
         List<ByteString> kept = evenly(keys, MAX_KEYS);
         while (kept.stream().mapToLong(ByteString::size).sum() > MAX_BYTES) {
             kept = evenly(kept, kept.size() / 2);

@@ -22,6 +22,7 @@ import io.minitable.protocol.KeySpan;
 import io.minitable.protocol.Owner;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
@@ -38,10 +39,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A restore. Its record has the ids of the tables that it fills, so the next run goes on with those, or finds them in service. */
 final class Restore implements Work {
     private static final int TABLES_AT_ONCE = 16;
+    private static final int MAX_FRESH_STARTS = 4;
 
     /** Long enough for every node to hear that the clock has leapt. */
     private static final Duration CLOCK_PAUSE = Duration.ofSeconds(2);
@@ -51,6 +54,7 @@ final class Restore implements Work {
     private final StoredBackup backup;
     private final Cluster cluster;
     private final ControlClient controllers;
+    private final RowCounter counter;
     private final String namePrefix;
 
     /** A table in the backup, and the name that it has here until it is whole. */
@@ -60,12 +64,13 @@ final class Restore implements Work {
         }
     }
 
-    Restore(Run run, TabletServers servers, Cluster cluster, ControlClient controllers) {
+    Restore(Run run, TabletServers servers, Cluster cluster, ControlClient controllers, RowCounter counter) {
         this.run = run;
         this.servers = servers;
         this.backup = new StoredBackup(run, servers);
         this.cluster = cluster;
         this.controllers = controllers;
+        this.counter = counter;
         this.namePrefix =
                 Restores.STAGING_PREFIX + "%08x_".formatted((int) run.job().getId());
     }
@@ -75,7 +80,7 @@ final class Restore implements Work {
         try {
             restore(backup.identify());
         } catch (MinitableException failure) {
-            // The last step may have been made without an answer, or by an earlier run.
+            // The last step may have been made without an answer, by an earlier run, or in a forgotten history.
             if (!isInService()) {
                 throw failure;
             }
@@ -83,14 +88,14 @@ final class Restore implements Work {
     }
 
     private boolean isInService() {
-        if (!run.job().getCommitting()) {
+        List<Long> ids = run.job().getStagedTableIdsList();
+        if (ids.isEmpty()) {
             return false;
         }
         Catalog catalog = run.tenure().await(cluster.refreshCatalog().exceptionally(unreachable -> {
             throw SqlState.OUTCOME_UNKNOWN.error(
                     "the restore may or may not have been finished", "Look for its tables.");
         }));
-        List<Long> ids = run.job().getStagedTableIdsList();
         return ids.stream()
                 .flatMap(id -> catalog.table(id).stream())
                 .anyMatch(table -> table.descriptor().getRestoringAs().isEmpty());
@@ -110,8 +115,9 @@ final class Restore implements Work {
                         .addTables(sources.getFirst().saved())
                         .build()
                 : withoutRolesOf(catalog, job.getKeptRolesList(), manifest.getCatalog());
-        FinishRestore.Builder finish =
-                FinishRestore.newBuilder().setDefinitions(definitions).setWhole(!job.hasTable());
+        FinishRestore.Builder finish = FinishRestore.newBuilder()
+                .setDefinitions(withPresentOwners(definitions, catalog, manifest.getCatalog()))
+                .setWhole(!job.hasTable());
         Restores.requireRoom(catalog, finish);
         if (job.getRuns() == 1) {
             dropLeftovers(catalog, finish.getWhole(), sources);
@@ -120,15 +126,59 @@ final class Restore implements Work {
             List<Long> ids = create(sources, manifest.getTimestamp());
             run.save(next -> next.addAllStagedTableIds(ids));
         }
-        if (!job.getCommitting()) {
-            backup.read(manifest, sharesOf(sources));
-            backup.sumUp(sources.stream().map(Source::data).toList());
-            run.cancellation().check();
-            run.save(next -> next.setCommitting(true));
+        finish.addAllTableIds(run.job().getStagedTableIdsList());
+        while (true) {
+            if (!run.job().getCommitting()) {
+                backup.read(manifest, sharesOf(sources));
+                backup.sumUp(sources.stream().map(Source::data).toList());
+            }
+            try {
+                finish(sources, finish);
+                return;
+            } catch (MinitableException failure) {
+                if (!failure.is(SqlState.SERIALIZATION_FAILURE) || run.job().getFreshStarts() == MAX_FRESH_STARTS) {
+                    throw failure;
+                }
+                run.notice("the rows were loaded again: " + failure.getMessage());
+                run.save(next -> next.setFreshStarts(next.getFreshStarts() + 1)
+                        .clearCommitting()
+                        .clearStepsDone()
+                        .clearProgress());
+            }
         }
-        var _ = run.tenure()
-                .await(controllers.finishRestore(
-                        finish.addAllTableIds(run.job().getStagedTableIdsList()).build()));
+    }
+
+    /** Fails with 40001 if loaded rows may be gone again, as after a force, or if tablet servers went back in time. */
+    private void finish(List<Source> sources, FinishRestore.Builder finish) {
+        Cancellation cancellation = run.job().getCommitting() ? run.tenure() : run.cancellation();
+        Catalog catalog = cancellation.await(cluster.refreshCatalog().exceptionally(_ -> cluster.catalog()));
+        for (int i = 0; i < sources.size(); i++) {
+            Catalog.Table staged = staged(catalog, sources, i);
+            long saved = sources.get(i).data().getRangesList().stream()
+                    .mapToLong(BackupRange::getRows)
+                    .sum();
+            if (saved > 0 && counter.count(staged, cancellation) < saved) {
+                throw SqlState.SERIALIZATION_FAILURE.error(
+                        "table \"" + sources.get(i).saved().getName() + "\" lost rows while it was being restored",
+                        "Restore it again.");
+            }
+            if (catalog.clusterVersion().isAtLeast(Restores.FORCES_ARE_CHECKED)) {
+                finish.getDefinitionsBuilder()
+                        .getTablesBuilder(i)
+                        .clearAbandonedTabletIds()
+                        .addAllAbandonedTabletIds(staged.descriptor().getAbandonedTabletIdsList());
+            }
+        }
+        cancellation.check();
+        run.save(next -> next.setCommitting(true));
+        var _ = run.tenure().await(controllers.finishRestore(finish.build()));
+    }
+
+    private Catalog.Table staged(Catalog catalog, List<Source> sources, int number) {
+        return catalog.table(run.job().getStagedTableIds(number))
+                .filter(Restores::isUnfinished)
+                .orElseThrow(
+                        () -> Restores.disturbed(sources.get(number).saved().getName()));
     }
 
     private List<Source> sourcesIn(BackupManifest manifest) {
@@ -147,19 +197,21 @@ final class Restore implements Work {
     public void cleanUp() {
         var _ = run.tenure()
                 .await(Futures.all(run.tenure().await(cluster.refreshCatalog()).tables().stream()
-                        .filter(table -> table.name().startsWith(namePrefix))
+                        .filter(table ->
+                                Restores.isUnfinished(table) && table.name().startsWith(namePrefix))
                         .map(this::dropIfExists)
                         .toList()));
     }
 
-    /** Another restore may have dropped it first. */
+    /** Another restore may have dropped it first, or the controllers may have recalled that it is in service. */
     private CompletableFuture<String> dropIfExists(Catalog.Table table) {
         return controllers
+                .meaning(table)
                 .dropTable(table.name())
-                .exceptionallyCompose(
-                        failure -> MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE)
-                                ? CompletableFuture.completedFuture("")
-                                : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> Stream.of(SqlState.UNDEFINED_TABLE, SqlState.SERIALIZATION_FAILURE)
+                                .anyMatch(MinitableException.from(failure)::is)
+                        ? CompletableFuture.completedFuture("")
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** The text names the table either exactly or as SQL would write it. */
@@ -188,7 +240,12 @@ final class Restore implements Work {
                 rest.addRoles(Users.withNewId(role));
             }
         }
-        // What a saved role owned goes to the role that now has its name.
+        return rest.build();
+    }
+
+    /** What a saved role owned goes to the role that now has its name. */
+    private static CatalogState withPresentOwners(CatalogState definitions, Catalog catalog, CatalogState saved) {
+        CatalogState.Builder rest = definitions.toBuilder();
         Map<String, Owner> byName = new HashMap<>();
         Iterables.concat(catalog.state().getRolesList(), rest.getRolesList())
                 .forEach(role -> byName.put(role.getName(), Ownership.ownerFor(role)));
@@ -232,6 +289,10 @@ final class Restore implements Work {
                                     .setSchema(source.saved().getSchema())
                                     .addAllTabletSplitKeys(Boundaries.ofTablets(source.data(), serverCount))
                                     .addAllShardSplitKeys(Boundaries.ofShards(source.data()))
+                                    .addAllPinnedTabletKeys(
+                                            Boundaries.bounded(source.data().getPinnedTabletKeysList()))
+                                    .addAllPinnedShardKeys(
+                                            Boundaries.bounded(source.data().getPinnedShardKeysList()))
                                     .build(),
                             timestamp))
                     .toList()));
@@ -247,14 +308,11 @@ final class Restore implements Work {
     }
 
     private List<BackupTask.ReadRange> sharesOf(List<Source> sources) {
-        List<Long> stagedIds = run.job().getStagedTableIdsList();
+
         List<BackupTask.ReadRange> shares = new ArrayList<>();
         for (int i = 0; i < sources.size(); i++) {
             Source source = sources.get(i);
-            TableDescriptor staged = cluster.catalog()
-                    .table(stagedIds.get(i))
-                    .orElseThrow(() -> Restores.disturbed(source.saved().getName()))
-                    .descriptor();
+            TableDescriptor staged = staged(cluster.catalog(), sources, i).descriptor();
             for (BackupRange range : source.data().getRangesList()) {
                 BackupTask.ReadRange.Builder share =
                         BackupTask.ReadRange.newBuilder().setRange(range).setTable(staged);

@@ -1,9 +1,12 @@
 package io.minitable.gateway.backup;
 
+import io.minitable.control.backup.Jobs;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupManifest;
 import io.minitable.protocol.BackupRange;
+import io.minitable.protocol.BackupRecords;
+import io.minitable.protocol.BackupRef;
 import io.minitable.protocol.BackupTable;
 import io.minitable.protocol.BackupTask;
 import io.minitable.protocol.Empty;
@@ -11,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /** The finished backup at a job's location, which the job verifies, restores or drops. */
 final class StoredBackup {
@@ -56,21 +61,28 @@ final class StoredBackup {
         sumUp(manifest.getTablesList());
     }
 
-    void drop() {
+    void drop(Supplier<CompletableFuture<BackupRecords>> records) {
+        List<BackupRef> bases = List.of();
         // Even if the backup is known, this finds a server that sees it, which then gets the next tasks.
         try {
             var _ = identify();
         } catch (MinitableException failure) {
-            // The controllers may remember the id of a backup that has lost its manifest.
+            // The controllers may remember the id and the bases of a backup that has lost its manifest.
             if (run.job().getBackupId() == 0 || !isUnusable(failure)) {
                 throw failure;
             }
             run.save(job -> job.setIdentified(true));
+            bases = Jobs.basesOf(
+                    run.job().getBackupId(),
+                    run.cancellation().await(records.get()).getJobsList());
         }
         run.cancellation().check();
         run.job().getAbandonedBackupIdsList().forEach(id -> servers.discard(id, run.tenure()));
         var _ = servers.runOnAny(
-                BackupTask.newBuilder().setBackupId(run.job().getBackupId()).setDelete(Empty.getDefaultInstance()),
+                BackupTask.newBuilder()
+                        .setBackupId(run.job().getBackupId())
+                        .addAllBases(bases)
+                        .setDelete(Empty.getDefaultInstance()),
                 run.tenure());
     }
 

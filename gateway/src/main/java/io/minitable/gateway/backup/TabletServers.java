@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 /** Has tablet servers run the tasks of one job. Any thread may use it. */
 final class TabletServers {
     private static final RandomGenerator RANDOM = new SecureRandom();
-    private static final Duration RETRY_LIMIT = Duration.ofMinutes(2);
+    static final Duration RETRY_LIMIT = Duration.ofMinutes(2);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final Duration LISTED_FOR = Duration.ofSeconds(20);
 

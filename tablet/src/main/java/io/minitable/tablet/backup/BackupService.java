@@ -1,5 +1,6 @@
 package io.minitable.tablet.backup;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
@@ -25,8 +26,10 @@ public final class BackupService {
     private static final Duration HOLD = Duration.ofSeconds(1);
     private static final int MAX_TASKS = 256;
     private static final int THREADS = 4;
+    private static final ClusterVersion CLAIMS_ARE_ENDED = new ClusterVersion(5);
 
     private final Environment environment;
+    private final Cluster cluster;
     private final LocalTablets tablets;
     private final Locations locations;
     private final Pace pace;
@@ -125,6 +128,7 @@ public final class BackupService {
 
     private BackupService(Environment environment, Cluster cluster, LocalTablets tablets) {
         this.environment = environment;
+        this.cluster = cluster;
         this.tablets = tablets;
         this.locations = new Locations(environment.settings());
         this.pace = new Pace(environment.settings(), environment.meters());
@@ -174,7 +178,11 @@ public final class BackupService {
         switch (task.getTaskCase()) {
             case LOCATE -> result.setLocation(locations.canonical(task.getLocation()));
             case BEGIN -> files.begin();
-            case CLAIM_BASE -> result.setManifest(chain.claimBase(task.getClaimBase()));
+            case CLAIM_BASE ->
+                result.setManifest(
+                        cluster.version().isAtLeast(CLAIMS_ARE_ENDED)
+                                ? chain.claimBase(task.getClaimBase())
+                                : chain.claimBaseLoosely(task.getClaimBase()));
             case WRITE_PLAN -> files.writePlan(task.getWritePlan());
             case READ_PLAN -> files.findPlan().ifPresent(result::setPlan);
             case FINISH -> files.finish(task.getFinish());

@@ -40,8 +40,15 @@ final class Chain {
                                 () -> ManifestFormat.damaged("an index names a backup that its manifest does not"));
     }
 
-    /** Claims the backup at the location and all whose parts it uses, and gives its manifest. */
+    /** Claims the backup at the location and all whose parts it uses, until this one is dropped. Gives its manifest. */
     BackupManifest claimBase(String location) {
+        BackupManifest manifest = claimBaseLoosely(location);
+        tryEach(withItsBases(manifest, location), base -> new Claims(archives, base).makeFirm(own));
+        return manifest;
+    }
+
+    /** The same for as long as release 0.4 may drop this one, which would not end its claims. */
+    BackupManifest claimBaseLoosely(String location) {
         BackupFiles base = open(location, open(location, 0).readManifest().getId());
         new Claims(archives, base).add(own);
         // Either this read misses the manifest, or the second look of a deletion finds the claim.
@@ -55,10 +62,14 @@ final class Chain {
                 new Claims(archives, earlier).add(own);
             }
         });
-        own.writeClaimed(manifest.toBuilder()
-                .addBases(BackupRef.newBuilder().setId(base.id()).setLocation(location))
-                .getBasesList());
+        own.writeClaimed(withItsBases(manifest, location));
         return manifest;
+    }
+
+    private static List<BackupRef> withItsBases(BackupManifest manifest, String location) {
+        return manifest.toBuilder()
+                .addBases(BackupRef.newBuilder().setId(manifest.getId()).setLocation(location))
+                .getBasesList();
     }
 
     /** Deletes only files that bear this backup's id, and its manifest. Fails with 2BP01 if an increment needs them. */
@@ -68,7 +79,7 @@ final class Chain {
         List<BackupRef> named = basesInManifest();
         own.manifest().delete();
         claims.requireNone();
-        endClaims(named);
+        endClaims(named.isEmpty() ? bases : named);
         discard();
         claims.delete();
         own.archive().removeIfEmpty("");

@@ -18,13 +18,16 @@ import java.util.stream.Stream;
  * kept with the files, it also protects an increment that another cluster took, or that the controllers have forgotten.
  *
  * <p>A claim that leads nowhere proves nothing. Its increment may have been renamed, or have had increments of its own, which
- * before 0.5 claimed only their nearest base. So the manifests of the neighbouring locations then decide. Its share may also not be
- * mounted, or a folder above it renamed. So a claim that its increment has not ended holds unless other files are seen where it leads.
+ * before 0.5 claimed only their nearest base. And a base that was copied lacks the claims that came later. So the manifests of the
+ * neighbouring locations are read too. An increment's share may also not be
+ * mounted, or a folder above it renamed. So a <em>firm</em> claim holds until its increment has ended it. Release 0.4 ends none, so
+ * one that it may have left behind lapses if other files are seen where it leads.
  */
 record Claims(Function<String, Archive> archives, BackupFiles base) {
     private static final int MAX_CLAIM_BYTES = 16 << 10;
     private static final int MANIFESTS_AT_ONCE = 4;
     private static final String ENDED = ".ended";
+    private static final String FIRM = ".firm";
     private static final Pattern ID = Pattern.compile("[0-9a-f]{16}");
 
     void add(BackupFiles increment) {
@@ -35,9 +38,18 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
                         ByteString.copyFromUtf8(RelativeLocation.of(increment.location(), base.location())));
     }
 
-    /** Says that the increment is going for good. Its claim stays, as copies of it may be left. */
-    void end(BackupFiles increment) {
+    void makeFirm(BackupFiles increment) {
         if (base.archive().exists(claimOf(increment))) {
+            boolean _ = base.archive().create(claimOf(increment) + FIRM, ByteString.EMPTY);
+        }
+    }
+
+    /** Says that the increment is going for good, unless it may be only a copy. Its claim stays, as copies of it may be left. */
+    void end(BackupFiles increment) {
+        if (claimant(HexFormat.of().toHexDigits(increment.id()))
+                .filter(original -> original.location().equals(increment.location())
+                        || !(original.isBegun() || isOutOfSight(original)))
+                .isPresent()) {
             boolean _ = base.archive().create(claimOf(increment) + ENDED, ByteString.EMPTY);
         }
     }
@@ -56,16 +68,16 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
                 .filter(BackupFiles::isBegun)
                 .map(BackupFiles::location)
                 .findFirst()
-                .or(() -> claimants.isEmpty() ? Optional.empty() : incrementNear(claimants));
+                .or(() -> incrementNear(claimants));
         if (increment.isPresent()) {
             throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
                     "the backup at \"%s\" is the base of the one at \"%s\"".formatted(base.location(), increment.get()),
                     "Drop that one first.");
         }
         for (BackupFiles claimant : claimants) {
-            if (isOpen(claimant) && isOutOfSight(claimant)) {
+            if (isOpen(claimant) && (base.archive().exists(claimOf(claimant) + FIRM) || isOutOfSight(claimant))) {
                 throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
-                        "the backup at \"%s\" may be the base of one at \"%s\", whose folder seems to be moved or not mounted"
+                        "the backup at \"%s\" may be the base of one at \"%s\", which was never dropped, and may be moved or not mounted"
                                 .formatted(base.location(), claimant.location()),
                         "If that one is gone for good, delete the file %s/%s."
                                 .formatted(base.location(), claimOf(claimant)));

@@ -341,6 +341,8 @@ class ChainTest {
         put(7);
         backUp(last, "/b/tuesday");
         bucket.under("/b/tuesday").clear();
+        // Otherwise the middle one's claim would hold the first, whatever the last needs.
+        filesAt("/b/monday", ".firm").forEach(bucket.objects::remove);
     }
 
     private void assertMondayStaysFor(String increment) throws IOException {

@@ -8,7 +8,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.minitable.protocol.BackupManifest;
 import io.minitable.protocol.BackupRef;
-import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,9 +25,12 @@ class ClaimsTest {
     private Chain base;
     private Chain increment;
 
+    private Chain open(Path folder, long id, List<BackupRef> bases) {
+        return new Chain(location -> new FolderArchive(Path.of(location), List.of(root)), folder.toString(), id, bases);
+    }
+
     private Chain begin(Path folder, long id) {
-        var chain = new Chain(
-                location -> new FolderArchive(Path.of(location), List.of(root)), folder.toString(), id, List.of());
+        Chain chain = open(folder, id, List.of());
         chain.own().begin();
         return chain;
     }
@@ -66,7 +68,9 @@ class ClaimsTest {
     }
 
     @Test
-    void norDoesOneThatWasRemovedByHandFromAmongOtherFiles() throws IOException {
+    void norDoesOneThatTheLastReleaseRemovedFromAmongOtherFiles() throws IOException {
+        increment.discard();
+        begin(share.resolve("daily/tuesday"), 3).claimBaseLoosely(base.own().location());
         MoreFiles.deleteRecursively(share.resolve("daily/tuesday"), RecursiveDeleteOption.ALLOW_INSECURE);
         Files.createFile(share.resolve("daily/notes"));
 
@@ -82,9 +86,6 @@ class ClaimsTest {
     }
 
     @Test
-    @KnownBug(
-            value = "an increment that is missing from among other files counts as deleted",
-            failsWith = "no finished backup")
     void theBaseStaysThoughAFullBackupWasWrittenIntoTheMountPoint() throws IOException {
         Files.move(share, root.resolve("away"));
         begin(share.resolve("daily/wednesday"), 3)
@@ -92,6 +93,55 @@ class ClaimsTest {
                 .finish(BackupManifest.newBuilder().setId(3).build());
 
         assertBaseStays();
+    }
+
+    @Test
+    void theBaseOfAnIncrementThatWasMovedAwayStaysUntilItsClaimIsDeleted() throws IOException {
+        finishIncrement();
+        Files.move(
+                share.resolve("daily/tuesday"),
+                Files.createDirectory(share.resolve("kept")).resolve("tuesday"));
+        Files.createFile(share.resolve("daily/notes"));
+
+        assertBaseStays();
+
+        Files.delete(root.resolve("monday/increments-0000000000000001/0000000000000002"));
+        assertBaseGoes();
+    }
+
+    @Test
+    void theDropOfACopyDoesNotEndTheClaimOfTheOriginal() throws IOException {
+        finishIncrement();
+        increment = begin(share.resolve("daily/copy"), 2);
+        finishIncrement();
+
+        increment.delete();
+        Files.move(share, root.resolve("away"));
+
+        assertBaseStays();
+    }
+
+    @Test
+    void anIncrementThatWasRenamedEndsItsClaimFromThere() throws IOException {
+        finishIncrement();
+        Path renamed = Files.move(share.resolve("daily/tuesday"), share.resolve("daily/renamed"));
+
+        open(renamed, 2, List.of()).delete();
+
+        assertBaseGoes();
+    }
+
+    @Test
+    void soDoesTheDropOfOneThatWasRemovedByHandIfItsBasesAreRemembered() throws IOException {
+        MoreFiles.deleteRecursively(share.resolve("daily/tuesday"), RecursiveDeleteOption.ALLOW_INSECURE);
+        BackupRef remembered = BackupRef.newBuilder()
+                .setId(1)
+                .setLocation(base.own().location())
+                .build();
+
+        open(share.resolve("daily/tuesday"), 2, List.of(remembered)).delete();
+
+        assertBaseGoes();
     }
 
     @Test
@@ -109,6 +159,16 @@ class ClaimsTest {
         increment.delete();
 
         assertBaseGoes();
+    }
+
+    @Test
+    void aBaseThatWasCopiedBeforeItsClaimStaysForTheIncrementBesideIt() throws IOException {
+        MoreFiles.deleteRecursively(
+                root.resolve("monday/increments-0000000000000001"), RecursiveDeleteOption.ALLOW_INSECURE);
+        increment = begin(root.resolve("tuesday"), 2);
+        finishIncrement();
+
+        assertThatThrownBy(base::delete).hasMessageContaining("is the base");
     }
 
     @Test
