@@ -14,7 +14,6 @@ import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.PackedRoutes;
 import io.minitable.rpc.cluster.ControllerChannel;
-import io.minitable.rpc.methods.RoutingMethods;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -196,7 +195,7 @@ final class Routes {
         }
         CompletableFuture<Void> answered = new CompletableFuture<>();
         locating = answered;
-        controllers.call(RoutingMethods.LOCATE, request.build(), LOCATE_TIMEOUT).whenComplete((response, failure) -> {
+        controllers.locate(request.build(), LOCATE_TIMEOUT).whenComplete((response, failure) -> {
             try {
                 if (failure == null) {
                     tableIsGone = false;

@@ -15,7 +15,6 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.ControllerChannel;
-import io.minitable.rpc.methods.RoutingMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -197,7 +196,7 @@ final class TableSession {
                 .setStartKey(keys.start().toByteString())
                 .setMaxRoutes(ROUTES_A_PAGE)
                 .build();
-        return controllers.call(RoutingMethods.LOCATE, request, timeout).thenCompose(response -> {
+        return controllers.locate(request, timeout).thenCompose(response -> {
             Optional<KeyRange> rest = Optional.empty();
             for (TabletRoute route : response.getRoutesList()) {
                 KeyRange range = Messages.range(route.getKeys());

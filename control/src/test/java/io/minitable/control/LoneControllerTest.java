@@ -12,7 +12,6 @@ import io.minitable.protocol.SqlRole;
 import io.minitable.replication.disk.MemoryDisk;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +71,6 @@ class LoneControllerTest {
     }
 
     @Test
-    @KnownBug(value = "only one of three controllers can give its place away", failsWith = "to take its place")
     void anotherTakesItsPlace() {
         var _ = new Node("c2", NodeRole.CONTROLLER, "c1", "c2", "c3");
 
@@ -80,9 +78,6 @@ class LoneControllerTest {
     }
 
     @Test
-    @KnownBug(
-            value = "/safe-to-stop does not know which controllers the other nodes join",
-            failsWith = "an objection, or a catalog")
     void itIsNotSafeToStopWhileAGatewayKnowsNoOther() {
         String[] three = {"c1", "c2", "c3"};
         first.restart(three);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.minitable.rpc.methods.ControlMethods;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,7 +27,6 @@ class SlowLeaderTest {
     }
 
     @Test
-    @KnownBug(value = "a leader stays while it answers heartbeats", failsWith = "a command beside a slow leader")
     void soDoesOneThatAnswersOnlyTheirHeartbeatsInTime() {
         cluster.createTable("docs", 1);
         String leader = cluster.leader().name();
@@ -42,6 +40,25 @@ class SlowLeaderTest {
         assertThatCode(() -> cluster.createTable("clicks", 1))
                 .as("a command beside a slow leader")
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aGatewayThatOnlyOneFollowerAnswersInTimeMovesNoLeadership() {
+        cluster.createTable("docs", 1);
+        long epoch = epoch();
+        String near = VirtualCluster.CONTROLLERS.stream()
+                .filter(name -> !name.equals(cluster.leader().name()))
+                .findFirst()
+                .orElseThrow();
+        cluster.world
+                .network()
+                .hold(packet -> packet.from().equals(cluster.gateway.name())
+                        && !packet.to().equals(near)
+                        && !packet.method().equals(ControlMethods.HEARTBEAT));
+
+        cluster.runSeconds(120);
+
+        assertThat(epoch()).isEqualTo(epoch);
     }
 
     @Test

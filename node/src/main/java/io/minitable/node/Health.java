@@ -1,6 +1,7 @@
 package io.minitable.node;
 
 import io.minitable.control.agent.CopyCheck;
+import io.minitable.control.agent.Fitness;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Role;
 import java.util.Map;
@@ -11,18 +12,18 @@ import org.jspecify.annotations.Nullable;
 final class Health {
     private static final Optional<String> STARTING = Optional.of("it is starting");
 
-    /** A node that stores no data has no {@code copies}. */
-    private record Parts(Map<String, Role> roles, Optional<CopyCheck> copies) {}
+    private record Parts(Map<String, Role> roles, CopyCheck copies, Fitness fitness) {}
 
     private volatile @Nullable Parts parts;
     private volatile boolean stopping;
 
-    void noteStarted(Map<String, Role> roles, Optional<CopyCheck> copies) {
-        parts = new Parts(roles, copies);
+    void noteStarted(Map<String, Role> roles, CopyCheck copies, Fitness fitness) {
+        parts = new Parts(roles, copies, fitness);
     }
 
     void noteStopping() {
         stopping = true;
+        Optional.ofNullable(parts).map(Parts::fitness).ifPresent(Fitness::noteStopping);
     }
 
     /** Why the node is not healthy, if it is not. */
@@ -38,14 +39,12 @@ final class Health {
                 .filter(role -> !role.getValue().isHealthy())
                 .map(role -> "its " + role.getKey() + " " + role.getValue().trouble())
                 .findFirst()
-                .or(() -> started.copies.flatMap(CopyCheck::missing));
+                .or(started.copies::missing);
     }
 
     /** Why some data would be out of service without the node, if it may be. It blocks for some seconds. */
     Optional<String> objectionToStopping() {
         Parts started = parts;
-        return started == null
-                ? STARTING
-                : started.copies.flatMap(copies -> Futures.await(copies.objectionToStopping()));
+        return started == null ? STARTING : Futures.await(started.copies.objectionToStopping());
     }
 }

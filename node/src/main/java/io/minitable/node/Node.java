@@ -11,6 +11,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.minitable.control.ControllerRole;
 import io.minitable.control.agent.CopyCheck;
+import io.minitable.control.agent.Fitness;
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.control.agent.NodeMemory;
 import io.minitable.core.MinitableException;
@@ -20,6 +21,7 @@ import io.minitable.node.console.Console;
 import io.minitable.protocol.CatalogState;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.Loop;
 import io.minitable.rpc.RestartNeeded;
 import io.minitable.rpc.Role;
 import io.minitable.rpc.Worker;
@@ -30,9 +32,9 @@ import io.minitable.tablet.TabletRole;
 import io.minitable.tablet.storage.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +49,7 @@ final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final int HALT_STATUS = 70;
     private static final long SECONDS_TO_SHUT_DOWN_A_ROLE = 10;
+    private static final Duration SPACE_INTERVAL = Duration.ofSeconds(1);
 
     private final DataFolder folder;
     private final SequencedMap<String, Role> roles;
@@ -83,9 +86,10 @@ final class Node {
                 options.controllers(),
                 options.roles().stream().map(RoleName::toMessage).toList(),
                 folder.path());
-        Optional<CopyCheck> copies = options.roles().equals(Set.of(RoleName.GATEWAY))
-                ? Optional.empty()
-                : Optional.of(checkCopies(environment, agent, folder));
+        CopyCheck copies = new CopyCheck(environment, agent);
+        if (!options.roles().equals(Set.of(RoleName.GATEWAY))) {
+            watchData(environment, copies, agent.fitness(), folder);
+        }
         SequencedMap<String, Role> roles = new LinkedHashMap<>(Map.of("link to the controllers", agent));
         for (RoleName role : options.roles()) {
             ProcessEnvironment own = role == busiest ? environment : environment.withNewLoop(role.toString());
@@ -98,16 +102,21 @@ final class Node {
         if (options.roles().contains(RoleName.GATEWAY)) {
             Console.serve(http, environment, agent, options.listenOn(options.sqlPort()));
         }
-        health.noteStarted(roles, copies);
+        health.noteStarted(roles, copies, agent.fitness());
         LOG.info("Node {} started as {} at {}", options.name(), options.roles(), options.address());
         return new Node(folder, roles, health);
     }
 
-    private static CopyCheck checkCopies(Environment environment, NodeAgent agent, DataFolder folder) {
-        CopyCheck copies = new CopyCheck(environment, agent);
+    private static void watchData(Environment environment, CopyCheck copies, Fitness fitness, DataFolder folder) {
         Worker disk = environment.newWorker("data-folder", 1);
         var _ = copies.awaitRebuilt(folder.isNewDisk()).thenCompose(_ -> disk.run(folder::noteRebuilt));
-        return copies;
+        watchFreeSpace(environment.loop(), disk, fitness, folder.path());
+    }
+
+    private static void watchFreeSpace(Loop loop, Worker disk, Fitness fitness, Path folder) {
+        disk.run(() -> fitness.noteFreeBytes(folder.toFile().getUsableSpace()))
+                .whenComplete(
+                        (_, _) -> loop.schedule(SPACE_INTERVAL, () -> watchFreeSpace(loop, disk, fitness, folder)));
     }
 
     private static Role startRole(RoleName role, ProcessEnvironment environment, NodeAgent agent, Path dataDir) {

@@ -39,6 +39,14 @@ public interface Rpc {
     /** Names all nodes, and says whether this one has a role other than controller. Those that do relay calls to all. */
     default void nameNodes(Roster roster, boolean isServer) {}
 
+    /** Names the controllers and some relays of last resort to a client, which may have no roster. */
+    default void introduce(Roster some) {}
+
+    /** The controllers in the last roster. */
+    default List<String> controllers() {
+        return List.of();
+    }
+
     /** Names nodes that talk to the address anyway, and so are the best relays to it. */
     default void nameNeighbours(String address, List<String> neighbours) {}
 

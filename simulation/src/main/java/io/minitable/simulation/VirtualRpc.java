@@ -5,6 +5,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.Failure;
+import io.minitable.protocol.Roster;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Method;
@@ -14,6 +15,7 @@ import io.minitable.simulation.VirtualNetwork.Packet;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -28,6 +30,7 @@ final class VirtualRpc implements Rpc {
     private final VirtualNetwork network;
     private final Map<String, Function<?, ?>> handlers = new HashMap<>();
     private final Map<Long, Call> inFlight = new LinkedHashMap<>();
+    private List<String> controllers = List.of();
     private long calls;
 
     private record Call(String address, CompletableFuture<?> result) {}
@@ -79,6 +82,16 @@ final class VirtualRpc implements Rpc {
         if (handlers.put(method.name(), handler) != null) {
             throw new IllegalStateException(method.name() + " is served twice");
         }
+    }
+
+    @Override
+    public void nameNodes(Roster roster, boolean isServer) {
+        controllers = roster.getControllersList();
+    }
+
+    @Override
+    public List<String> controllers() {
+        return controllers;
     }
 
     /** Fails the calls to the address that are in flight. */

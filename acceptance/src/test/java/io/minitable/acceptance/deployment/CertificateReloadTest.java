@@ -12,7 +12,6 @@ import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.node.CertificateAuthority;
 import io.minitable.rpc.net.Credentials;
-import io.minitable.testing.KnownBug;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -121,7 +120,6 @@ class CertificateReloadTest {
     }
 
     @Test
-    @KnownBug(value = "a peer's certificate is checked only as it connects", failsWith = "Read timed out")
     void aPeerOfAReplacedAuthorityLosesItsConnection() throws Exception {
         Path old = startServing();
         Path next = folder.resolve("next");
@@ -148,7 +146,6 @@ class CertificateReloadTest {
 
     /** The console remembers a login for 20 s. It takes a stall as long in every round to hide that. */
     @Test
-    @KnownBug(value = "the console remembers logins", failsWith = "a dropped user's page")
     void aDroppedUserLosesTheConsole() throws Exception {
         Path trusted = startServing();
         for (int round = 0; round < 3; round++) {

@@ -6,7 +6,6 @@ import io.minitable.protocol.CountCopiesResponse;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
-import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
@@ -16,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Asks the controllers what a node that stores data cannot see in its own folder: whether replicas are missing from it, and
+ * Asks the controllers what a node cannot see in its own folder: whether replicas are missing from it, and
  * whether others could go on without it. No answer is never a yes.
  */
 public final class CopyCheck {
@@ -32,15 +31,17 @@ public final class CopyCheck {
 
     private static final String UNCOUNTED = "the controllers have not counted its replicas";
 
+    private final NodeAgent agent;
     private final Loop loop;
     private final long nodeId;
     private final ControllerChannel controllers;
-    private volatile Optional<String> missing = Optional.of(UNCOUNTED);
+    private volatile Optional<String> missing = Optional.empty();
 
-    public CopyCheck(Environment environment, Cluster cluster) {
+    public CopyCheck(Environment environment, NodeAgent agent) {
+        this.agent = agent;
         this.loop = environment.loop();
         this.nodeId = environment.self().getId();
-        this.controllers = new ControllerChannel(environment, cluster);
+        this.controllers = new ControllerChannel(environment, agent);
     }
 
     /**
@@ -50,13 +51,14 @@ public final class CopyCheck {
      *     under any name, whose replicas may be rebuilt on any server. So it also waits until nothing is short of a replica.
      */
     public CompletableFuture<Void> awaitRebuilt(boolean isNewDisk) {
+        missing = Optional.of(UNCOUNTED);
         CompletableFuture<Void> rebuilt = new CompletableFuture<>();
         loop.execute(() -> watch(isNewDisk, loop.nanoTime(), rebuilt));
         return rebuilt;
     }
 
     private void watch(boolean isNewDisk, long startNanos, CompletableFuture<Void> rebuilt) {
-        countSince(startNanos).thenAccept(count -> {
+        countSince(startNanos, false).thenAccept(count -> {
             missing = count.getCounted()
                     ? say("it has no sound replica yet of %s", count.getUnsoundHereList())
                             .or(() -> say(
@@ -76,15 +78,18 @@ public final class CopyCheck {
         return missing;
     }
 
-    /** Why the node should not be stopped now, by what the others have said since this call. Any thread may ask. */
+    /**
+     * Why the node should not be stopped now, by what the others have said since this call. If there is no reason, the others stop
+     * counting on it for a while. Any thread may ask.
+     */
     public CompletableFuture<Optional<String>> objectionToStopping() {
         return loop.submit(() -> objectionSince(loop.nanoTime()));
     }
 
     private CompletableFuture<Optional<String>> objectionSince(long startNanos) {
-        return countSince(startNanos).thenCompose(count -> {
+        return countSince(startNanos, agent.version().isAtLeast(Fitness.SINCE)).thenCompose(count -> {
             if (count.getCounted()) {
-                return CompletableFuture.completedFuture(say("%s cannot do without it", count.getDependentList()));
+                return CompletableFuture.completedFuture(heed(count));
             }
             return since(startNanos).compareTo(STOP_PATIENCE) < 0
                     ? loop.after(pause(startNanos)).thenCompose(_ -> objectionSince(startNanos))
@@ -92,9 +97,18 @@ public final class CopyCheck {
         });
     }
 
-    private CompletableFuture<CountCopiesResponse> countSince(long startNanos) {
+    private Optional<String> heed(CountCopiesResponse count) {
+        if (count.getDependentCount() == 0) {
+            agent.fitness().noteLeaveToStop();
+        }
+        return say("%s cannot do without it", count.getDependentList())
+                .map(say("%s, and ", count.getUnfitPeersList()).orElse("")::concat);
+    }
+
+    private CompletableFuture<CountCopiesResponse> countSince(long startNanos, boolean toStop) {
         CountCopiesRequest request = CountCopiesRequest.newBuilder()
                 .setNodeId(nodeId)
+                .setToStop(toStop)
                 .setMaxAgeMicros(TimeUnit.MICROSECONDS.convert(since(startNanos)))
                 .build();
         return controllers

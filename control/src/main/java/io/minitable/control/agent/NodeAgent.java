@@ -71,6 +71,8 @@ public final class NodeAgent implements Cluster, Role {
     private final SettingsFollower settings;
     private final CatalogFollower catalog;
     private final CatalogLease lease;
+    private final Fitness fitness;
+    private final LeaderWatch leaderWatch;
     private final long run;
     private final Counter failedHeartbeats;
     private final List<BooleanSupplier> drainHolders = new CopyOnWriteArrayList<>();
@@ -110,6 +112,8 @@ public final class NodeAgent implements Cluster, Role {
         this.run = environment.random().nextLong() | 1;
         this.lease = new CatalogLease(environment, catalog, description.getZone());
         this.clock = new NodeClock(environment);
+        this.leaderWatch = new LeaderWatch(environment, controllers);
+        this.fitness = new Fitness(environment.loop());
         this.lastAnswerNanos = environment.loop().nanoTime();
         this.failedHeartbeats = Counter.builder("minitable.node.heartbeats.failed")
                 .description("Heartbeats that no leader of the controllers accepted")
@@ -238,6 +242,7 @@ public final class NodeAgent implements Cluster, Role {
                 .setYetToLook(!lookedAside)
                 .setHungMicros(TimeUnit.MICROSECONDS.convert(hungFor.get()))
                 .setVotes(votes.getAsBoolean())
+                .setUnfit(version().isAtLeast(Fitness.SINCE) ? fitness.flaw() : "")
                 .setUnansweredMicros(hearsControllers() ? 0 : (sentNanos - lastAnswerNanos) / 1_000)
                 .putAllDetours(environment.rpc().detours());
         if (hearsControllers() && !description.getRolesList().contains(NodeRole.CONTROLLER)) {
@@ -312,6 +317,9 @@ public final class NodeAgent implements Cluster, Role {
         if (response.hasRoster()) {
             adopt(response.getRoster());
         }
+        if (version().isAtLeast(LeaderWatch.SINCE)) {
+            leaderWatch.afterHeartbeat(lastAnswerNanos - sentNanos);
+        }
         if (!lastComplaint.isEmpty()) {
             LOG.info("The controllers answer");
             lastComplaint = "";
@@ -382,6 +390,10 @@ public final class NodeAgent implements Cluster, Role {
     @Override
     public void holdDrainWhile(BooleanSupplier maySetMoreAside) {
         drainHolders.add(maySetMoreAside);
+    }
+
+    public Fitness fitness() {
+        return fitness;
     }
 
     /** Has each heartbeat say whether this node's controller votes. Any thread must be able to ask it. */

@@ -24,6 +24,7 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.KnownFields;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -263,6 +264,7 @@ public final class ControlGroup {
         List<ControlContext.Member> controllers = leadership.nodes(NodeRole.CONTROLLER);
         for (ControlContext.Member member : controllers) {
             if (member.server().up()
+                    && !(member.server().draining() && voters.size() == 1)
                     && probes.addresses().contains(member.node().getAddress())) {
                 wanted.put(member.node().getAddress(), member.node());
             }
@@ -275,6 +277,11 @@ public final class ControlGroup {
             wanted.values()
                     .removeIf(node -> !probes.addresses().contains(node.getAddress()) && !staying.contains(node));
         }
+        if (wanted.size() < Members.MAX_VOTERS
+                && Members.all(group.members()).size() < Members.MAX_VOTERS
+                && passOnLonePlace(group, controllers)) {
+            return;
+        }
         boolean settled = Members.all(group.members()).size() == wanted.size() && voters.containsAll(wanted.values());
         if (wanted.size() == probes.addresses().size() && !settled) {
             group.setVoters(List.copyOf(wanted.values()));
@@ -282,6 +289,23 @@ public final class ControlGroup {
             // Its own list names it, so only another leader can give its place away.
             var _ = handOver();
         }
+    }
+
+    /** A lone controller that is drained gives its place to one other, once every node would find that. Says if this is under way. */
+    private boolean passOnLonePlace(ReplicatedGroup<ControlResult> group, List<ControlContext.Member> controllers) {
+        List<NodeRef> members = Members.all(group.members());
+        boolean isDrained =
+                controllers.stream().anyMatch(each -> each.server().draining() && members.contains(each.node()));
+        Optional<NodeRef> successor = controllers.stream()
+                .filter(each ->
+                        isDrained && each.server().up() && !each.server().draining())
+                .map(ControlContext.Member::node)
+                .max(Comparator.comparing(members::contains));
+        successor
+                .filter(node ->
+                        members.contains(node) || leadership.requireLeader().allKnowTheControllers())
+                .ifPresent(node -> group.setVoters(List.of(node)));
+        return successor.isPresent();
     }
 
     /** Any thread may ask. */

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 public final class ControllerProbes {
     private static final Method<Empty, ProbeControllerResponse> PROBE =
             Method.live("control.probe", Empty.parser(), ProbeControllerResponse.parser());
-    private static final Duration TIMEOUT = Duration.ofMillis(500);
+    public static final Duration TIMEOUT = Duration.ofMillis(500);
 
     private final Environment environment;
     private final List<String> addresses;

@@ -10,18 +10,26 @@ import io.minitable.protocol.NodeRole;
 import io.minitable.replication.ReplicatedGroup;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Method;
+import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Relieves a leader that its followers hear, but that most other nodes wait for in vain. Those nodes try a follower next, which
  * so learns that they live and reach it. Nodes that are down ask nobody, and move no leadership.
+ *
+ * <p>It also relieves one that half the nodes of some role find far slower than its followers. One role is enough, since a slow link
+ * may hold up only those that send most.
  */
 final class Relief {
     private static final Logger LOG = LoggerFactory.getLogger(Relief.class);
@@ -37,6 +45,7 @@ final class Relief {
     private final Environment environment;
     private final ControlState state;
     private final Callers callers;
+    private final Map<Long, Long> complaintNanos = new HashMap<>();
     private long term;
     private long nextNanos;
     private long restedNanos;
@@ -50,6 +59,12 @@ final class Relief {
     }
 
     void serve(Supplier<Optional<? extends ReplicatedGroup<?>>> replica) {
+        environment
+                .rpc()
+                .receive(
+                        ControlMethods.LEADER_IS_SLOW,
+                        node -> complaintNanos.put(
+                                node.getId(), environment.loop().nanoTime()));
         environment.rpc().serve(STEP_ASIDE, successor -> {
             replica.get()
                     .filter(group ->
@@ -62,6 +77,7 @@ final class Relief {
     /** Call it often. */
     void review(ReplicatedGroup<?> group) {
         long nowNanos = environment.loop().nanoTime();
+        complaintNanos.values().removeIf(nanos -> nowNanos - nanos > PATIENCE.toNanos());
         if (asked && group.isLeader()) {
             asked = false;
             restedNanos = nowNanos + REST.toNanos();
@@ -72,15 +88,29 @@ final class Relief {
             // Heartbeats from before this leadership have been forgotten by then.
             nextNanos = nowNanos + 2 * PATIENCE.toNanos();
         } else if (nowNanos - nextNanos >= 0 && nowNanos - restedNanos >= 0) {
-            asked = mostGoUnanswered();
+            asked = mostGoUnanswered() || halfOfARoleComplain();
             if (asked) {
                 nextNanos = nowNanos + PATIENCE.toNanos();
                 LOG.warn(
-                        "Most nodes get no answer from {}, so this controller asks to lead",
+                        "Many nodes get late answers or none from {}, so this controller asks to lead",
                         leader.get().getName());
                 var _ = environment.rpc().call(leader.get().getAddress(), STEP_ASIDE, environment.self(), PATIENCE);
             }
         }
+    }
+
+    private boolean halfOfARoleComplain() {
+        return !complaintNanos.isEmpty()
+                && Stream.of(NodeRole.GATEWAY, NodeRole.SAMPLE, NodeRole.TABLET).anyMatch(this::halfComplain);
+    }
+
+    private boolean halfComplain(NodeRole role) {
+        List<Long> ids = state.nodes().withRole(role).stream()
+                .filter(record -> !record.getReplaced() && !record.getStopped())
+                .map(record -> NodeRegistry.refOf(record).getId())
+                .toList();
+        return !ids.isEmpty()
+                && 2 * ids.stream().filter(complaintNanos::containsKey).count() >= ids.size();
     }
 
     private boolean mostGoUnanswered() {

@@ -71,6 +71,11 @@ final class Belongings {
                                         .filter(other -> !other.equals(node))
                                         .filter(other -> !other.getReplaced() && !other.getDraining())
                                         .count()
-                                >= CONTROLLERS);
+                                >= places());
+    }
+
+    /** How many controllers the group has outside a change of members. */
+    int places() {
+        return term.log().members().size() < CONTROLLERS ? 1 : CONTROLLERS;
     }
 }

@@ -238,11 +238,13 @@ final class Drains {
     private void requireOtherControllers(NodeRecord node) {
         NodeRef leaving = NodeRegistry.refOf(node);
         long others = countOthers(leaving, NodeRole.CONTROLLER);
-        if (belongings.mustYieldVote(node) && others < Belongings.CONTROLLERS) {
+        if (belongings.mustYieldVote(node) && others < belongings.places()) {
             throw refusal(
                     node,
                     "no controller is there to take its place",
-                    "Add one, and restart every node with its address in --join in the place of this one's.");
+                    belongings.places() == 1
+                            ? "Start one with three addresses in --join: this one's, its own, and one that need not be in use."
+                            : "Add one, and restart every node with its address in --join in the place of this one's.");
         }
     }
 

@@ -120,7 +120,8 @@ public final class Leader {
         listingSurvey = new Survey(term, LISTING_PAUSE);
         routeSurvey = new Survey(term, ROUTES_PAUSE);
         Totals totals = new Totals(term, survey, tablets);
-        copies = new Copies(term, nodes, tablets);
+        rosters = new Rosters(term, nodes);
+        copies = new Copies(term, nodes, tablets, rosters);
 
         changes = new TabletChanges(term, nodes, tablets, commands);
         merges = new TabletMerges(term, nodes, tablets, commands, changes);
@@ -140,7 +141,6 @@ public final class Leader {
         tablets.afterRecording(merges::pursueAll);
         rounds.scheduleNext();
         polls = new CatalogPolls(term);
-        rosters = new Rosters(term);
         timer = term.environment().loop().every(TICK, this::tick);
     }
 
@@ -227,6 +227,11 @@ public final class Leader {
                 .filter(record -> !record.getReplaced())
                 .map(record -> new ControlContext.Member(NodeRegistry.refOf(record), nodes.server(record)))
                 .toList();
+    }
+
+    /** Whether every node that is up would find another controller without this one. */
+    public boolean allKnowTheControllers() {
+        return rosters.allKnowTheControllers();
     }
 
     public boolean hasHeardEveryone() {
@@ -317,7 +322,7 @@ public final class Leader {
     }
 
     public CompletableFuture<LocateResponse> locate(LocateRequest request) {
-        return term.log().barrier().thenCompose(_ -> locator.locate(request));
+        return term.log().barrier().thenCompose(_ -> locator.locate(request)).thenApply(rosters::introduce);
     }
 
     public CompletableFuture<ListTabletsResponse> listTablets(ListTabletsRequest request) {

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
+import io.minitable.core.Settings;
 import io.minitable.protocol.NodeRole;
+import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,25 +20,31 @@ import org.junit.jupiter.api.Test;
 class CutFromAllServersTest {
     /** Relays are drawn at random, so one seed may be lucky. */
     @Test
-    @KnownBug(value = "each search for a relay asks only a few nodes", failsWith = "writes did not resume within")
     void itsWritesResumeWithinFiveSeconds() {
-        LongStream.rangeClosed(1, 10).forEach(CutFromAllServersTest::writeAcrossACut);
+        LongStream.rangeClosed(1, 10).forEach(seed -> writeAcrossACut(seed, "g1"));
     }
 
-    private static void writeAcrossACut(long seed) {
+    @Test
+    void soDoThoseOfAJavaClientThatIsNoNode() {
+        LongStream.rangeClosed(1, 3).forEach(seed -> writeAcrossACut(seed, "app"));
+    }
+
+    private static void writeAcrossACut(long seed, String writer) {
         World world = new World(seed);
         world.network().allowRelays();
         SimulatedCluster cluster = new SimulatedCluster(world, Map.of(), 18, 2);
         cluster.awaitHealthy();
         Workload workload = new Workload(cluster);
         workload.createTable("docs", 1, 1);
-        Table table = MinitableClient.on(
-                        cluster.node("g1").process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
+        VirtualProcess process = writer.equals("app")
+                ? world.start(writer, Settings.defaults())
+                : cluster.node(writer).process();
+        Table table = MinitableClient.on(process, SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
                 .table(cluster.catalog().requireTable("docs"));
         world.await(table.put(List.of(1L, 1L)));
         world.runFor(Duration.ofSeconds(3));
 
-        cluster.nodes(NodeRole.TABLET).forEach(server -> world.network().cut("g1", server.name()));
+        cluster.nodes(NodeRole.TABLET).forEach(server -> world.network().cut(writer, server.name()));
 
         CompletableFuture<?> write = table.put(List.of(1L, 2L));
         workload.requireSoon("writes", Duration.ofSeconds(5), write::isDone);

@@ -7,8 +7,8 @@ import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.control.agent.CopyCheck;
+import io.minitable.protocol.NodeRole;
 import io.minitable.simulation.World;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +16,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A tablet goes on taking writes once the nodes that were told that they can stop have done so. */
 class SafeToStopTest {
@@ -42,7 +44,6 @@ class SafeToStopTest {
     }
 
     @Test
-    @KnownBug(value = "a replica on a full disk counts as sound", failsWith = WRITTEN)
     void besideAFullDisk() {
         cluster.node("t3").disks().log().setFreeBytes(6 << 20);
         cluster.node("t3").disks().rows().setFreeBytes(6 << 20);
@@ -51,25 +52,70 @@ class SafeToStopTest {
     }
 
     @Test
-    @KnownBug(value = "an answer reserves nothing", failsWith = WRITTEN)
     void twoThatAskTogether() {
         assertWritesOutlastStopping("t1", "t2");
     }
 
     @Test
-    @KnownBug(value = "the count of replicas ignores cut links", failsWith = WRITTEN)
     void theOnlyRelayBetweenTheOthers() {
         List.of("t2", "g1", "g2", "operator").forEach(other -> world.network().cut("t1", other));
 
         assertWritesOutlastStopping("t3");
     }
 
+    @Test
+    void aYesOutlastsItsLeaderAndThenLapses() {
+        assertThat(objection("t1")).isEmpty();
+        cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::stop);
+        cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::revive);
+
+        assertThat(objection("t2"))
+                .contains("t1 has just been told that it may stop, and 1 tablet cannot do without it");
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(objection("t2")).isEmpty();
+    }
+
+    @Test
+    void aYesEndsWithTheRestartThatItWasFor() {
+        assertThat(objection("t1")).isEmpty();
+        cluster.node("t1").stop();
+        cluster.node("t1").revive();
+        world.runFor(Duration.ofSeconds(4));
+
+        assertThat(objection("t2")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TABLET", "CONTROLLER"})
+    void exactlyOneOfThreeThatAskTogetherMayStop(NodeRole role) {
+        List<CompletableFuture<Optional<String>>> objections =
+                cluster.nodes(role).stream().map(SafeToStopTest::ask).toList();
+
+        assertThat(objections)
+                .filteredOn(objection -> world.await(objection).isEmpty())
+                .hasSize(1);
+    }
+
+    @Test
+    void aPeerThatIsShuttingDownIsNotCountedOn() {
+        cluster.node("t3").agent().fitness().noteStopping();
+
+        assertThat(objection("t1")).contains("t3 is stopping, and 1 tablet cannot do without it");
+    }
+
+    private static CompletableFuture<Optional<String>> ask(SimulatedNode node) {
+        return new CopyCheck(node.process(), node.agent()).objectionToStopping();
+    }
+
+    private Optional<String> objection(String name) {
+        return world.await(ask(cluster.node(name)));
+    }
+
     private void assertWritesOutlastStopping(String... names) {
         world.runFor(Duration.ofSeconds(20));
         world.await(table.put(List.of(1L, 1L)));
-        Map<SimulatedNode, CompletableFuture<Optional<String>>> objections = Maps.toMap(
-                Stream.of(names).map(cluster::node).toList(),
-                node -> new CopyCheck(node.process(), node.agent()).objectionToStopping());
+        Map<SimulatedNode, CompletableFuture<Optional<String>>> objections =
+                Maps.toMap(Stream.of(names).map(cluster::node).toList(), SafeToStopTest::ask);
         objections.values().forEach(world::await);
 
         objections.keySet().stream()

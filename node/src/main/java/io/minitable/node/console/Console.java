@@ -47,7 +47,7 @@ public final class Console {
 
     public static void serve(
             HttpServer server, ProcessEnvironment environment, Cluster cluster, InetSocketAddress sqlAddress) {
-        SqlAccess sql = new SqlAccess(sqlAddress, environment.certificates());
+        SqlAccess sql = new SqlAccess(sqlAddress, environment.certificates(), cluster);
         HttpContext context = server.createContext("/", new Console(new Overview(environment, cluster), sql)::handle);
         if (sql.needsLogin()) {
             context.setAuthenticator(new BasicAuthenticator("Minitable", UTF_8) {

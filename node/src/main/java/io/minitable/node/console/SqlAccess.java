@@ -3,6 +3,7 @@ package io.minitable.node.console;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.net.HostAndPort;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.net.Certificates;
 import io.minitable.rpc.net.Credentials;
 import io.minitable.sql.parse.Parser;
@@ -17,6 +18,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Semaphore;
@@ -28,9 +30,11 @@ final class SqlAccess {
 
     private final String url;
     private final Optional<Certificates> certificates;
+    private final Cluster cluster;
     private final Semaphore turns = new Semaphore(MAX_QUERIES, true);
-    // A page asks every two seconds, and a login is slow on purpose.
-    private final Cache<Login, Boolean> recentLogins = Caffeine.newBuilder()
+    // A page asks every two seconds, and a login is slow on purpose. Each is kept with the version of the roles that
+    // admitted it.
+    private final Cache<Login, Long> recentLogins = Caffeine.newBuilder()
             .maximumSize(100)
             .expireAfterWrite(Duration.ofSeconds(20))
             .build();
@@ -45,12 +49,13 @@ final class SqlAccess {
     /** A query, and the value of {@code minitable.sample} to run it under. */
     record Query(String sql, String sample) {}
 
-    SqlAccess(InetSocketAddress address, Optional<Certificates> certificates) {
+    SqlAccess(InetSocketAddress address, Optional<Certificates> certificates, Cluster cluster) {
         InetAddress host =
                 address.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address.getAddress();
         this.url =
                 "jdbc:postgresql://" + HostAndPort.fromParts(host.getHostAddress(), address.getPort()) + "/minitable";
         this.certificates = certificates;
+        this.cluster = cluster;
     }
 
     boolean needsLogin() {
@@ -58,11 +63,13 @@ final class SqlAccess {
     }
 
     boolean accepts(Login login) {
-        if (recentLogins.getIfPresent(login) != null) {
+        boolean rolesAreCurrent = cluster.catalogVouchedFor().isDone();
+        long rolesVersion = cluster.catalog().state().getRolesVersion();
+        if (rolesAreCurrent && Objects.equals(recentLogins.getIfPresent(login), rolesVersion)) {
             return true;
         }
         try (Connection _ = connect(login)) {
-            recentLogins.put(login, true);
+            recentLogins.put(login, rolesVersion);
             return true;
         } catch (SQLException refused) {
             return false;

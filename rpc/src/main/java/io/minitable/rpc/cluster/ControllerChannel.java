@@ -3,6 +3,8 @@ package io.minitable.rpc.cluster;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.LocateRequest;
+import io.minitable.protocol.LocateResponse;
 import io.minitable.rpc.Backoff;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Loop;
@@ -10,9 +12,12 @@ import io.minitable.rpc.Method;
 import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.Rpc;
+import io.minitable.rpc.methods.RoutingMethods;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /**
  * Calls the controllers' leader, wherever that is. A call may be carried out more than once, so it has to be
@@ -24,7 +29,9 @@ public final class ControllerChannel {
     private final Loop loop;
     private final Rpc rpc;
     private final List<String> addresses;
+    private final AtomicBoolean wentUnanswered = new AtomicBoolean();
     private volatile String leader;
+    private volatile String lastAnswerer = "";
 
     public ControllerChannel(Loop loop, Rpc rpc, List<String> addresses) {
         this.loop = loop;
@@ -36,6 +43,14 @@ public final class ControllerChannel {
 
     public ControllerChannel(Environment environment, Cluster cluster) {
         this(environment.loop(), environment.rpc(), cluster.controllerAddresses());
+    }
+
+    /** Asks for routes, and takes note of the other nodes that the answer names. */
+    public CompletableFuture<LocateResponse> locate(LocateRequest request, Duration timeout) {
+        return call(RoutingMethods.LOCATE, request, timeout).thenApply(located -> {
+            rpc.introduce(located.getOtherNodes());
+            return located;
+        });
     }
 
     /** Makes a call that the leader answers at once. Fails with 57P03 if no leader has answered within the timeout. */
@@ -56,8 +71,22 @@ public final class ControllerChannel {
         return call.result;
     }
 
+    /** The address of the leader that answered last, or the empty string. */
+    public String lastAnswerer() {
+        return lastAnswerer;
+    }
+
+    /** Whether an attempt has got no answer since this was last asked. */
+    public boolean takeWentUnanswered() {
+        return wentUnanswered.getAndSet(false);
+    }
+
+    /** The controllers may have changed since this process was given their addresses. */
     private String after(String address) {
-        return addresses.get((addresses.indexOf(address) + 1) % addresses.size());
+        List<String> known = Stream.concat(addresses.stream(), rpc.controllers().stream())
+                .distinct()
+                .toList();
+        return known.get((known.indexOf(address) + 1) % known.size());
     }
 
     private final class Call<Q extends MessageLite, R extends MessageLite> {
@@ -79,6 +108,7 @@ public final class ControllerChannel {
             String target = leader;
             rpc.call(target, method, request, backoff.remaining(attemptTimeout)).whenComplete((response, failure) -> {
                 if (failure == null) {
+                    lastAnswerer = target;
                     result.complete(response);
                 } else {
                     failed(target, MinitableException.from(failure));
@@ -90,6 +120,9 @@ public final class ControllerChannel {
             if (!(error instanceof NotLeaderException || error instanceof NoAnswerException)) {
                 result.completeExceptionally(error);
                 return;
+            }
+            if (error instanceof NoAnswerException) {
+                wentUnanswered.set(true);
             }
             if (leader.equals(target)) {
                 leader = error instanceof NotLeaderException redirect && redirect.leaderAddress() != null

@@ -69,7 +69,13 @@ public final class Detours {
         this.loop = loop;
         this.direct = direct;
         this.hangUp = hangUp;
-        this.searches = new RelaySearches(self, peers, nodes, random, (peer, relay) -> ping(peer, relay, PING_TIMEOUT));
+        this.searches = new RelaySearches(
+                self,
+                peers,
+                nodes,
+                random,
+                (peer, relay) -> ping(peer.address, relay, PING_TIMEOUT),
+                relay -> ping(relay, null, PING_TIMEOUT));
         this.relays = new Relays(direct, address -> nodes.relaysTo(address, peers.containsKey(address)));
         this.changes = Counter.builder("minitable.rpc.detour.changes")
                 .description("Times that this node changed its way to a peer")
@@ -120,7 +126,7 @@ public final class Detours {
     /** Any answer meanwhile shows that the present way works, however long the ping waits behind other calls. */
     private CompletableFuture<Void> findWay(Peer peer) {
         int answeredChecks = peer.answeredChecks;
-        CompletableFuture<Boolean> present = ping(peer, peer.relay, LATE_PING_TIMEOUT);
+        CompletableFuture<Boolean> present = ping(peer.address, peer.relay, LATE_PING_TIMEOUT);
         BooleanSupplier hasAnswered =
                 () -> present.getNow(false) || peer.answered || peer.answeredChecks != answeredChecks;
         return present.runAfterEither(loop.after(PING_TIMEOUT), () -> {})
@@ -140,11 +146,11 @@ public final class Detours {
      */
     private CompletableFuture<Boolean> choose(Peer peer, BooleanSupplier hasAnswered, Optional<String> relay) {
         long dueNanos = loop.nanoTime() + PING_TIMEOUT.toNanos();
-        return ping(peer, null, PING_TIMEOUT)
+        return ping(peer.address, null, PING_TIMEOUT)
                 .thenCompose(works -> works || relay.isEmpty()
                         ? CompletableFuture.completedFuture(works)
                         : ping(
-                                peer,
+                                peer.address,
                                 null,
                                 Duration.ofNanos(Math.clamp(
                                         PATIENCE_PER_LATENESS * (loop.nanoTime() - dueNanos),
@@ -167,11 +173,11 @@ public final class Detours {
     /** When a partition ends, a relay may connect while this process's attempt still waits a second to repeat its first packet. */
     private CompletableFuture<Boolean> redial(Peer peer) {
         hangUp.accept(peer.address);
-        return loop.after(REDIAL_PAUSE).thenCompose(_ -> ping(peer, null, PING_TIMEOUT));
+        return loop.after(REDIAL_PAUSE).thenCompose(_ -> ping(peer.address, null, PING_TIMEOUT));
     }
 
     private CompletableFuture<Void> tryToReturn(Peer peer) {
-        return ping(peer, null, PING_TIMEOUT).thenAccept(works -> {
+        return ping(peer.address, null, PING_TIMEOUT).thenAccept(works -> {
             peer.directAnswers = works ? peer.directAnswers + 1 : 0;
             if (peer.directAnswers >= ANSWERS_TO_RETURN) {
                 change(peer, null);
@@ -179,8 +185,8 @@ public final class Detours {
         });
     }
 
-    private CompletableFuture<Boolean> ping(Peer peer, @Nullable String relay, Duration timeout) {
-        return call(direct, relay, peer.address, PING, Empty.getDefaultInstance(), timeout)
+    private CompletableFuture<Boolean> ping(String target, @Nullable String relay, Duration timeout) {
+        return call(direct, relay, target, PING, Empty.getDefaultInstance(), timeout)
                 .handle((_, failure) -> failure == null);
     }
 
@@ -270,6 +276,16 @@ public final class Detours {
         @Override
         public void nameNodes(Roster roster, boolean isServer) {
             nodes.adopt(roster, isServer);
+        }
+
+        @Override
+        public void introduce(Roster some) {
+            nodes.introduce(some);
+        }
+
+        @Override
+        public List<String> controllers() {
+            return nodes.presentControllers();
         }
 
         @Override

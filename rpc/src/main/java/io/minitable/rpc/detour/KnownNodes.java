@@ -14,17 +14,42 @@ final class KnownNodes {
     private final Set<String> controllers = ConcurrentHashMap.newKeySet();
     private volatile List<String> serversInOrder = List.of();
     private volatile Set<String> servers = Set.of();
+    private volatile List<String> presentControllers = List.of();
+    private volatile List<String> spares = List.of();
     private volatile boolean selfIsServer = true;
+    private volatile boolean selfIsNode;
 
     void addControllers(Collection<String> addresses) {
         controllers.addAll(addresses);
     }
 
     void adopt(Roster roster, boolean isServer) {
-        addControllers(roster.getControllersList());
+        selfIsNode = true;
+        selfIsServer = isServer;
+        takeControllers(roster);
         serversInOrder = roster.getServersList();
         servers = Set.copyOf(serversInOrder);
-        selfIsServer = isServer;
+    }
+
+    void introduce(Roster some) {
+        spares = some.getServersList();
+        if (!selfIsNode) {
+            takeControllers(some);
+        }
+    }
+
+    private void takeControllers(Roster roster) {
+        addControllers(roster.getControllersList());
+        presentControllers = roster.getControllersList();
+    }
+
+    /** A few servers that hold no tablets. Only a process that has asked for routes knows any. */
+    List<String> spares() {
+        return spares;
+    }
+
+    List<String> presentControllers() {
+        return presentControllers;
     }
 
     List<String> servers() {

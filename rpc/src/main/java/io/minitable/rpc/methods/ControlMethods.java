@@ -10,6 +10,7 @@ import io.minitable.protocol.ListKeptDataResponse;
 import io.minitable.protocol.ListNodesResponse;
 import io.minitable.protocol.ListTabletsRequest;
 import io.minitable.protocol.ListTabletsResponse;
+import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.OperationRequest;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.ReadCatalogRequest;
@@ -39,6 +40,10 @@ public final class ControlMethods {
 
     public static final Method<CountCopiesRequest, CountCopiesResponse> COUNT_COPIES =
             Method.live("control.count_copies", CountCopiesRequest.parser(), CountCopiesResponse.parser());
+
+    /** To a follower, from a node that it answers far sooner than the leader does. Since cluster version 5. */
+    public static final Method<NodeRef, Empty> LEADER_IS_SLOW =
+            Method.live("control.leader_is_slow", NodeRef.parser(), Empty.parser());
 
     /** To any node, which looks in its folder now. */
     public static final Method<Empty, ListKeptDataResponse> LOOK_ASIDE =

@@ -16,14 +16,22 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.KeyStoreException;
+import java.security.NoSuchAlgorithmException;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.BinaryOperator;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /**
  * One reading of a folder of {@link Credentials}, with a TLS context for each kind of connection.
@@ -34,6 +42,7 @@ import javax.net.ssl.SSLException;
 record CertificateSet(
         Pems pems,
         Instant expiry,
+        X509TrustManager trust,
         SslContext nodeServer,
         SslContext nodeClient,
         SslContext sqlServer,
@@ -64,6 +73,7 @@ record CertificateSet(
         return new CertificateSet(
                 pems,
                 expiryOf(pems),
+                trustIn(pems),
                 server(pems)
                         .trustManager(stream(pems.authority))
                         .clientAuth(ClientAuth.REQUIRE)
@@ -77,6 +87,35 @@ record CertificateSet(
                         .build(),
                 server(pems).applicationProtocolConfig(sqlProtocol).build(),
                 ((JdkSslContext) server(pems).sslProvider(SslProvider.JDK).build()).context());
+    }
+
+    private static X509TrustManager trustIn(Pems pems) throws CertificateException {
+        try {
+            KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+            authorities.load(null, null);
+            for (Certificate authority :
+                    CertificateFactory.getInstance("X.509").generateCertificates(stream(pems.authority))) {
+                authorities.setCertificateEntry(Integer.toString(authorities.size()), authority);
+            }
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(authorities);
+            return (X509TrustManager) factory.getTrustManagers()[0];
+        } catch (IOException | KeyStoreException | NoSuchAlgorithmException failure) {
+            throw new CertificateException(failure);
+        }
+    }
+
+    /** Whether the peer of an open connection could connect under this set too. */
+    boolean admitsPeerOf(SSLSession session) {
+        try {
+            Certificate[] chain = session.getPeerCertificates();
+            trust.checkClientTrusted(
+                    Arrays.copyOf(chain, chain.length, X509Certificate[].class),
+                    chain[0].getPublicKey().getAlgorithm());
+            return true;
+        } catch (SSLException | CertificateException refusal) {
+            return false;
+        }
     }
 
     /** Clients refuse a certificate once its authority's has expired. */

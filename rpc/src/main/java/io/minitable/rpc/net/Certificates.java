@@ -2,19 +2,26 @@ package io.minitable.rpc.net;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSession;
 
 /**
  * The certificates that a process uses now, which follow its folder of {@link Credentials}. A new connection gets the latest set that
- * worked, and open connections go on as they are. Any thread may ask.
+ * worked, and an open one goes on for as long as that set would admit its peer. Any thread may ask.
  */
 public final class Certificates {
     static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
@@ -22,6 +29,8 @@ public final class Certificates {
     private static final System.Logger LOG = System.getLogger(Certificates.class.getName());
 
     private final Path directory;
+    private final Map<Channel, SSLSession> sessions = new ConcurrentHashMap<>();
+    private final Set<Channel> unchecked = ConcurrentHashMap.newKeySet();
     private volatile CertificateSet current;
     private volatile String refusal = "";
 
@@ -55,6 +64,7 @@ public final class Certificates {
                 CertificateSet next = CertificateSet.of(pems);
                 next.requireHandshake();
                 current = next;
+                unchecked.addAll(sessions.keySet());
                 LOG.log(
                         Level.INFO,
                         "New connections use the new certificates in " + directory + ", which last until "
@@ -69,18 +79,50 @@ public final class Certificates {
             }
             refusal = bad.toString();
         }
+        closeUntrusted();
+    }
+
+    /** New connections are checked once too, since their handshakes may have begun under an earlier set. */
+    private void closeUntrusted() {
+        for (Channel channel : List.copyOf(unchecked)) {
+            unchecked.remove(channel);
+            SSLSession session = sessions.get(channel);
+            if (session != null && !current.admitsPeerOf(session)) {
+                LOG.log(
+                        Level.WARNING,
+                        "Closing the connection with {0}, whose certificate is no longer valid under ca.crt",
+                        channel.remoteAddress());
+                var _ = channel.close();
+            }
+        }
     }
 
     boolean hasRefused() {
         return !refusal.isEmpty();
     }
 
-    SslContext forNodeServer() {
-        return current.nodeServer();
+    NodeTls forNodeServer() {
+        return following(CertificateSet::nodeServer);
     }
 
-    SslContext forNodeClient() {
-        return current.nodeClient();
+    NodeTls forNodeClient() {
+        return following(CertificateSet::nodeClient);
+    }
+
+    private NodeTls following(Function<CertificateSet, SslContext> end) {
+        return new NodeTls() {
+            @Override
+            public SslContext context() {
+                return end.apply(current);
+            }
+
+            @Override
+            public void noteSecured(Channel channel, SSLSession session) {
+                sessions.put(channel, session);
+                unchecked.add(channel);
+                channel.closeFuture().addListener(_ -> sessions.remove(channel));
+            }
+        };
     }
 
     public SslContext forSqlServer() {

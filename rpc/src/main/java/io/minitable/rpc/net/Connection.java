@@ -14,7 +14,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -42,7 +42,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean hasReceived;
     private boolean closed;
 
-    static ChannelInitializer<Channel> pipeline(@Nullable Supplier<SslContext> tls, Supplier<Connection> connection) {
+    static ChannelInitializer<Channel> pipeline(@Nullable NodeTls tls, Supplier<Connection> connection) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -50,7 +50,13 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                         .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
                 if (tls != null) {
                     // A handshake's signatures take milliseconds, and hundreds of peers connect when a zone returns.
-                    channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), Thread::startVirtualThread));
+                    SslHandler handler = tls.context().newHandler(channel.alloc(), Thread::startVirtualThread);
+                    handler.handshakeFuture().addListener(handshake -> {
+                        if (handshake.isSuccess()) {
+                            tls.noteSecured(channel, handler.engine().getSession());
+                        }
+                    });
+                    channel.pipeline().addLast(handler);
                 }
                 channel.pipeline().addLast(Frame.splitter(), connection.get());
             }

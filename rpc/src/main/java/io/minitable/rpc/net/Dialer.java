@@ -3,7 +3,6 @@ package io.minitable.rpc.net;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -12,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A process's connections to its peers for one lane, and the thread that encodes and sends on them. */
@@ -22,10 +20,10 @@ final class Dialer {
 
     private final EventLoop thread;
     private final ThreadLoop loop;
-    private final @Nullable Supplier<SslContext> tls;
+    private final @Nullable NodeTls tls;
     private final Map<String, OutboundConnection> connections = new HashMap<>();
 
-    Dialer(EventLoop thread, ThreadLoop loop, @Nullable Supplier<SslContext> tls) {
+    Dialer(EventLoop thread, ThreadLoop loop, @Nullable NodeTls tls) {
         this.thread = thread;
         this.loop = loop;
         this.tls = tls;

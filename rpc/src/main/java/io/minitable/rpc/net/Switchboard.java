@@ -16,7 +16,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -52,7 +51,7 @@ final class Switchboard {
         this.ioThread = ioThread;
         this.ioLoop = loops.apply(ioThread);
         this.certificates = certificates;
-        Supplier<SslContext> tls = certificates == null ? null : certificates::forNodeClient;
+        NodeTls tls = certificates == null ? null : certificates.forNodeClient();
         this.live = new Dialers(new Dialer(ioThread, ioLoop, tls), () -> {
             EventLoop thread = newThread.get();
             return new Dialer(thread, loops.apply(thread), tls);
@@ -86,7 +85,7 @@ final class Switchboard {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(Connection.pipeline(
-                        certificates == null ? null : certificates::forNodeServer,
+                        certificates == null ? null : certificates.forNodeServer(),
                         () -> new InboundConnection(services, ioLoop, memory)))
                 .bind(address)
                 .awaitUninterruptibly();

@@ -1,5 +1,6 @@
 package io.minitable.tablet.server;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ReplicaCondition;
 import io.minitable.protocol.TabletReplicaReport;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the controllers what has changed on this node: about one small message a second, whatever it holds. */
 public final class Reporter {
+    private static final ClusterVersion BEHIND_SINCE = new ClusterVersion(5);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration AFTER_CHANGE = Duration.ofMillis(20);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -37,6 +39,7 @@ public final class Reporter {
     private static final int IDLE_REPORTS = 30;
 
     private final Environment environment;
+    private final Cluster cluster;
     private final ControllerChannel controllers;
     private final Replicas replicas;
     private final ReplicationHost<List<WriteResult>> host;
@@ -66,6 +69,7 @@ public final class Reporter {
             Loads loads,
             Supplier<TabletServerReport.Builder> vitals) {
         this.environment = environment;
+        this.cluster = cluster;
         this.controllers = new ControllerChannel(environment, cluster);
         this.replicas = replicas;
         this.host = host;
@@ -167,6 +171,9 @@ public final class Reporter {
         }
         report.setTableId(replica.tableId()).setVersion(replica.descriptor().getVersion());
         ReplicaStatus status = group.status();
+        report.setBehind(!status.caughtUp()
+                && group.leader().isPresent()
+                && cluster.version().isAtLeast(BEHIND_SINCE));
         List<NodeRef> waitingFor = status.waitingFor();
         if (!waitingFor.isEmpty()) {
             report.setCondition(ReplicaCondition.REPLICA_REJOINING)
