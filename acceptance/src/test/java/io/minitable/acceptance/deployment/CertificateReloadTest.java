@@ -89,6 +89,7 @@ class CertificateReloadTest {
 
         gateway = SecureGateway.start(folder, "sesame");
         awaitDaysLeft(old, 3_649);
+        awaitHealth(old);
         assertServesHoldersOf(old);
         install(old, "ca.crt");
         awaitDaysLeft(old, 49);
@@ -166,10 +167,14 @@ class CertificateReloadTest {
         gateway = SecureGateway.start(folder, "sesame");
         Path old = folder.resolve("old");
         TestCluster.copyTree(gateway.certificates(), old);
+        awaitHealth(old);
+        return old;
+    }
+
+    private void awaitHealth(Path trusted) {
         await().atMost(TestCluster.PATIENCE)
                 .ignoreExceptions()
-                .until(() -> get(old, "/health").statusCode() == 200);
-        return old;
+                .until(() -> get(trusted, "/health").statusCode() == 200);
     }
 
     private void install(Path from, String... names) throws IOException {
