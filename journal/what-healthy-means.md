@@ -19,10 +19,9 @@ until nothing of its role is short of a replica, since it cannot know whose plac
 
 **Counts have an age.** A stopped server stays `up` for 3 s, and the leader keeps the replica list of a node's former process until the new one reports. Either would give a
 false yes. So a replica counts only on a report of the last 2 s, and each question says how old those reports may be: no older than the process, or than the request to
-`/safe-to-stop`. The leader keeps no state for a question.
+`/safe-to-stop`.
 
 **Cost.** No node that stores data is healthy within 2 s of its start, and `/safe-to-stop` takes as long. A new local cluster was healthy 0.6 to 0.8 s after its roles were ready, in three starts on a busy machine. Both also wait for a round, which begins every 6.5 s or more at 60,000 tablets. A server that is added
-during another's outage gives 503 until the repair is done, and so does a new tablet server while a forgotten table waits for an operator. Two nodes that ask at once can both be
-safe to stop, since the answer reserves nothing.
+during another's outage gives 503 until the repair is done, and so does a new tablet server while a forgotten table waits for an operator. `/safe-to-stop` [also checks more than replicas](bugs/safe-to-stop-counts-only-replicas.md).
 
 **Tests.** `ReplacedDisksTest` in the simulator, and `HealthTest` on real processes.

@@ -62,4 +62,4 @@ The leader's own view would not do, since a half-stopped cluster looks the same 
 **Test.** `SlowLeaderTest`. It holds the other roles' calls in the place of a queue.
 
 **Left.** The handover was not seen on real processes. Behind a proxy, an idle cluster went on answering at 200 kbit/s, and elected another leader at 60 kbit/s. At 120 kbit/s with six readers, reads took seconds and DDL passed a limit of 3 s, under the same leader (one run each).
-The expected failure shows that: a link on which most nodes still get a heartbeat through every 5 s causes no handover.
+That has [a fix of its own](slow-leader-keeps-leading.md).

@@ -1,13 +1,13 @@
-# Connections outlive a replaced authority, and the console a dropped user
-
-Open.
+# Connections outlived a replaced authority, and the console a dropped user
 
 **Found by** review, and the second by an independent tester (a model).
 
-**How it shows.** A peer stays connected after the authority that signed its certificate has been replaced. A dropped user sees the console's overview for up to 20 s.
+**How it showed.** A peer stayed connected after the authority that signed its certificate had been replaced. A dropped user saw the console's overview for up to 20 s.
 
-**Likely cause.** A certificate is checked only in the handshake. `SqlAccess` remembers a login for 20 s, whatever happens to the role.
+**Cause.** A certificate was checked only in the handshake. `SqlAccess` remembered a login for 20 s, whatever happened to the role.
 
-**Not yet tried.** Check open connections again at each reload, and forget logins when the roles change.
+**Fix.** `Certificates` checks the peer of every open connection against each new set, at both ends, and closes those that fail. The console trusts a remembered login only under the same version of the roles, and while its gateway holds a lease.
 
-**Test.** `CertificateReloadTest.aPeerOfAReplacedAuthorityLosesItsConnection` and `aDroppedUserLosesTheConsole`, marked `@KnownBug`.
+**Cost.** The last step of a change of authority closes the connections from before it. Their calls are repeated on new ones. After any change of a role, each console logs in again.
+
+**Test.** `CertificateReloadTest.aPeerOfAReplacedAuthorityLosesItsConnection` and `aDroppedUserLosesTheConsole`.

@@ -10,7 +10,6 @@ a log, so losing one more stopped all DDL and sample reads.
 **Fix.** A voter whose address has left the leader's list gives way once it is draining or gone. Not before, as leaders differ about the list during the restarts. A draining leader hands over.
 The drain waits until the node no longer votes, and is refused if no controller is there to take its place. A node with other roles too is still drained of those, with a notice.
 
-**Cost.** None known. **Left.** The controller of a cluster with only one cannot hand over to a single other. A controller's `--join` must name it, so with one address it founds a cluster of its own, and a folder keeps its address.
-It can become one of three and then be replaced, which `LoneControllerTest` shows beside the expected failure. Letting three shrink to one was considered, and lost: one mistyped `--join` during a drain would leave the catalog on one disk.
+**Cost.** None known. [A lone controller](lone-controller-cannot-be-drained.md) needed another fix. Letting three shrink to one was considered, and lost: one mistyped `--join` during a drain would leave the catalog on one disk.
 
 **Test.** `DrainsTest`.

@@ -29,7 +29,6 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.BackupMethods;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.TabletAdminMethods;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -524,7 +523,6 @@ class OneHistoryTest {
     }
 
     @Test
-    @KnownBug(value = "/safe-to-stop counts only the tablets in service", failsWith = "the objection")
     void itIsNotSafeToStopTheLastReplicaOfAForgottenTable() {
         Runnable goBack = copyControllers();
         cluster.createTable("payroll", 1);
