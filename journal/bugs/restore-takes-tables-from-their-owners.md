@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+A tester of the fix (a model) found that a restore with `table_name` still did so. It now maps the owner too.
+
 **Test.** `RestoreTest.aWholeRestoreGivesUsersTheirTablesViewsAndFunctionsBack`.

@@ -1,7 +1,7 @@
 package io.minitable.acceptance.backup;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
@@ -101,9 +101,12 @@ class DisturbedRestoreTest {
         }
         awaitValue("restore", "SELECT kind FROM minitable.backup_jobs");
         String staged = cluster.value("SELECT tablename FROM pg_tables WHERE schemaname = 'public'");
-Throwable refusal = catchThrowable(() -> cluster.execute("DROP TABLE " + staged)); cluster.restart();
+        Throwable refusal = catchThrowable(() -> cluster.execute("DROP TABLE " + staged));
+        cluster.restart();
 
-        assertThat(refusal).hasMessageContaining("was given up"); awaitValue("5001", "SELECT count(*) FROM docs"); awaitValue("done", STATE);
+        assertThat(refusal).hasMessageContaining("was given up");
+        awaitValue("5001", "SELECT count(*) FROM docs");
+        awaitValue("done", STATE);
     }
 
     private LocalNode server() {

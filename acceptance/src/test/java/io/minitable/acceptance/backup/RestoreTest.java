@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.node.RoleName;
@@ -354,6 +356,22 @@ class RestoreTest {
         cluster.execute("CALL minitable.drop_backup('" + next + "')", "CALL minitable.drop_backup('" + full + "')");
         assertThat(List.of(full, next)).noneMatch(Files::exists);
         refuses("58P01", "CALL minitable.backup('%s', incremental_from => '%s')".formatted(next, full));
+    }
+
+    @Test
+    void anIncrementThatIsRemovedByHandHoldsItsBaseUntilItIsDroppedToo() throws Exception {
+        Path full = backup.resolveSibling("full");
+        Path next = backup.resolveSibling("next");
+        cluster.execute(
+                restore(),
+                "CALL minitable.backup('" + full + "')",
+                "CALL minitable.backup('%s', incremental_from => '%s')".formatted(next, full));
+        MoreFiles.deleteRecursively(next, RecursiveDeleteOption.ALLOW_INSECURE);
+
+        refuses("2BP01", "CALL minitable.drop_backup('" + full + "')");
+        cluster.execute("CALL minitable.drop_backup('" + next + "')", "CALL minitable.drop_backup('" + full + "')");
+
+        assertThat(full).doesNotExist();
     }
 
     private static long bytesIn(Path location) throws IOException {

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that a log overwrites go to a file, of which an operator is told only if acknowledged ones are known to be lost. */
 class DroppedWritesTest {
@@ -85,9 +87,15 @@ class DroppedWritesTest {
         assertThat(files(leader)).containsExactly(newest);
     }
 
-    @Test
-    void aForceListsItForGood() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aForceListsItForGood(boolean isOfTableZero) {
         deposeAmidAWrite();
+        if (isOfTableZero) {
+            Map<String, ByteString> aside = leader.disks().aside();
+            List.copyOf(aside.keySet())
+                    .forEach(name -> aside.put(name.replaceFirst("table-\\d+", "table-0"), aside.remove(name)));
+        }
         replicas.stream().filter(node -> !node.equals(leader)).forEach(SimulatedNode::crash);
         scene.runSeconds(10);
 

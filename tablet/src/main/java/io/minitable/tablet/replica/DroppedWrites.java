@@ -10,6 +10,7 @@ import io.minitable.protocol.AbandonedRowsHeader;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.GroupEntry;
 import io.minitable.protocol.LostWrites;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.replication.DroppedEntries;
@@ -38,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
@@ -73,6 +75,18 @@ final class DroppedWrites {
 
     /** What is known to have taken acknowledged writes from one table. */
     private record Signs(List<Long> forcedTabletIds, List<LostWrites> losses) {
+        /** A file of table 0, which release 0.4 made, may have any table's writes. */
+        static Signs of(long tableId, Catalog catalog, List<LostWrites> losses) {
+            Stream<TableDescriptor> tables =
+                    tableId == 0 ? catalog.state().getTablesList().stream() : catalog.liveOrKept(tableId).stream();
+            return new Signs(
+                    tables.flatMap(table -> table.getAbandonedTabletIdsList().stream())
+                            .toList(),
+                    losses.stream()
+                            .filter(loss -> tableId == 0 || loss.getTableId() == tableId)
+                            .toList());
+        }
+
         boolean isEmpty() {
             return forcedTabletIds.isEmpty() && losses.isEmpty();
         }
@@ -134,13 +148,20 @@ final class DroppedWrites {
         });
     }
 
-    private static Map<Long, List<TabletCommand>> writesByTable(List<DroppedEntries> dropped, boolean suspect) {
+    /** The deletes of an expiry name no table. They are left out, since nobody was promised them. */
+    static Map<Long, List<TabletCommand>> writesByTable(List<DroppedEntries> dropped, boolean suspect) {
         return dropped.stream()
                 .filter(part -> part.suspect() == suspect)
                 .flatMap(part -> part.entries().stream())
                 .map(GroupEntry::getCommand)
                 .filter(command -> !command.isEmpty())
                 .map(command -> Formats.parse(TabletCommand.parser(), command))
+                .map(command -> command.toBuilder()
+                        .clearWrites()
+                        .addAllWrites(command.getWritesList().stream()
+                                .filter(write -> !write.hasExpiredBy())
+                                .toList())
+                        .build())
                 .filter(command -> command.getWritesCount() > 0)
                 .collect(groupingBy(command -> command.getWrites(0).getTableId(), TreeMap::new, toList()));
     }
@@ -204,13 +225,7 @@ final class DroppedWrites {
         Map<String, Signs> earlier = Map.copyOf(compared);
         compared.clear();
         for (Unlisted file : files) {
-            Signs signs = new Signs(
-                    catalog.liveOrKept(file.tableId())
-                            .map(table -> table.getAbandonedTabletIdsList())
-                            .orElse(List.of()),
-                    losses.stream()
-                            .filter(loss -> loss.getTableId() == file.tableId())
-                            .toList());
+            Signs signs = Signs.of(file.tableId(), catalog, losses);
             if (!signs.isEmpty() && !signs.equals(earlier.get(file.name())) && isSuspect(file, signs)) {
                 aside.rename(file.name(), file.listedName());
             } else {
