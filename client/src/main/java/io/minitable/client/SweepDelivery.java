@@ -124,7 +124,7 @@ final class SweepDelivery {
 
     private void fail(MinitableException cause) {
         result.completeExceptionally(
-                isInDoubt() && !cause.is(SqlState.UNDEFINED_TABLE)
+                isInDoubt()
                         ? SqlState.OUTCOME_UNKNOWN.error(
                                 "some rows may or may not have been deleted: " + cause.getMessage(),
                                 "Repeat the statement.")

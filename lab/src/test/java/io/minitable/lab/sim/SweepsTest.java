@@ -303,6 +303,19 @@ class SweepsTest {
     }
 
     @Test
+    void anUnansweredPageStaysInDoubtWhenItsTableIsTruncated() {
+        start(1);
+        world.network().hold(packet -> packet.message() instanceof SweepResponse answer && answer.hasPage());
+        CompletableFuture<Long> deleted = delete(KeyRange.ALL, 1);
+        cluster.await("an answer", () -> world.network().heldCount() > 0);
+        world.await(cluster.control().truncateTable(TABLE));
+        world.network().loseHeld();
+
+        cluster.await("the delete", deleted::isDone);
+        assertThat(MinitableException.from(deleted.exceptionNow()).state()).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+    }
+
+    @Test
     void deletesThatShareTheLowestPaceAllEnd() {
         start(1);
         setPace("256kB");

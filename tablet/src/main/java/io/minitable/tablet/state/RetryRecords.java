@@ -29,7 +29,6 @@ final class RetryRecords {
     static final int MAX_CLIENTS = 4096;
     static final int MAX_REQUESTS_FOR_A_CLIENT = 16;
     static final long MAX_IDLE_MICROS = 10 * 60 * Micros.PER_SECOND;
-    private static final int MAX_PAGE_BYTES = 32 << 10;
 
     private final ClientTable clients = new ClientTable();
 
@@ -257,10 +256,8 @@ final class RetryRecords {
             add(request, write.getMutations(i).getPosition(), results.get(i));
         }
         if (write.getRememberPage()) {
-            ClientRecord.Page page = LoggedPage.keysOf(write.getSweptKeys(), write.getMutationsList(), results);
-            if (page.getSerializedSize() <= MAX_PAGE_BYTES) {
-                request.setPage(page);
-            }
+            // A page has few enough keys for one entry of the log, and a client's next page replaces it.
+            request.setPage(LoggedPage.keysOf(write.getSweptKeys(), write.getMutationsList(), results));
         }
         return request.build();
     }

@@ -20,6 +20,7 @@ import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.ClientRecord;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.ExpiryMark;
 import io.minitable.protocol.ExpiryRule;
@@ -127,10 +128,12 @@ class TabletTest {
     }
 
     @Test
-    void aPageOfDeletesIsRememberedWithItsSparedKeysUnlessTheyAreTooMany() {
+    void aPageOfDeletesIsRememberedWithAllItsSparedKeys() {
         assertThat(sweepAbsentRows(1, 2).keys().getSparedKeysList())
                 .containsExactly(Key.of(0L).toByteString(), Key.of(1L).toByteString());
-        assertThat(sweepAbsentRows(2, 10_000)).isEqualTo(new LoggedPage(0, null));
+        assertThat(sweepAbsentRows(2, 10_000).keys())
+                .extracting(ClientRecord.Page::getSparedKeysCount)
+                .isEqualTo(10_000);
     }
 
     private LoggedPage sweepAbsentRows(long sequence, int rows) {
