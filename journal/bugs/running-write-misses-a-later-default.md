@@ -1,11 +1,16 @@
 # A running write misses the default of a column that replaces its own
 
-**Open. Found by** an independent tester (a model).
+**Found by** an independent tester (a model).
 
 **How it shows.** A `COPY` leaves `hits` to its default. Meanwhile a column is added, given that default by `SET DEFAULT`, and put in the place of `hits`. The copied rows have NULL there.
 
 **Cause.** A gateway's rows end before columns that were added later, so they read as the default with which those were added.
 
-**Not yet tried.** Counting a dropped column that had a default as one that the statement names, which would refuse the write.
+**Fix.** A tablet knows such a row by its value for a dropped column. It then fills in the defaults of the later columns, as it does for a Java client. If the row has a cell for the new column already,
+or is an upsert, it is refused with `42703`, and a statement that has written nothing starts over.
 
-**Test.** `StatementsAcrossDropsTest.aCopyGetsTheDefaultThatBothColumnsHave`, a `@KnownBug`.
+**What lost.** Refusing every write that gave a dropped column its default would stop loads that have nothing to lose.
+
+**Cost.** On a table with a dropped column, the leader goes through each new row's cells twice more. Speed was not measured.
+
+**Tests.** In `StatementsAcrossDropsTest`, `aCopyGetsTheDefaultThatBothColumnsHave` and `aCopyThatWouldGiveTheNewColumnItsFormerDefaultIsRefused`.

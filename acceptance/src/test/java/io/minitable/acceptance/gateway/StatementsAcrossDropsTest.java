@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
-import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -142,12 +141,26 @@ class StatementsAcrossDropsTest {
     }
 
     @Test
-    @KnownBug(value = "a running write gives a new column the default that it was added with", failsWith = "1|null")
     void aCopyGetsTheDefaultThatBothColumnsHave() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
             CopyIn copy = copyAcross(sql, "copied_late", "k", "1", "ADD hits bigint, ALTER hits SET DEFAULT 1");
             assertThat(copy.endCopy()).isEqualTo(1);
             assertThat(sql.rows("SELECT * FROM copied_late")).isEqualTo("1|1");
+        }
+    }
+
+    @Test
+    void aCopyThatWouldGiveTheNewColumnItsFormerDefaultIsRefused() throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE TABLE copied_between (k int PRIMARY KEY, hits int DEFAULT 1, wider bigint)");
+            CopyIn copy = sql.connection()
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY copied_between (k) FROM STDIN");
+            copy.writeToCopy("1\n".getBytes(UTF_8), 0, 2);
+            TestCluster.shared().execute("ALTER TABLE copied_between DROP hits, ALTER wider SET DEFAULT 1");
+
+            Sql.fails("42703", copy::endCopy);
         }
     }
 

@@ -54,6 +54,47 @@ final class Screening {
                 : mutation.getKind() != Mutation.Kind.RESTORE && schema.fillsDroppedColumn(mutation.getValue());
     }
 
+    /**
+     * A gateway's write counts as made before the alterations that it does not know of, unless one has dropped a column to which it gives
+     * a default. The column that has taken its place must then get its own. This tells whether {@link #forColumns} has to see to that.
+     */
+    static boolean hasDefaultForDroppedColumn(WriteRequest request, TableSchema schema) {
+        return request.getMutationsList().stream().anyMatch(mutation -> schema.fillsDroppedColumn(mutation.getValue()));
+    }
+
+    /** Refuses those of such writes that it would leave without that default, since they have a cell for it, or may change a row. */
+    static WriteRequest forReplacedDefaults(WriteRequest request, TableSchema schema) {
+        return !request.getFollowsCatalog() || schema.columns().stream().noneMatch(Column::dropped)
+                ? request
+                : each(
+                        request,
+                        mutation ->
+                                missesDefault(mutation, schema) ? refused(mutation, Refusal.DROPPED_COLUMN) : mutation);
+    }
+
+    private static boolean missesDefault(Mutation mutation, TableSchema schema) {
+        if (!mutation.hasNamedCells() || !(isWholeRow(mutation) || mutation.getKind() == Mutation.Kind.UPSERT)) {
+            return false;
+        }
+        var named = new CellSet(mutation.getNamedCells());
+        var cells = new RowValue.Cursor(mutation.getValue().toByteArray());
+        boolean hasLostDefault = false;
+        for (int cell = 0; cell < schema.cellCount() && (cells.hasNext() || !isWholeRow(mutation)); cell++) {
+            boolean isKnown = cells.hasNext();
+            cells.next();
+            Column column = schema.columns().get(schema.valueColumns().get(cell));
+            if (column.dropped()) {
+                hasLostDefault |= isKnown && (cells.isAbsent() ? column.defaultValue() != null : !cells.isNull());
+            } else if (hasLostDefault
+                    && column.defaultSql() != null
+                    && !named.contains(cell)
+                    && (cells.isAbsent() || Objects.deepEquals(cells.value(column), column.defaultValue()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Refuses the rows whose keys give a generated column no value, or another one than the row has. */
     static WriteRequest forGeneratedColumns(WriteRequest request, TableSchema schema) {
         if (schema.generatedColumns().isEmpty()) {

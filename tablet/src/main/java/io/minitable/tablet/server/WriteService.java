@@ -114,11 +114,14 @@ public final class WriteService {
         WriteRequest checked = TableColumns.stamped(request, tablet, catalog, cluster.version());
         if (schema != null) {
             checked = Screening.forGeneratedColumns(Screening.forDroppedColumns(checked, schema), schema);
+            checked = Screening.forReplacedDefaults(checked, schema);
         }
         for (TableSchema coming : TableColumns.keyChecks(tablet, catalog)) {
             checked = Screening.forKeys(checked, GeneratedColumns.of(coming));
         }
-        if (schema == null || request.getFollowsCatalog() || Screening.fits(checked, schema)) {
+        if (schema == null
+                || (request.getFollowsCatalog() && !Screening.hasDefaultForDroppedColumn(checked, schema))
+                || Screening.fits(checked, schema)) {
             return propose(request, checked, replica);
         }
         Instant now = Micros.toInstant(Math.max(clock.lowerBoundMicros(), replica.last()));
