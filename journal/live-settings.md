@@ -72,5 +72,4 @@ It now trusts the certificate in use.
 
 - There is no value for one node or zone alone, except by `--set` and a restart.
 - Open connections outlive the authority that admitted them.
-- `gateway.max_sessions` keeps no place for an admin. One who lowers it under the present count should keep the session open.
 - A backup's pace takes hold after the rows that it has already booked, which is 2 s a worker at the floor, for small rows.

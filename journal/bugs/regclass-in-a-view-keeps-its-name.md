@@ -1,13 +1,13 @@
 # A view's `regclass` literal does not follow a rename
 
-Open.
-
 **Found by** an independent tester (a model).
 
 **How it shows.** A view has `'docs'::regclass`. Once `docs` is renamed, reading the view fails.
 
-**Likely cause.** A view's text is bound anew at each use, and only the names in `FROM` are recorded as its sources.
+**Cause.** A view's text is bound anew at each use, and only the names in `FROM` are recorded as its sources.
 
-**Not yet tried.** Record such a literal as a source too.
+**Fix.** A view or a function records such a literal as a source too. As in PostgreSQL, `'docs'::text::regclass` is still looked up at each use.
 
-**Test.** `UnlistedDifferencesTest.aViewsRegclassLiteralFollowsARename`, marked `@KnownBug`.
+**Cost.** Dropping the table needs `CASCADE`. A view from 0.4.0 goes by the name until it is replaced, and so does a literal that names a primary key's index.
+
+**Test.** `SearchPathTest.aRegclassLiteralKeepsToItsTableInAViewOrAFunction`.

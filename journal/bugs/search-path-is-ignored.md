@@ -10,6 +10,8 @@
 
 Review found the same fault in views: a system table that one named without its schema was looked up on the reader's path, where a user's table could take its place. It is now looked up among the system's schemas alone. A view is refused if that would give another table than its maker saw.
 
+Testers then found three gaps. Names on the path are now folded unless they are quoted, a new default calls only functions on the path, and a block that drops a temporary table sees the lasting one.
+
 **Cost.** Under a path without `public`, `CREATE` gives `3F000`, where it made a table that the session could not read.
 
 **Test.** `SearchPathTest`.

@@ -13,5 +13,4 @@ defaults and `RESET ALL`.
 
 **Test.** `TransactionModesTest`.
 
-**Open.** Another tester found that `set_config('transaction_read_only', 'off', true)` still works in a block's first query. No fix has been tried.
-`theFirstQueryCannotMakeItsBlockWritable` is a `@KnownBug`.
+Another tester found that `set_config('transaction_read_only', 'off', true)` still worked in a block's first query. It runs while its query is bound, so it now fixes the modes itself.

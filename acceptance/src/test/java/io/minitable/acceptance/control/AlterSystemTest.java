@@ -100,6 +100,27 @@ class AlterSystemTest {
     }
 
     @Test
+    void anAdminGetsIntoAGatewayThatOthersHaveFilled() throws SQLException {
+        List<Connection> sessions = new ArrayList<>();
+        cluster.execute("CREATE ROLE crowd", "ALTER SYSTEM SET gateway.max_sessions = 10");
+        try {
+            String url = "jdbc:postgresql://127.0.0.1:" + cluster.sqlPort() + "/minitable";
+            assertFails("53300", () -> {
+                while (sessions.size() <= 10) {
+                    sessions.add(DriverManager.getConnection(url, "crowd", ""));
+                }
+            });
+
+            assertThat(cluster.value("SELECT current_user")).isEqualTo("minitable");
+        } finally {
+            for (Connection session : sessions) {
+                session.close();
+            }
+            cluster.execute("ALTER SYSTEM RESET gateway.max_sessions");
+        }
+    }
+
+    @Test
     void sessionsThatAreOpenOutlastALowerLimit() throws SQLException {
         List<Connection> sessions = new ArrayList<>();
         try (Connection admin = cluster.connect();

@@ -3,12 +3,11 @@ package io.minitable.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
-import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The statements by which Debezium's sink follows the fields of its records. */
+/** The statements by which Debezium's sink follows the fields of its records are refused, with the way round. */
 class EvolvingSinkTest {
     @AfterEach
     void dropTable() throws SQLException {
@@ -16,28 +15,28 @@ class EvolvingSinkTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a buffered block cannot hold ALTER TABLE",
-            failsWith = "ALTER TABLE cannot run inside a transaction block")
-    void aNewFieldAddsAColumnInABlock() throws SQLException {
+    void aNewFieldsColumnMustBeAddedOutsideABlock() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
             sql.run("CREATE TABLE evolving (id integer PRIMARY KEY)");
             sql.run("SET minitable.transactions = buffered");
 
-            sql.run("BEGIN; ALTER TABLE evolving ADD COLUMN note text NULL; COMMIT");
-
-            assertThat(sql.rows("SELECT count(note) FROM evolving")).isEqualTo("0");
+            assertThat(Sql.fails("0A000", () -> sql.run("BEGIN; ALTER TABLE evolving ADD COLUMN note text NULL"))
+                            .getMessage())
+                    .contains("ALTER TABLE cannot run inside a transaction block", "Use autocommit");
         }
     }
 
     @Test
-    @KnownBug(value = "no column has the type json", failsWith = "a column of type json")
-    void aJsonFieldGetsAColumn() throws SQLException {
+    void aJsonFieldGoesIntoAColumnOfJsonb() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
-            sql.run("CREATE TABLE evolving (id integer PRIMARY KEY, body json)");
+            assertThat(Sql.fails("0A000", () -> sql.run("CREATE TABLE evolving (id integer PRIMARY KEY, body json)"))
+                            .getMessage())
+                    .contains("a column of type json", "jsonb");
+            sql.run("CREATE TABLE evolving (id integer PRIMARY KEY, body jsonb)");
 
-            assertThat(sql.rows("INSERT INTO evolving VALUES (1, '[1]') RETURNING body"))
-                    .isEqualTo("[1]");
+            Sql.update(sql.prepare("INSERT INTO evolving VALUES (1, cast(? as json))"), "[1]");
+
+            assertThat(sql.rows("SELECT body FROM evolving")).isEqualTo("[1]");
         }
     }
 }

@@ -89,6 +89,16 @@ class FailedCommitsTest {
         assertThat(rows("t@")).isEqualTo(OLD_ROWS);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP FUNCTION f@", "CREATE FUNCTION f@(x int) RETURNS int RETURN 0"})
+    void aNewDefaultMustStillCallTheSameFunction(String rival) throws Exception {
+        beside("CREATE FUNCTION f@(x bigint) RETURNS int RETURN 7");
+        begin(loader, "CREATE TABLE v@ (n integer DEFAULT f@(1))");
+        beside(rival);
+
+        assertThat(commit()).isEqualTo("40001 Z");
+    }
+
     @Test
     void aReloadThatIsOverALimitKeepsTheOldRows() throws Exception {
         beside("CREATE TABLE wide@ (id integer PRIMARY KEY, a text, b text)");

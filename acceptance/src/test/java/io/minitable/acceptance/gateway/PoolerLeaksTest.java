@@ -13,7 +13,6 @@ class PoolerLeaksTest {
     private final TestCluster cluster = TestCluster.shared();
 
     @Test
-    @KnownBug(value = "a session's first SET passes for the pool's connect_query", failsWith = "but was: \"5ms\"")
     void notEvenTheSessionsFirstStatement() throws IOException {
         try (Wire session = new Wire(cluster)) {
             String next = session.reported("DateStyle");
@@ -26,7 +25,20 @@ class PoolerLeaksTest {
     }
 
     @Test
-    @KnownBug(value = "client_min_messages stays with the session", failsWith = "the watermark's notice")
+    @KnownBug(
+            value = "for JDBC, a session's first SET passes for the pool's connect_query",
+            failsWith = "but was: \"5ms\"")
+    void notEvenIfTheNextHasADateStyleOfItsOwn() throws IOException {
+        try (Wire session = new Wire(cluster)) {
+            session.send(Wire.query("SET minitable.max_staleness = '5ms'")).readThrough('Z');
+
+            PoolerTest.handOver(session, "ISO");
+
+            assertThat(session.value("SHOW minitable.max_staleness")).isEqualTo("10s");
+        }
+    }
+
+    @Test
     void norALevelThatSilencesNotices() throws IOException, SQLException {
         cluster.execute("CREATE TABLE pooled_quiet (id integer PRIMARY KEY)");
         cluster.createSamples("pooled_quiet", "100%");
@@ -34,6 +46,7 @@ class PoolerLeaksTest {
             String next = session.reported("DateStyle");
             session.value("SELECT 1");
             session.send(Wire.query("SET client_min_messages = warning")).readThrough('Z');
+            String quiet = session.reported("DateStyle");
 
             PoolerTest.handOver(session, next);
 
@@ -43,6 +56,8 @@ class PoolerLeaksTest {
                     .contains("D")
                     .as("the watermark's notice")
                     .contains("N");
+            PoolerTest.handOver(session, quiet);
+            assertThat(session.value("SHOW client_min_messages")).isEqualTo("warning");
         } finally {
             cluster.execute("DROP TABLE pooled_quiet");
         }

@@ -74,6 +74,60 @@ class SearchPathTest {
     }
 
     @Test
+    void aRegclassLiteralKeepsToItsTableInAViewOrAFunction() throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE TABLE classed (n int)");
+            sql.run("CREATE FUNCTION class_of() RETURNS bigint RETURN 'classed'::regclass::oid::bigint");
+            sql.run("""
+                    CREATE VIEW classes AS SELECT 'classed'::regclass::text AS one,
+                        ('{public.classed}'::regclass[])[1]::text AS listed, class_of()::oid::regclass::text AS called""");
+            sql.run("ALTER TABLE classed RENAME TO reclassed; CREATE TEMP TABLE classed (n int)");
+
+            assertThat(sql.rows("SELECT * FROM classes")).isEqualTo("reclassed|reclassed|reclassed");
+            sql.refuses("2BP01", "DROP TABLE reclassed");
+            sql.run("DROP TABLE reclassed CASCADE");
+        }
+    }
+
+    @Test
+    void namesOnThePathAreFoldedUnlessTheyAreQuoted() throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("SELECT set_config('search_path', 'PUBLIC, \"Minitable\"', false)");
+            assertThat(sql.rows("SELECT current_schemas(false)")).isEqualTo("{public}");
+
+            sql.run("SET search_path = 'Public', \"PUBLIC\", MINITABLE");
+            assertThat(sql.rows("SELECT current_schemas(false)")).isEqualTo("{minitable}");
+        }
+    }
+
+    @Test
+    void aNewDefaultCallsOnlyWhatItsSessionSees() throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE FUNCTION off_path() RETURNS int RETURN 7");
+            sql.run("CREATE TABLE calls_off_path (id int, n int DEFAULT off_path())");
+            sql.run("SET search_path = staging");
+
+            sql.refuses("42883", "ALTER TABLE public.calls_off_path ALTER id SET DEFAULT off_path()");
+            sql.run("ALTER TABLE public.calls_off_path ALTER id SET DEFAULT public.off_path()");
+
+            assertThat(sql.rows("INSERT INTO public.calls_off_path DEFAULT VALUES RETURNING *"))
+                    .isEqualTo("7|7");
+        }
+    }
+
+    @Test
+    void aBlockThatDropsATemporaryTableSeesTheLastingOne() throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE TABLE uncovered (n int); CREATE TEMP TABLE uncovered (n int)");
+            sql.run("SET minitable.transactions = buffered");
+
+            sql.run("BEGIN; DROP TABLE uncovered; INSERT INTO uncovered VALUES (1); COMMIT");
+
+            assertThat(sql.rows("SELECT n FROM public.uncovered")).isEqualTo("1");
+        }
+    }
+
+    @Test
     void aPreparedWriteLeavesADiscardedTable() throws SQLException {
         try (Sql sql = Sql.connect(0);
                 PreparedStatement insert = sql.prepare("INSERT INTO hidden VALUES (?)")) {

@@ -9,7 +9,6 @@ import static io.minitable.acceptance.gateway.Wire.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
-import io.minitable.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,7 +47,6 @@ class TransactionModesTest {
     }
 
     @Test
-    @KnownBug(value = "set_config in a block's first query can end its being read-only", failsWith = "25001")
     void theFirstQueryCannotMakeItsBlockWritable() throws Exception {
         try (Wire wire = new Wire(cluster)) {
             wire.send(query("BEGIN READ ONLY; SELECT set_config('transaction_read_only', 'off', true)"));

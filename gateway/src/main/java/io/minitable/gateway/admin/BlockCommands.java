@@ -31,6 +31,7 @@ final class BlockCommands {
                     .setOwner(context.session().asOwner())
                     .build();
             held.putEmpty(catalog, table, Optional.of(creation));
+            held.noteCalls(creation, CallingDefault.callsOf(creation, context.namespace()));
         } else {
             refuseOrSkip(context, name, ifNotExists);
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.gateway.statement.CommitOrder;
 import io.minitable.gateway.statement.Controllers;
 import io.minitable.gateway.statement.HeldBlock;
@@ -90,6 +91,7 @@ public final class BlockCommit {
     private void checkDefinitions(List<Definition> definitions, Catalog now) {
         changes.clear();
         definitions.forEach(definition -> changes.add(TableChange.checked(definition, now, context)));
+        definitions.forEach(definition -> definition.creation().ifPresent(creation -> requireSameCalls(creation, now)));
         for (Written written : due.values()) {
             Table.Stored table = written.table();
             controllers.requireOutcomesIn(now, table.name(), context.cancellation());
@@ -98,6 +100,16 @@ public final class BlockCommit {
             } else if (makerOf(table).definition().creation().isEmpty()) {
                 requireUnchanged(table, makerOf(table).definition().formerId(), now);
             }
+        }
+    }
+
+    private void requireSameCalls(CreateTable creation, Catalog now) {
+        var names = new SessionNamespace(context.services(), context.session(), now, context.cancellation());
+        if (!CallingDefault.callsOf(creation, names).equals(block.definitions().callsOf(creation))) {
+            throw SqlState.SERIALIZATION_FAILURE.error(
+                    "a function that a default of \"" + creation.getName()
+                            + "\" calls was dropped or overloaded while this block was open",
+                    "Run the transaction again.");
         }
     }
 

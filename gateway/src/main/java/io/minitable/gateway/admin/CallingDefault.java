@@ -2,7 +2,9 @@ package io.minitable.gateway.admin;
 
 import io.minitable.core.Column;
 import io.minitable.core.MinitableException;
+import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.ViewDescriptor;
+import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Defaults;
 import io.minitable.sql.bind.Namespace;
@@ -17,6 +19,14 @@ record CallingDefault(Catalog.Table table, Column column, List<String> functions
                         .filter(column -> !column.dropped() && column.defaultSql() != null)
                         .map(column -> new CallingDefault(table, column, calls(column, namespace, Optional.empty()))))
                 .filter(each -> !each.functions().isEmpty())
+                .toList();
+    }
+
+    /** The functions that the defaults of a table call, once it is made. */
+    static List<String> callsOf(CreateTable creation, Namespace namespace) {
+        return Messages.schema(creation.getSchema()).columns().stream()
+                .filter(column -> column.defaultSql() != null)
+                .flatMap(column -> calls(column, namespace, Optional.empty()).stream())
                 .toList();
     }
 

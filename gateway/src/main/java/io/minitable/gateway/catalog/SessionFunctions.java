@@ -102,6 +102,8 @@ final class SessionFunctions {
         if (!(arguments.getFirst() instanceof String name)) {
             throw new SqlState("22004").error("SET requires a parameter name");
         }
+        // The query that calls it has begun, though it is only being bound.
+        settings.fixModes();
         settings.set(name, (String) arguments.get(1), arguments.contains(true));
         return settings.get(name);
     }

@@ -68,6 +68,13 @@ public final class Login {
                 connection);
     }
 
+    /** Whether the client says that it is an admin, which it has yet to prove. */
+    public boolean namesAdmin(Map<String, String> parameters) {
+        return Users.find(cluster.catalog(), parameters.getOrDefault("user", ""))
+                .filter(role -> role.getKind() == SqlRole.Kind.ADMIN)
+                .isPresent();
+    }
+
     private SqlRole authenticate(Connection connection, String user) {
         // A password that was just changed through another gateway must count here too.
         if (controllers.newestCatalog(new Cancellation()).version() == 0) {

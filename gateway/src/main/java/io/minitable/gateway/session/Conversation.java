@@ -44,6 +44,7 @@ final class Conversation {
     private final Dispatcher dispatcher;
     private final WriteSeries series;
     private final HandOvers handOvers;
+    private final BoundPortal bound;
 
     Conversation(
             Services services,
@@ -63,12 +64,15 @@ final class Conversation {
         this.dispatcher = dispatcher;
         this.plans = plans;
         this.series = series;
+        this.bound = new BoundPortal(portals, dispatcher);
         this.handOvers = new HandOvers(
                 session.settings(), message -> output.warning(new SqlState("01000"), message), this::takeOver);
     }
 
     void answer(Frame frame) {
+        session.settings().follow(services.cluster().version());
         handOvers.beforeMessage();
+        bound.before(frame);
         try {
             memory.ensure(StatementMemory.toAnswer(frame));
         } catch (MinitableException refusal) {
@@ -89,10 +93,18 @@ final class Conversation {
             case Message.Parse parse -> parse(parse);
             case Message.Bind bind -> bind(bind);
             case Message.Describe describe -> describe(describe);
-            case Message.Execute execute -> execute(portals.get(execute.portal()), execute.maxRows());
+            case Message.Execute execute -> {
+                bound.beforeExecuting(execute.portal());
+                execute(portals.get(execute.portal()), execute.maxRows());
+            }
             case Message.Close close -> close(close);
             case Message.Flush _ -> output.flush();
         }
+    }
+
+    /** For a Sync that leaves a block open, and its portals with it. */
+    void startBoundPortal() {
+        bound.start();
     }
 
     private void runAll(String sql) {
@@ -184,6 +196,7 @@ final class Conversation {
             parameterBytes = InParallel.sizeBytes(bind.parameters().toArray());
         }
         portals.add(bind.portal(), portal, false, treeBytes + parameterBytes);
+        bound.note(bind.portal());
         if (!bind.statement().isEmpty() && !bind.parameters().isEmpty()) {
             var _ = plans.keep(statement);
         }

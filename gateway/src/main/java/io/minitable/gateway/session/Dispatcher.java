@@ -135,9 +135,14 @@ final class Dispatcher {
 
     /** Starts the portal if it has not started, and then lets the reader take rows from it. */
     void run(Portal portal, Runnable reader) {
+        run(portal, reader, () -> portals.discard(portal));
+    }
+
+    private void run(Portal portal, Runnable reader, Runnable onFailure) {
         Statement statement = requireNonNull(portal.statement());
         requireUsable(statement);
         try {
+            portal.requireSound();
             activity.run(portal.cancellation(), timeout(statement), () -> {
                 if (!portal.hasStarted()) {
                     services.meters().statements().increment();
@@ -155,9 +160,30 @@ final class Dispatcher {
                 return portal;
             });
         } catch (RuntimeException failure) {
-            portals.discard(portal);
+            onFailure.run();
             throw failure;
         }
+    }
+
+    /** Starts a portal before its Execute if it queries a user's table. An error waits for that message. */
+    void startAhead(Portal portal) {
+        try {
+            if (portal.statement() instanceof Query query && readsStoredTable(query, portal)) {
+                memory.ensure(StatementMemory.toRun(requireNonNull(portal.prepared()), portal.parameterBytes()));
+                session.transaction().expectMoreStatements();
+                portal.markDeclared();
+                run(portal, () -> {}, () -> {});
+            }
+        } catch (MinitableException failure) {
+            portal.failLater(failure);
+        }
+    }
+
+    private boolean readsStoredTable(Query query, Portal portal) {
+        Parameters types =
+                Parameters.toDescribe(requireNonNull(portal.prepared()).parameterTypes());
+        return withCurrentCatalog(
+                query, portal.cancellation(), context -> Queries.readsStoredTable(query, types, context));
     }
 
     Plan plan(Statement statement, Parameters parameters, StatementContext context) {

@@ -3,6 +3,7 @@ package io.minitable.gateway.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
@@ -29,6 +30,7 @@ final class Portal implements AutoCloseable {
     private @Nullable Result result;
     private @Nullable Object @Nullable [] current;
     private @Nullable FetchedRows lastFetch;
+    private @Nullable MinitableException failure;
     private boolean hasEnded;
     private boolean closed;
     private boolean isDeclared;
@@ -91,13 +93,24 @@ final class Portal implements AutoCloseable {
         return columns;
     }
 
-    /** Makes it a cursor, which starts at {@code DECLARE} and sends no row until a later statement asks. */
+    /** Makes it a cursor, which starts at {@code DECLARE} or Bind, and sends no row until a later message asks. */
     void markDeclared() {
         isDeclared = true;
     }
 
     boolean isDeclared() {
         return isDeclared;
+    }
+
+    /** Keeps the error of a start that came ahead of its Execute. */
+    void failLater(MinitableException error) {
+        failure = error;
+    }
+
+    void requireSound() {
+        if (failure != null) {
+            throw failure;
+        }
     }
 
     boolean hasStarted() {

@@ -116,11 +116,16 @@ final class Session implements Shortcut.Ending {
 
     private void handle(Frame frame) {
         switch (frame.type()) {
-            case Frame.SYNC -> ready();
+            case Frame.SYNC -> {
+                if (transaction.status() == Transaction.Status.IN_BLOCK) {
+                    attempt(conversation::startBoundPortal);
+                }
+                ready();
+            }
             case Frame.COPY_DATA, Frame.COPY_DONE, Frame.COPY_FAIL -> {} // The rest of a COPY that has failed.
             default -> {
                 if (reported == null) {
-                    answer(frame);
+                    attempt(() -> conversation.answer(frame));
                     if (frame.type() == Frame.QUERY || frame.type() == Frame.FUNCTION_CALL) {
                         ready();
                     }
@@ -129,9 +134,9 @@ final class Session implements Shortcut.Ending {
         }
     }
 
-    private void answer(Frame frame) {
+    private void attempt(Runnable work) {
         try {
-            conversation.answer(frame);
+            work.run();
         } catch (Disconnected gone) {
             throw gone;
         } catch (RuntimeException failure) {

@@ -25,7 +25,10 @@ public final class SessionRegistry implements Sessions {
     /** Room for the deepest statement that the parser takes. Only the pages that are used cost memory. */
     private static final long STACK_BYTES = 16 << 20;
 
-    private record Entry(int secret, Activity activity, Connection connection) {}
+    /** Admins can have so many sessions however full the gateway is, so that they can end others', or raise the limit. */
+    private static final int PLACES_FOR_ADMINS = 10;
+
+    private record Entry(int secret, Activity activity, Connection connection, boolean isAdmin) {}
 
     private final Services services;
     private final Login login;
@@ -50,14 +53,15 @@ public final class SessionRegistry implements Sessions {
         if (draining) {
             throw SqlState.UNAVAILABLE.error("the gateway is shutting down", "Connect to another gateway.");
         }
+        boolean isAdmin = login.namesAdmin(parameters);
         int maxSessions = settings.get(LiveSettings.MAX_SESSIONS);
-        if (byProcessId.size() >= maxSessions) {
+        if (byProcessId.size() >= maxSessions && !(isAdmin && adminSessions() < PLACES_FOR_ADMINS)) {
             throw new SqlState("53300")
                     .error(
                             "sorry, too many clients already",
                             "This gateway takes " + maxSessions + "; see gateway.max_sessions.");
         }
-        Entry entry = new Entry(random.nextInt(), new Activity(connection::wake), connection);
+        Entry entry = new Entry(random.nextInt(), new Activity(connection::wake), connection, isAdmin);
         int processId = register(entry);
         openConnections++;
         connection.onDisconnect(
@@ -67,6 +71,10 @@ public final class SessionRegistry implements Sessions {
                 .daemon()
                 .stackSize(STACK_BYTES)
                 .start(() -> run(processId, entry, parameters));
+    }
+
+    private long adminSessions() {
+        return byProcessId.values().stream().filter(Entry::isAdmin).count();
     }
 
     private int register(Entry entry) {

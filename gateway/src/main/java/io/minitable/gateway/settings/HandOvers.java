@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * Follows PgBouncer as it hands one session from client to client, and gives the session what each {@linkplain PooledSettings carries}.
  * PgBouncer sets the reported settings that differ, and passes on no answer to those statements.
  *
- * <p>A client that sent a {@code DateStyle} when it connected carries nothing, not even what the pool's {@code connect_query} has set.
+ * <p>A client that sent a {@code DateStyle} of its own when it connected, as JDBC does, carries nothing, not even what the pool's {@code connect_query} has set.
  * That query is the session's first, and cannot be told from a first client's own {@code SET}. So such a client gets those of the first
  * query's values that ask for fresher answers, which can cost it a refusal but never a stale answer.
  */
@@ -87,6 +87,9 @@ public final class HandOvers {
                         name + " is now \"" + settings.get(name) + "\": this spelling of SET DateStyle is how PgBouncer"
                                 + " hands a session to another client; write SET DateStyle TO to keep the settings");
             }
+        }
+        if (settings.carriesMessageLevel()) {
+            settings.setCarried(KnownSettings.MIN_MESSAGES, values.get(KnownSettings.MIN_MESSAGES));
         }
         OptionalLong highest = client.lastWatermark().stream()
                 .map(last -> last + client.highestLead())

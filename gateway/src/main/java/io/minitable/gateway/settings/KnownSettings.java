@@ -27,6 +27,7 @@ public final class KnownSettings {
     public static final String BUFFERED = "buffered";
     public static final String DUPLICATE_KEYS = "minitable.duplicate_keys";
     public static final String REPLACE = "replace";
+    static final String DATE_STYLE = "ISO, MDY";
     static final String AUTO = "auto";
     static final String MAX_ERROR = "minitable.max_error";
     static final String MAX_STALENESS = "minitable.max_staleness";
@@ -67,7 +68,7 @@ public final class KnownSettings {
             Setting.fixed(SUPERUSER, "off"),
             Setting.fixed(USER, ""),
             new Setting("client_encoding", "UTF8", Encodings::requireUtf8),
-            new Setting("DateStyle", "ISO, MDY", KnownSettings::dateStyle),
+            new Setting("DateStyle", DATE_STYLE, KnownSettings::dateStyle),
             new Setting(TIME_ZONE, "UTC", KnownSettings::timeZone),
             Setting.oneOf("IntervalStyle", "postgres"),
             Setting.oneOf("standard_conforming_strings", "on"),
@@ -170,6 +171,6 @@ public final class KnownSettings {
         if (!value.matches("(?i)(?: *+(?:iso|mdy|us) *+,?){1,2}" + PooledSettings.SUFFIX_WITHOUT_SETTINGS)) {
             throw Setting.allowed("Only ISO, MDY is supported.");
         }
-        return "ISO, MDY";
+        return DATE_STYLE;
     }
 }

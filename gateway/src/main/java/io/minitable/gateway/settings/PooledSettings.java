@@ -1,6 +1,7 @@
 package io.minitable.gateway.settings;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableBiMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,8 @@ import java.util.stream.Stream;
  * ride in the report of {@code DateStyle}, of which drivers read only the start: {@code ISO, MDY|1%||||||||}.
  *
  * <p>PgBouncer drops a value of more than 125 bytes. So they go by position, each {@linkplain KnownSettings#SWITCHES switch} takes one
- * character, and numbers that only a gateway reads are in base 36. A {@code max_error} follows the rate, as in {@code auto~2%}.
+ * character, and numbers that only a gateway reads are in base 36. A {@code max_error} follows the rate, as in {@code auto~2%},
+ * and a {@code client_min_messages} that hides notices follows the switches, as its first letter.
  * The last two places hold what the server keeps for a client: its last
  * watermark, followed by the lead of its highest if that has one, and its receipt.
  *
@@ -46,6 +48,8 @@ record PooledSettings(
             KnownSettings.READ_AT,
             KnownSettings.ALLOW_LARGE_SCANS);
 
+    private static final ImmutableBiMap<String, String> QUIET_LEVELS = ImmutableBiMap.of("w", "warning", "e", "error");
+
     static final List<String> CARRIED = Stream.concat(
                     Stream.concat(SPELLED.stream(), Stream.of(KnownSettings.MAX_ERROR)),
                     KnownSettings.SWITCHES.stream().map(KnownSettings.Switch::name))
@@ -53,14 +57,18 @@ record PooledSettings(
 
     private static final String LAST_PLACES = "(?:([0-9]{1,18})(?:[+]([0-9a-z]{1,11}))?)?[|]([0-9a-z]{1,11})?";
 
-    private static final Pattern REPORT = Pattern.compile("((?:[^|]*[|]){%d})([-01]{%d})?[|]%s"
+    private static final Pattern REPORT = Pattern.compile("((?:[^|]*[|]){%d})([-01]{%d})?([we])?[|]%s"
             .formatted(1 + SPELLED.size(), KnownSettings.SWITCHES.size(), LAST_PLACES));
 
-    /** An optional suffix. Other poolers set a report back in their own spelling, which must work if the client has set nothing. */
-    static final String SUFFIX_WITHOUT_SETTINGS = "(?:[|]{" + (SPELLED.size() + 2) + "}" + LAST_PLACES + ")?";
+    /** An optional suffix. Other poolers set a report back in their own spelling, which must work if the client has set nothing of Minitable's. */
+    static final String SUFFIX_WITHOUT_SETTINGS = "(?:[|]{" + (SPELLED.size() + 1) + "}[we]?[|]" + LAST_PLACES + ")?";
 
+    /** Whether it is a client's own spelling of the date style, which has taken the place of its pool's report. */
     boolean isBare() {
-        return values.isEmpty() && lastWatermark.isEmpty() && receipt == 0;
+        return !dateStyle.equals(KnownSettings.DATE_STYLE)
+                && values.isEmpty()
+                && lastWatermark.isEmpty()
+                && receipt == 0;
     }
 
     /** What the client is told of a setting with this value. */
@@ -75,7 +83,7 @@ record PooledSettings(
         if (session.containsKey(KnownSettings.MAX_ERROR)) {
             parts.set(0, parts.getFirst() + BEFORE_MAX_ERROR + session.get(KnownSettings.MAX_ERROR));
         }
-        parts.add(switches(session));
+        parts.add(switches(session) + quietLevel(settings));
         parts.add(watermarks(settings));
         parts.add(settings.receipt() == 0 ? "" : Long.toString(settings.receipt(), RADIX));
         return parts.stream().allMatch(String::isEmpty) ? value : value + SEPARATOR + String.join(SEPARATOR, parts);
@@ -88,6 +96,11 @@ record PooledSettings(
                         : Character.toString(UNSET))
                 .collect(Collectors.joining());
         return packed.chars().allMatch(choice -> choice == UNSET) ? "" : packed;
+    }
+
+    private static String quietLevel(SessionSettings settings) {
+        String level = settings.snapshot().session().getOrDefault(KnownSettings.MIN_MESSAGES, "");
+        return settings.carriesMessageLevel() ? QUIET_LEVELS.inverse().getOrDefault(level, "") : "";
     }
 
     private static String watermarks(SessionSettings settings) {
@@ -125,11 +138,13 @@ record PooledSettings(
                 values.put(each.name(), each.choices().get(choice - '0'));
             }
         }
+        Optional.ofNullable(QUIET_LEVELS.get(parts.group(3)))
+                .ifPresent(level -> values.put(KnownSettings.MIN_MESSAGES, level));
         return Optional.of(new PooledSettings(
                 spelled.getFirst(),
                 values,
-                parts.group(3) == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(parts.group(3))),
-                parts.group(4) == null ? 0 : Long.parseLong(parts.group(4), RADIX),
-                parts.group(5) == null ? 0 : Long.parseLong(parts.group(5), RADIX)));
+                parts.group(4) == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(parts.group(4))),
+                parts.group(5) == null ? 0 : Long.parseLong(parts.group(5), RADIX),
+                parts.group(6) == null ? 0 : Long.parseLong(parts.group(6), RADIX)));
     }
 }

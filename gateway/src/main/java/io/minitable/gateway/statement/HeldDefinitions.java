@@ -1,5 +1,6 @@
 package io.minitable.gateway.statement;
 
+import com.google.common.collect.MapMaker;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.TableDescriptor;
@@ -40,6 +41,8 @@ public final class HeldDefinitions {
     private record Applied(Catalog base, Catalog result) {}
 
     private final List<Definition> definitions = new ArrayList<>();
+    private final Map<CreateTable, List<String>> callsByCreation =
+            new MapMaker().weakKeys().makeMap();
     private final Consumer<String> onChange;
     private long lastId;
     private @Nullable Applied applied;
@@ -105,8 +108,21 @@ public final class HeldDefinitions {
         return definitions.stream().anyMatch(each -> each.formerId() == tableId);
     }
 
-    boolean defines(String name) {
-        return definitions.stream().anyMatch(each -> each.name().equals(name));
+    /** Whether the name has a table now. Empty if the block has left it alone. */
+    Optional<Boolean> leavesTableAt(String name) {
+        return definitions.reversed().stream()
+                .filter(each -> each.name().equals(name))
+                .findFirst()
+                .map(last -> last.after().isPresent());
+    }
+
+    /** Notes which of users' functions the defaults of a new table call. */
+    public void noteCalls(CreateTable creation, List<String> functions) {
+        callsByCreation.put(creation, functions);
+    }
+
+    public List<String> callsOf(CreateTable creation) {
+        return callsByCreation.getOrDefault(creation, List.of());
     }
 
     int count() {

@@ -32,6 +32,12 @@ public final class Queries {
                 () -> new Result(context.query(bound), count -> "SELECT " + count));
     }
 
+    /** It runs no part of the query, if the parameters are only to be described. */
+    public static boolean readsStoredTable(Query query, Parameters parameters, StatementContext context) {
+        return Signals.plan(query, parameters, context).isEmpty()
+                && StatementContext.readsStoredTable(Binder.bindQuery(query, context.namespace(), parameters));
+    }
+
     public static Plan explain(Statement.Explain explain, Parameters parameters, StatementContext context) {
         if (!(explain.statement() instanceof Query query)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error("only queries can be explained");

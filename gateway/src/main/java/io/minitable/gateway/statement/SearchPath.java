@@ -1,5 +1,7 @@
 package io.minitable.gateway.statement;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.KnownSettings;
@@ -15,9 +17,13 @@ public record SearchPath(SessionState session) {
     public List<Schema> listed() {
         return Splitter.on(',')
                 .splitToStream(session.settings().get(KnownSettings.SEARCH_PATH))
-                .flatMap(entry -> Schema.named(entry.replace("\"", "").strip()).stream())
+                .flatMap(entry -> Schema.named(schemaIn(entry.strip())).stream())
                 .distinct()
                 .toList();
+    }
+
+    private static String schemaIn(String entry) {
+        return entry.startsWith("\"") ? CharMatcher.is('"').trimFrom(entry) : Ascii.toLowerCase(entry);
     }
 
     /** With the two that come first unless they are listed. */

@@ -107,10 +107,14 @@ public record SessionState(
         return new SearchPath(this);
     }
 
-    /** One that its block has yet to make counts too. */
+    /** As its block sees it, which may have made or dropped one. */
     boolean hasTemporary(String name) {
-        return temporaries.has(name)
-                || (!transaction.held().isEmpty()
-                        && transaction.held().definitions().defines(temporaries.inCatalog(name)));
+        return transaction.held().isEmpty()
+                ? temporaries.has(name)
+                : transaction
+                        .held()
+                        .definitions()
+                        .leavesTableAt(temporaries.inCatalog(name))
+                        .orElse(temporaries.has(name));
     }
 }

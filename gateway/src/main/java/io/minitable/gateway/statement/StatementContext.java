@@ -231,7 +231,7 @@ public final class StatementContext {
         }
     }
 
-    private static boolean readsStoredTable(BoundQuery query) {
+    static boolean readsStoredTable(BoundQuery query) {
         return Trees.scans(query.relation()).stream().anyMatch(scan -> scan.table() instanceof Table.Stored);
     }
 

@@ -154,6 +154,11 @@ final class BindContext implements Typing.Session {
         return new RoutineBinder(this).scalar(Name.of(name), List.of(argument));
     }
 
+    @Override
+    public String relationLiteral(String text) {
+        return relations().relationLiteral(text);
+    }
+
     /** A result column shows a {@code regclass} and its like by name. */
     Scalar forClient(Scalar value) {
         return value.type().kind().isObjectName() ? typing.convert(value, SqlType.TEXT) : typing.resolved(value);

@@ -28,13 +28,17 @@ public final class Defaults {
     private Defaults() {}
 
     static Scalar bind(BindContext context, Column column) {
+        return context.relations().withinDefault(() -> bindOnPath(context, column));
+    }
+
+    /** As the session that declares it sees functions. */
+    static Scalar bindOnPath(BindContext context, Column column) {
         if (column.defaultSql() == null) {
             return new Scalar.Constant(column.dropped() ? null : column.defaultValue(), SqlType.of(column.type()));
         }
         Expression written = Parser.parseExpression(column.defaultSql());
-        Scalar value = context.relations()
-                .withinDefault(() -> new ExpressionBinder(context, Scope.EMPTY).plain("DEFAULT", written));
-        return WriteBinder.assigned(context, column, value);
+        return WriteBinder.assigned(
+                context, column, new ExpressionBinder(context, Scope.EMPTY).plain("DEFAULT", written));
     }
 
     /** The catalog's names of the functions that the default calls, or would call if one more were made. */

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,8 +61,7 @@ final class Relations {
 
     Output open(Name written, @Nullable BigDecimal samplePercent, List<String> sampleBy) {
         Optional<Source> pinned = sourceWritten(written.toString());
-        Name name = pinned.map(source -> new Name(USER_SCHEMA, source.getName()))
-                .orElseGet(() -> inside == null ? written : ofSystem(written));
+        Name name = meaningOf(written);
         ViewDescriptor view = context.namespace().view(name).orElse(null);
         Table table = view == null ? context.namespace().table(name).orElseThrow(() -> Failures.noTable(name)) : null;
         if (samplePercent != null && !(table instanceof Table.Stored)) {
@@ -92,6 +93,31 @@ final class Relations {
             wholeRows.put(visible(known), visible(output));
         }
         return known;
+    }
+
+    /** The name that a {@code regclass} literal stands for. In a view or a function it keeps to its relation, as a name in FROM does. */
+    String relationLiteral(String text) {
+        if ((inside == null && (!recording || isInDefault)) || text.matches("[0-9]+")) {
+            return text;
+        }
+        Name written = Parser.parseName(text);
+        if (inside != null) {
+            Name name = meaningOf(written);
+            return Stream.concat(Stream.ofNullable(name.schema()), Stream.of(name.name()))
+                    .map(part -> '"' + part.replace("\"", "\"\"") + '"')
+                    .collect(Collectors.joining("."));
+        }
+        if (context.namespace().view(written).isPresent()
+                || context.namespace().table(written).isPresent()) {
+            var _ = open(written, null, List.of());
+        }
+        return text;
+    }
+
+    private Name meaningOf(Name written) {
+        return sourceWritten(written.toString())
+                .map(source -> new Name(USER_SCHEMA, source.getName()))
+                .orElseGet(() -> inside == null ? written : ofSystem(written));
     }
 
     private static List<Named> visible(Output output) {

@@ -38,7 +38,7 @@ public final class WrittenDefault {
         ListMultimap<String, String> meanings = ArrayListMultimap.create();
         var context = new BindContext(namespace, Parameters.NONE);
         context.watchLiterals((text, value) -> meanings.put(text, pinned(text, value)));
-        var _ = Defaults.bind(context, column.withDefaultSql(sql));
+        var _ = Defaults.bindOnPath(context, column.withDefaultSql(sql));
         return Parser.replaceStrings(sql, text -> {
             if (Set.copyOf(meanings.get(text)).size() > 1) {
                 throw Errors.unsupported(

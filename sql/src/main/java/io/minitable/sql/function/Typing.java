@@ -63,6 +63,11 @@ public final class Typing {
 
         /** Calls a function that is not built in. */
         Scalar callRoutine(String name, Scalar argument);
+
+        /** The name that a {@code regclass} literal stands for here. */
+        default String relationLiteral(String text) {
+            return text;
+        }
     }
 
     private final Session session;
@@ -236,12 +241,16 @@ public final class Typing {
         } else if (value instanceof Scalar.Parameter parameter && from == PgType.UNKNOWN) {
             session.infer(parameter.number(), type.kind());
             return new Scalar.Parameter(parameter.number(), type);
+        } else if (type.is(PgType.REGCLASS)
+                && from == PgType.UNKNOWN
+                && value instanceof Constant(String text, SqlType _)) {
+            return convert(new Constant(session.relationLiteral(text), SqlType.TEXT), type);
         } else if (type.kind().isObjectName() && (from == PgType.UNKNOWN || Coercions.isString(from))) {
             return session.callRoutine(type.kind().catalogName() + "in", convert(value, SqlType.TEXT));
         } else if (type.kind().isArray()
                 && type.kind().element().isObjectName()
                 && value instanceof Constant(String text, SqlType _)) {
-            return objectNames(text, type);
+            return objectNames(text, value.type(), type);
         } else if (from.isObjectName() && Coercions.isString(type.kind())) {
             return convert(session.callRoutine(from.catalogName() + "out", value), type);
         }
@@ -264,14 +273,14 @@ public final class Typing {
         return folded.isPresent() ? folded.get() : computed(value, type);
     }
 
-    private Scalar objectNames(String arrayText, SqlType type) {
+    private Scalar objectNames(String arrayText, SqlType from, SqlType type) {
         List<?> names = (List<?>) TextValues.parse(PgType.TEXT_ARRAY, arrayText, zone());
         return names.isEmpty()
                 ? new Constant(names, type)
                 : call(
                         "array",
                         names.stream()
-                                .map(name -> convert(new Constant(name, SqlType.TEXT), type.element()))
+                                .map(name -> convert(new Constant(name, from), type.element()))
                                 .toList());
     }
 

@@ -13,6 +13,7 @@ import io.minitable.sql.syntax.Statement.RollbackToSavepoint;
 import io.minitable.sql.syntax.Statement.SetSetting;
 import io.minitable.sql.syntax.Statement.SetTransaction;
 import io.minitable.sql.syntax.Statement.TransactionModes;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the statements about settings, transactions and cursors, after their first word. */
@@ -42,11 +43,11 @@ final class ControlParser {
         } else if (tokens.accept("names")) {
             return new SetSetting("client_encoding", value(), local);
         } else if (tokens.accept("schema")) {
-            return new SetSetting("search_path", value(), local);
+            return new SetSetting("search_path", value(this::schema), local);
         }
         String name = settingName();
         tokens.expectAny("to", "=");
-        return new SetSetting(name, value(), local);
+        return new SetSetting(name, name.equalsIgnoreCase("search_path") ? value(this::schema) : value(), local);
     }
 
     AlterSystem alterSystem() {
@@ -70,7 +71,17 @@ final class ControlParser {
     }
 
     private @Nullable String value() {
-        return tokens.accept("default") ? null : String.join(", ", tokens.list(this::valuePart));
+        return value(this::valuePart);
+    }
+
+    private @Nullable String value(Supplier<String> part) {
+        return tokens.accept("default") ? null : String.join(", ", tokens.list(part));
+    }
+
+    /** The names in the setting's text are folded as it is read, so one with capitals needs its quotes there too. */
+    private String schema() {
+        String name = valuePart();
+        return name.matches("[^\",A-Z]*[A-Z][^\",]*") ? '"' + name + '"' : name;
     }
 
     private String valuePart() {
