@@ -205,6 +205,26 @@ class PinTest {
     }
 
     @Test
+    void aLoneReaderPinsMoreTabletsThanTheBound() {
+        cluster.split(10, 2);
+        replicas.forEach(server -> server.process.settings().alter(Map.of("tablet.max_pins", "1")));
+        hold(1);
+
+        PinResponse second = cluster.call(
+                cluster.leader(10),
+                TabletMethods.PIN,
+                PinRequest.newBuilder()
+                        .setTableId(TABLE)
+                        .setTabletId(2)
+                        .setKey(key(10).toByteString())
+                        .setStep(PinStep.newBuilder().setPinId(1).setHold(Empty.getDefaultInstance()))
+                        .build());
+
+        assertThat(second.hasTablet()).isTrue();
+        assertFails(() -> hold(2), SqlState.OVERLOADED);
+    }
+
+    @Test
     void pinsAreBoundedInNumberAndLastOnlyWhileRenewed() {
         cluster.write(puts(0, 3, "a"));
         PinRef renewed = pinNow(1);

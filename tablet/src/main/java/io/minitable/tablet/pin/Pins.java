@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ public final class Pins {
     private final Loop loop;
     private final Settings settings;
     private final long maxBytes;
-    private final Map<Long, Lease> leases = new LinkedHashMap<>();
+    private final SequencedMap<Long, Lease> leases = new LinkedHashMap<>();
     private final Map<Long, List<Pin>> openByTablet = new HashMap<>();
     /** A release can overtake the entry that a follower has yet to apply. */
     private final SequencedSet<Long> releasedIds = new LinkedHashSet<>();
@@ -76,7 +77,7 @@ public final class Pins {
             long before = pin.bytes();
             pin.keep(applied, maxBytes - bytes);
             bytes += pin.bytes() - before;
-            if (child != null && (isFull() || find(pin.id(), child.id()) != null)) {
+            if (child != null && (isFullFor(pin.id()) || find(pin.id(), child.id()) != null)) {
                 drop(pin.id(), tablet.id());
             } else if (child != null) {
                 open(pin.split(tablet.range(), child.range()), child.id());
@@ -92,7 +93,7 @@ public final class Pins {
     }
 
     private boolean hold(long pinId, Tablet tablet) {
-        if (isFull() || releasedIds.contains(pinId) || find(pinId, tablet.id()) != null) {
+        if (isFullFor(pinId) || releasedIds.contains(pinId) || find(pinId, tablet.id()) != null) {
             return false;
         }
         open(new Pin(pinId, tablet.freeze()), tablet.id());
@@ -123,8 +124,10 @@ public final class Pins {
         bytes += pin.bytes();
     }
 
-    public boolean isFull() {
-        return count >= settings.get(LiveSettings.MAX_PINS);
+    /** The oldest reader may pass the bound, or one that needs more replicas than that would wait for itself. */
+    public boolean isFullFor(long pinId) {
+        return count >= settings.get(LiveSettings.MAX_PINS)
+                && leases.sequencedKeySet().getFirst() != pinId;
     }
 
     public @Nullable Pin find(long pinId, long tabletId) {

@@ -6,6 +6,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.PinRequest;
 import io.minitable.protocol.PinResponse;
+import io.minitable.protocol.PinStep;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
@@ -53,11 +54,7 @@ public final class PinService {
                 || !replica.range().contains(Key.from(request.getKey()))) {
             return CompletableFuture.completedFuture(redirect(request));
         }
-        if (!request.getStep().hasFixAt() && replicas.pins().isFull()) {
-            throw SqlState.OVERLOADED.error(
-                    "tablet server " + environment.self().getName() + " holds too many tablets for exact queries",
-                    "Try again, end idle REPEATABLE READ blocks and cursors, or raise tablet.max_pins.");
-        }
+        requireRoom(request.getStep());
         return replica.commit(request.getStep())
                 .thenApply(_ -> answer(request, replica))
                 .exceptionally(failure -> {
@@ -69,6 +66,14 @@ public final class PinService {
                 });
     }
 
+    private void requireRoom(PinStep step) {
+        if (!step.hasFixAt() && replicas.pins().isFullFor(step.getPinId())) {
+            throw SqlState.OVERLOADED.error(
+                    "tablet server " + environment.self().getName() + " holds too many tablets for exact queries",
+                    "Try again, end idle REPEATABLE READ blocks and cursors, or raise tablet.max_pins.");
+        }
+    }
+
     private PinResponse answer(PinRequest request, Replica replica) {
         if (replica.isSealed()) {
             throw Tablet.sealedError();
@@ -76,6 +81,10 @@ public final class PinService {
         Pin pin = replicas.pins().find(request.getStep().getPinId(), replica.id());
         if (replica.isFrozen()) {
             return redirect(request);
+        }
+        if (pin == null) {
+            // Others may have taken the room while its entry was in the log.
+            requireRoom(request.getStep());
         }
         return pin == null
                 ? PinResponse.getDefaultInstance()

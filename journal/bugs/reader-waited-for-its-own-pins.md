@@ -1,0 +1,13 @@
+# With `tablet.max_pins` at its least, exact reads and backups hung
+
+**Found by** an independent tester (a model), with every live setting at its least. Another narrowed it to this setting.
+
+**How it showed.** On 41 tablets an exact read tried for 30 s, and then said that the tablets changed too fast. A backup was still waiting after 50 s.
+
+**Cause.** A reader's own pins filled the bound, so one that needed more replicas on a server than that could never end. A pin that was refused after its entry was logged looked like a tablet that had changed.
+
+**Fix.** A server's oldest reader may pass the bound. Any other gets the error that names the setting.
+
+**Cost.** A server can hold one more pin than the bound for each of its replicas.
+
+**Test.** `PinTest.aLoneReaderPinsMoreTabletsThanTheBound`.
