@@ -1,6 +1,8 @@
 package io.minitable.client;
 
 import io.minitable.core.ClusterVersion;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
 import io.minitable.protocol.TableDescriptor;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A connection to a cluster. Share one among threads: their writes then share requests. A write that is given after
@@ -34,6 +37,7 @@ public final class MinitableClient implements AutoCloseable {
     private final ClientOptions options;
     private final Runnable onClose;
     private final ControllerChannel controllers;
+    private final Optional<Attendance> attendance;
     private final Writer writer;
     private final SendTurns turns;
     private final Servers servers;
@@ -41,11 +45,16 @@ public final class MinitableClient implements AutoCloseable {
     private final Map<Long, TableSession> sessions = new ConcurrentHashMap<>();
 
     private MinitableClient(
-            Environment environment, List<String> controllerAddresses, ClientOptions options, Runnable onClose) {
+            Environment environment,
+            List<String> controllerAddresses,
+            ClientOptions options,
+            Optional<String> name,
+            Runnable onClose) {
         this.environment = environment;
         this.options = options;
         this.onClose = onClose;
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
+        this.attendance = name.map(given -> new Attendance(environment, controllerAddresses, given, this::abandon));
         this.writer = new Writer(environment, options.timeout());
         this.turns = new SendTurns(environment.loop());
         this.servers = new Servers(environment);
@@ -60,12 +69,23 @@ public final class MinitableClient implements AutoCloseable {
     public static MinitableClient connect(List<String> controllerAddresses, ClientOptions options) {
         controllerAddresses.forEach(Address::parse);
         ProcessEnvironment environment = ProcessEnvironment.startClient(Optional.ofNullable(options.certificates()));
-        return new MinitableClient(environment, controllerAddresses, options, environment::close);
+        return new MinitableClient(
+                environment,
+                controllerAddresses,
+                options,
+                Optional.of(Attendance.nameOfThisProcess()),
+                environment::close);
     }
 
     /** Makes a client that runs on a node's own loop and connections, as a gateway's does. */
     public static MinitableClient on(Environment environment, List<String> controllerAddresses, ClientOptions options) {
-        return new MinitableClient(environment, controllerAddresses, options, () -> {});
+        return new MinitableClient(environment, controllerAddresses, options, Optional.empty(), () -> {});
+    }
+
+    /** The same, but the controllers know it by this name, as they know a program's. */
+    public static MinitableClient named(
+            String name, Environment environment, List<String> controllerAddresses, ClientOptions options) {
+        return new MinitableClient(environment, controllerAddresses, options, Optional.of(name), () -> {});
     }
 
     /** Opens the table that has this name now, or fails with 42P01. */
@@ -74,11 +94,34 @@ public final class MinitableClient implements AutoCloseable {
     }
 
     public CompletableFuture<Table> tableAsync(String name) {
-        DescribeTableRequest request =
-                DescribeTableRequest.newBuilder().setName(name).build();
         return admission
-                .read(() -> controllers.call(RoutingMethods.DESCRIBE_TABLE, request, options.timeout()))
+                .read(() -> describe(name, attendance.isPresent()).thenCompose(this::attend))
                 .thenApply(this::open);
+    }
+
+    /** Controllers of 0.4 refuse a client that says it attends. */
+    private CompletableFuture<DescribeTableResponse> describe(String name, boolean attends) {
+        DescribeTableRequest request = DescribeTableRequest.newBuilder()
+                .setName(name)
+                .setAttends(attends)
+                .build();
+        return controllers
+                .call(RoutingMethods.DESCRIBE_TABLE, request, options.timeout())
+                .exceptionallyCompose(
+                        failure -> attends && MinitableException.from(failure).is(SqlState.FEATURE_NOT_SUPPORTED)
+                                ? describe(name, false)
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<DescribeTableResponse> attend(DescribeTableResponse response) {
+        return attendance
+                .map(own -> own.begin(ClusterVersion.stored(response.getClusterVersion()), options.timeout()))
+                .orElseGet(Futures::done)
+                .thenApply(_ -> response);
+    }
+
+    private void abandon(List<Long> tabletIds) {
+        sessions.values().forEach(session -> session.abandon(tabletIds));
     }
 
     private Table open(DescribeTableResponse response) {
@@ -100,7 +143,7 @@ public final class MinitableClient implements AutoCloseable {
                 table.id(),
                 id -> new TableSession(
                         id, environment, controllers, writer, turns, servers, admission, options.timeout()));
-        session.hear(table.descriptor());
+        session.abandon(table.descriptor().getAbandonedTabletIdsList());
         return session;
     }
 
@@ -124,6 +167,10 @@ public final class MinitableClient implements AutoCloseable {
     @Override
     public void close() {
         admission.close();
+        attendance.ifPresent(own -> own.end()
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, Attendance.FAREWELL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join());
         onClose.run();
     }
 }

@@ -8,7 +8,6 @@ import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.LocateRequest;
 import io.minitable.protocol.SweepRequest;
 import io.minitable.protocol.SweptPage;
-import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.Environment;
@@ -59,9 +58,9 @@ final class TableSession {
         this.writer = writer;
     }
 
-    /** Takes note of the forces that the descriptor tells of. */
-    void hear(TableDescriptor table) {
-        routes.abandon(table.getAbandonedTabletIdsList());
+    /** Takes the ids of the tablets that forces have given up. */
+    void abandon(List<Long> tabletIds) {
+        routes.abandon(tabletIds);
     }
 
     List<CompletableFuture<WriteResult>> write(List<Write> writes, Giver giver) {

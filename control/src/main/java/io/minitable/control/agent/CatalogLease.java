@@ -1,25 +1,23 @@
 package io.minitable.control.agent;
 
+import static io.minitable.control.agent.Moment.isYoungerThan;
+
 import io.minitable.protocol.CatalogWitnesses;
 import io.minitable.protocol.Dismissal;
 import io.minitable.protocol.NodeDescription;
+import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
-import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,30 +42,19 @@ public final class CatalogLease {
     /** By then the controllers are late, and the tablet servers are asked too. */
     private static final Duration WITNESS_AGE = Duration.ofMillis(1_250);
 
-    private static final Duration TICK = Duration.ofMillis(250);
-
-    /** So many witnesses are asked at first, and four times as many at each tick without a quorum: 1,000 within a second. */
-    private static final int FIRST_WITNESSES = 5;
-
-    /** The date counts too, because the monotonic clock stands still while a machine sleeps. */
-    private record Moment(long nanos, long dateMicros) {}
-
     /** A witness's process that may be on an old disk, and when that was first seen. */
     private record Suspect(long run, long sinceNanos, boolean cleared) {}
 
     private final Environment environment;
     private final CatalogFollower catalog;
     private CatalogWitnesses witnesses = CatalogWitnesses.getDefaultInstance();
-    private final Set<String> asked = new HashSet<>();
-    /** For each witness, when it was asked the last question that it has answered. The latest answer is last. */
-    private final SequencedMap<String, Moment> answered = new LinkedHashMap<>();
-
+    private final Canvass canvass;
+    private final SequencedMap<String, Moment> answered;
     private final Map<String, Long> witnessIds = new HashMap<>();
     private final Map<String, Suspect> suspects = new HashMap<>();
     private final Set<String> outsiders = new HashSet<>();
     private final String zone;
     private boolean needsOutsider;
-    private int witnessesToAsk = FIRST_WITNESSES;
     private boolean reading;
     private volatile @Nullable Moment start;
     private volatile CompletableFuture<Void> renewal = new CompletableFuture<>();
@@ -76,10 +63,12 @@ public final class CatalogLease {
         this.zone = zone;
         this.environment = environment;
         this.catalog = catalog;
+        this.canvass = new Canvass(environment, this::hear, this::extendByQuorum);
+        this.answered = canvass.answered();
     }
 
     void keepRenewing() {
-        environment.loop().every(TICK, this::renew);
+        environment.loop().every(Canvass.TICK, this::renew);
         catalog.subscribe(environment.loop(), _ -> renew());
     }
 
@@ -87,7 +76,7 @@ public final class CatalogLease {
     void setWitnesses(CatalogWitnesses named, NodeDescription registered) {
         witnesses = named;
         needsOutsider = named.getAcrossZones() || registered.getLeasesAcrossZones();
-        answered.keySet().retainAll(Set.copyOf(named.getAddressesList()));
+        canvass.setWitnesses(named.getAddressesList());
         suspects.keySet().retainAll(answered.keySet());
         outsiders.retainAll(answered.keySet());
         witnessIds.keySet().retainAll(answered.keySet());
@@ -112,7 +101,7 @@ public final class CatalogLease {
         if (catalog.current().version() == 0) {
             return;
         }
-        Moment now = now();
+        Moment now = Moment.now(environment);
         if (!reading && !isYoungerThan(start, RENEWAL_AGE)) {
             reading = true;
             catalog.refresh().whenComplete((_, failure) -> {
@@ -123,49 +112,22 @@ public final class CatalogLease {
             });
         }
         if (isYoungerThan(start, WITNESS_AGE)) {
-            witnessesToAsk = FIRST_WITNESSES;
+            canvass.rest();
         } else {
-            askWitnesses(now);
-            witnessesToAsk = Math.clamp(
-                    4L * witnessesToAsk, FIRST_WITNESSES, Math.max(FIRST_WITNESSES, witnesses.getAddressesCount()));
+            canvass.ask(catalog.request(false));
         }
     }
 
-    /** Those that answered last come first. Each gateway begins on the others at a place of its own. */
-    private void askWitnesses(Moment now) {
-        List<String> all = new ArrayList<>(witnesses.getAddressesList());
-        Collections.rotate(all, Long.hashCode(environment.self().getId()));
-        Stream.concat(answered.sequencedKeySet().reversed().stream(), all.stream())
-                .distinct()
-                .filter(address -> !asked.contains(address))
-                .limit(witnessesToAsk)
-                .toList()
-                .forEach(address -> ask(address, now));
-    }
-
-    private void ask(String address, Moment now) {
-        asked.add(address);
-        environment
-                .rpc()
-                .call(address, ControlMethods.WITNESS_CATALOG, catalog.request(false), LENGTH)
-                .thenAccept(response -> {
-                    catalog.accept(response);
-                    witnessIds.put(address, response.getWitnessId());
-                    noteRun(address, response.getUncheckedRun());
-                    if (response.getUncheckedRun() == 0
-                            && !response.getWitnessZone().equals(zone)) {
-                        outsiders.add(address);
-                    } else {
-                        outsiders.remove(address);
-                    }
-                })
-                .whenComplete((_, failure) -> {
-                    asked.remove(address);
-                    if (failure == null) {
-                        answered.putLast(address, now);
-                        extendByQuorum();
-                    }
-                });
+    private boolean hear(String address, ReadCatalogResponse response) {
+        catalog.accept(response);
+        witnessIds.put(address, response.getWitnessId());
+        noteRun(address, response.getUncheckedRun());
+        if (response.getUncheckedRun() == 0 && !response.getWitnessZone().equals(zone)) {
+            outsiders.add(address);
+        } else {
+            outsiders.remove(address);
+        }
+        return true;
     }
 
     private void noteRun(String address, long run) {
@@ -203,27 +165,17 @@ public final class CatalogLease {
                 .min(Comparator.comparingLong(Moment::nanos))
                 .orElseThrow();
         suspects.replaceAll((_, suspect) ->
-                from.nanos - suspect.sinceNanos >= 0 ? new Suspect(suspect.run, suspect.sinceNanos, true) : suspect);
+                from.nanos() - suspect.sinceNanos >= 0 ? new Suspect(suspect.run, suspect.sinceNanos, true) : suspect);
         extend(from);
     }
 
     private void extend(Moment from) {
         Moment before = start;
-        if (isYoungerThan(from, LENGTH) && mayHold() && (before == null || from.nanos - before.nanos >= 0)) {
+        if (isYoungerThan(from, LENGTH) && mayHold() && (before == null || from.nanos() - before.nanos() >= 0)) {
             start = from;
             CompletableFuture<Void> awaited = renewal;
             renewal = new CompletableFuture<>();
             Futures.complete(awaited);
         }
-    }
-
-    private Moment now() {
-        return new Moment(environment.loop().nanoTime(), environment.wallClockMicros());
-    }
-
-    private boolean isYoungerThan(@Nullable Moment moment, Duration age) {
-        return moment != null
-                && environment.loop().nanoTime() - moment.nanos < age.toNanos()
-                && environment.wallClockMicros() - moment.dateMicros < TimeUnit.MICROSECONDS.convert(age);
     }
 }

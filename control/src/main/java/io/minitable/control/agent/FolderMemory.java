@@ -36,6 +36,7 @@ final class FolderMemory implements NodeMemory {
 
     private final Path folder;
     private final Path idFile;
+    private final Path serversFile;
 
     /** Compressed for the sake of the checksum: a damaged catalog must never reach the controllers. */
     private final Path catalogFile;
@@ -43,6 +44,7 @@ final class FolderMemory implements NodeMemory {
     FolderMemory(Path folder) {
         this.folder = folder.toAbsolutePath();
         this.idFile = folder.resolve("cluster-id");
+        this.serversFile = folder.resolve("tablet-servers-1");
         this.catalogFile = folder.resolve("catalog-1.gz");
     }
 
@@ -87,6 +89,22 @@ final class FolderMemory implements NodeMemory {
             entries(role).stream().filter(FolderMemory::isDamagedStore).forEach(this::keepCatalogIn);
         }
         DurableFiles.replace(catalogFile, bytes.toByteArray());
+    }
+
+    /** A damaged address only costs one witness. */
+    @Override
+    public List<String> tabletServers() {
+        try {
+            return Files.exists(serversFile) ? Files.readAllLines(serversFile) : List.of();
+        } catch (IOException damaged) {
+            LOG.warn("{} cannot be read, and will be replaced: {}", serversFile, damaged.toString());
+            return List.of();
+        }
+    }
+
+    @Override
+    public void saveTabletServers(List<String> addresses) throws IOException {
+        DurableFiles.replace(serversFile, String.join("\n", addresses).getBytes(UTF_8));
     }
 
     /** A role moves things to a folder {@code aside}, in its own or one below. A note may stand beside each. */

@@ -73,6 +73,7 @@ public final class NodeAgent implements Cluster, Role {
     private final CatalogLease lease;
     private final Fitness fitness;
     private final LeaderWatch leaderWatch;
+    private final ServingLease servingLease;
     private final long run;
     private final Counter failedHeartbeats;
     private final List<BooleanSupplier> drainHolders = new CopyOnWriteArrayList<>();
@@ -111,6 +112,7 @@ public final class NodeAgent implements Cluster, Role {
                 environment.self().getId(), environment.loop(), controllers, memory, disk, settings);
         this.run = environment.random().nextLong() | 1;
         this.lease = new CatalogLease(environment, catalog, description.getZone());
+        this.servingLease = new ServingLease(environment, catalog, memory, disk, this::id);
         this.clock = new NodeClock(environment);
         this.leaderWatch = new LeaderWatch(environment, controllers);
         this.fitness = new Fitness(environment.loop());
@@ -154,6 +156,7 @@ public final class NodeAgent implements Cluster, Role {
                 environment.loop().execute(agent.lease::keepRenewing);
             }
             if (roles.contains(NodeRole.TABLET)) {
+                environment.loop().execute(agent.servingLease::keepRenewing);
                 environment.rpc().serve(ControlMethods.WITNESS_CATALOG, agent::testify);
             }
             return agent;
@@ -225,7 +228,7 @@ public final class NodeAgent implements Cluster, Role {
 
     /** A leader that does not know this node asks for a second heartbeat, which shows that the first was not a late one. */
     private CompletableFuture<Void> beat(long askedAtMicros) {
-        long sentNanos = environment.loop().nanoTime();
+        Moment sent = Moment.now(environment);
         boolean tellsBuild = askedAtMicros != 0 || !isOfToldLeader(clock.latest());
         HeartbeatRequest.Builder request = HeartbeatRequest.newBuilder()
                 .setNode(
@@ -243,7 +246,7 @@ public final class NodeAgent implements Cluster, Role {
                 .setHungMicros(TimeUnit.MICROSECONDS.convert(hungFor.get()))
                 .setVotes(votes.getAsBoolean())
                 .setUnfit(version().isAtLeast(Fitness.SINCE) ? fitness.flaw() : "")
-                .setUnansweredMicros(hearsControllers() ? 0 : (sentNanos - lastAnswerNanos) / 1_000)
+                .setUnansweredMicros(hearsControllers() ? 0 : (sent.nanos() - lastAnswerNanos) / 1_000)
                 .putAllDetours(environment.rpc().detours());
         if (hearsControllers() && !description.getRolesList().contains(NodeRole.CONTROLLER)) {
             // The controllers measure a quick change of leader themselves.
@@ -270,7 +273,7 @@ public final class NodeAgent implements Cluster, Role {
                     }
                     return response.getAskedAtMicros() != 0
                             ? beat(response.getAskedAtMicros())
-                            : join(response.getClusterId()).thenRun(() -> accept(response, sentNanos));
+                            : join(response.getClusterId()).thenRun(() -> accept(response, sent));
                 });
     }
 
@@ -304,8 +307,9 @@ public final class NodeAgent implements Cluster, Role {
         });
     }
 
-    private void accept(HeartbeatResponse response, long sentNanos) {
-        clock.observe(response.getClock(), sentNanos);
+    private void accept(HeartbeatResponse response, Moment sent) {
+        clock.observe(response.getClock(), sent.nanos());
+        servingLease.hearControllers(sent, response.getCatalogVersion());
         catalog.follow(clusterId, response.getCatalogVersion());
         draining = response.getDraining();
         lease.setWitnesses(response.getWitnesses(), description);
@@ -315,10 +319,16 @@ public final class NodeAgent implements Cluster, Role {
         nearNodeIds = Set.copyOf(response.getNearNodeIdsList());
         namesRoster = response.getAsksForRoster();
         if (response.hasRoster()) {
-            adopt(response.getRoster());
+            Roster roster = response.getRoster();
+            adopt(roster);
+            if (description.getRolesList().contains(NodeRole.TABLET)) {
+                servingLease.setServers(roster.getTabletServersList().stream()
+                        .map(roster::getServers)
+                        .toList());
+            }
         }
         if (version().isAtLeast(LeaderWatch.SINCE)) {
-            leaderWatch.afterHeartbeat(lastAnswerNanos - sentNanos);
+            leaderWatch.afterHeartbeat(lastAnswerNanos - sent.nanos());
         }
         if (!lastComplaint.isEmpty()) {
             LOG.info("The controllers answer");
@@ -385,6 +395,11 @@ public final class NodeAgent implements Cluster, Role {
     @Override
     public CompletableFuture<Void> catalogVouchedFor() {
         return lease.held();
+    }
+
+    @Override
+    public boolean mayServe(long tabletId) {
+        return servingLease.covers(tabletId);
     }
 
     @Override

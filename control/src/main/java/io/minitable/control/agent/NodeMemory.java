@@ -29,6 +29,11 @@ public interface NodeMemory {
     /** Returns once the catalog is durable. */
     void saveCatalog(CatalogState catalog) throws IOException;
 
+    /** The addresses that were last saved, or none. */
+    List<String> tabletServers() throws IOException;
+
+    void saveTabletServers(List<String> addresses) throws IOException;
+
     /** What the node's roles have moved aside, and no operator has removed yet. */
     List<KeptData> setAside() throws IOException;
 
@@ -36,6 +41,7 @@ public interface NodeMemory {
     final class OnHeap implements NodeMemory {
         private long clusterId = NO_CLUSTER;
         private CatalogState catalog = CatalogState.getDefaultInstance();
+        private List<String> tabletServers = List.of();
         private boolean failing;
 
         public void failSaves(boolean fails) {
@@ -46,6 +52,7 @@ public interface NodeMemory {
             OnHeap copy = new OnHeap();
             copy.clusterId = clusterId;
             copy.catalog = catalog;
+            copy.tabletServers = tabletServers;
             return copy;
         }
 
@@ -70,6 +77,16 @@ public interface NodeMemory {
                 throw new IOException("the disk fails");
             }
             catalog = newer;
+        }
+
+        @Override
+        public List<String> tabletServers() {
+            return tabletServers;
+        }
+
+        @Override
+        public void saveTabletServers(List<String> addresses) {
+            tabletServers = addresses;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.agent.ServingLease;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.Key;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -35,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * and one with a new id takes its keys. That is made from the survivor with the most complete log, and repair adds the
  * other replicas. With no survivor it is empty, if the operator accepts that.
  *
- * <p>The catalog says which tablets were given up. The force is done once every node that is up has it.
+ * <p>The catalog says which tablets were given up. The force is done once every node and Java client in reach has it, and the
+ * {@link ServingLease} of the other servers has run out.
  */
 final class ForcedRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(ForcedRecovery.class);
@@ -43,8 +46,12 @@ final class ForcedRecovery {
     /** An election or a restart ends within this, so a tablet that is leaderless for longer is stuck. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    /** With room for clocks that run at different rates. */
+    private static final long LEASE_NANOS = ServingLease.LENGTH.toNanos() * 101 / 100;
+
     private final Term term;
     private final NodeTracker nodes;
+    private final JavaClients clients;
     private final TabletTracker tablets;
     private final TabletCommands commands;
     private final PlacementDriver placement;
@@ -67,6 +74,9 @@ final class ForcedRecovery {
         /** A version of the catalog that tells of the force, or 0. */
         long catalogVersion;
 
+        /** Since when all in reach have had that version. */
+        OptionalLong spreadNanos = OptionalLong.empty();
+
         /** The operator has been told that nothing was changed, so a late copy of the request must change nothing. */
         @Nullable
         MinitableException refusal;
@@ -80,6 +90,7 @@ final class ForcedRecovery {
     ForcedRecovery(
             Term term,
             NodeTracker nodes,
+            JavaClients clients,
             TabletTracker tablets,
             TabletCommands commands,
             PlacementDriver placement,
@@ -87,6 +98,7 @@ final class ForcedRecovery {
             TableLifecycle lifecycle) {
         this.term = term;
         this.nodes = nodes;
+        this.clients = clients;
         this.tablets = tablets;
         this.commands = commands;
         this.placement = placement;
@@ -165,7 +177,7 @@ final class ForcedRecovery {
                         ? fillGap(table, entry.getTablet(), found)
                         : plan(table, entry.getTablet(), isOwn, found, acceptEmpty))
                 .thenCompose(command -> {
-                    requireNoGatewayBeyondReach(entry, command);
+                    requireNoClientBeyondReach(entry, command);
                     LOG.warn("Forced by an operator: {}", command.getNotice());
                     return term.log()
                             .propose(ControlCommand.newBuilder()
@@ -253,10 +265,10 @@ final class ForcedRecovery {
     }
 
     /**
-     * Writes need no controllers, so a majority that is only cut off goes on serving a gateway on its side, which cannot tell that
-     * from a failure of the controllers. Only the operator can know that the gateway has stopped, and says so by draining it.
+     * Writes need no controllers, so a majority that is only cut off may go on serving a gateway or a Java client on its side, which cannot tell that
+     * from a failure of the controllers. Only the operator can know that it has stopped, and says so by draining it.
      */
-    private void requireNoGatewayBeyondReach(TabletEntry entry, ControlCommand.ForceTablet.Builder command) {
+    private void requireNoClientBeyondReach(TabletEntry entry, ControlCommand.ForceTablet.Builder command) {
         TableTablets table =
                 term.directory().table(entry.getTablet().getTableId()).orElseThrow();
         List<TabletEntry> givenUp = new ArrayList<>(List.of(entry));
@@ -265,9 +277,11 @@ final class ForcedRecovery {
                     .filter(child -> !command.getSparedTabletIdsList().contains(child.getTabletId()))
                     .forEach(child -> givenUp.add(term.directory().requireTablet(child.getTabletId())));
         }
+        if (CatalogSpread.withMajorityAmong(givenUp, this::mayRunUnheard).isEmpty()) {
+            return;
+        }
         List<String> gateways = TabletChanges.names(nodes.unaccountedGateways());
-        if (!gateways.isEmpty()
-                && CatalogSpread.withMajorityAmong(givenUp, this::mayRunUnheard).isPresent()) {
+        if (!gateways.isEmpty()) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "%s may be cut off together with most replicas of tablet %d, and would then go on using them"
                             .formatted(
@@ -276,6 +290,13 @@ final class ForcedRecovery {
                     ("Bring each back. Or stop it, say so with CALL minitable.drain_node('%s'), and force again."
                                     + " That counts even if the node's replicas cannot move.")
                             .formatted(gateways.getFirst()));
+        }
+        if (!clients.silent().isEmpty()) {
+            throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
+                    "these Java clients may be cut off together with most replicas of tablet %d, and would then go on using them: %s"
+                            .formatted(entry.getTablet().getTabletId(), JavaClients.names(clients.silent())),
+                    "Bring them back. Or stop them, say so with CALL minitable.drain_node('" + JavaClients.NAME
+                            + "'), and force again.");
         }
     }
 
@@ -394,6 +415,12 @@ final class ForcedRecovery {
                 unreached.add(node.getName());
             }
         }
+        if (clients.isAnyUnawareOf(attempt.catalogVersion)) {
+            return Operation.waiting("a Java client has not heard of the force");
+        }
+        if (mayHoldALease(attempt)) {
+            return Operation.waiting("the servers that are out of reach may not have stopped yet");
+        }
         return Operation.done("%s; the new tablet is %d, and the table's samples are being rebuilt%s"
                 .formatted(
                         result.getNotice(),
@@ -402,6 +429,18 @@ final class ForcedRecovery {
                                 ? ""
                                 : "; these gateways are out of reach, and have not been told: "
                                         + String.join(", ", unreached)));
+    }
+
+    private boolean mayHoldALease(Attempt attempt) {
+        if (attempt.spreadNanos.isEmpty()) {
+            attempt.spreadNanos = OptionalLong.of(term.nowNanos());
+        }
+        List<NodeRecord> servers = term.state().nodes().withRole(NodeRole.TABLET);
+        return ServingLease.quorumOf(servers.size()) > 0
+                && servers.stream()
+                        .anyMatch(server ->
+                                mayRunUnheard(NodeRegistry.refOf(server).getId()))
+                && term.nowNanos() - attempt.spreadNanos.getAsLong() < LEASE_NANOS;
     }
 
     private OperationResponse awaitStart(TabletEntry entry) {

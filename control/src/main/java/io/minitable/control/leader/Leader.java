@@ -7,6 +7,8 @@ import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.AttendRequest;
+import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.CheckLeadersRequest;
 import io.minitable.protocol.CheckLeadersResponse;
@@ -38,6 +40,7 @@ import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.protocol.TabletServerReportResponse;
 import io.minitable.protocol.VersionState;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
@@ -96,6 +99,7 @@ public final class Leader {
     private final KeptDataKeeper kept;
     private final CatalogPolls polls;
     private final Rosters rosters;
+    private final JavaClients clients;
     private final Deadline nextCeiling = new Deadline();
 
     private final Loop.Timer timer;
@@ -131,7 +135,9 @@ public final class Leader {
         catalogOperations = new CatalogOperations(term, time, nodes, tablets, placement, lifecycle, spread, fences);
         placementOperations = new PlacementOperations(term, risks, nodes, tablets, changes, merges);
         drains = new Drains(term, nodes, tablets, commands);
-        forcedRecovery = new ForcedRecovery(term, nodes, tablets, commands, placement, catalogOperations, lifecycle);
+        clients = new JavaClients(term, nodes);
+        forcedRecovery =
+                new ForcedRecovery(term, nodes, clients, tablets, commands, placement, catalogOperations, lifecycle);
         reminders = new Reminders(term, tablets);
         kept = new KeptDataKeeper(term, nodes, tablets, commands);
         listings = new Listings(term, listingSurvey, totals, risks, nodes, tablets);
@@ -153,6 +159,7 @@ public final class Leader {
             tablesHeldByDate = time.date().heldTables().size();
             nodes.tick();
             absences.review();
+            clients.review();
         }
         tablets.record();
         changes.pursueMoves();
@@ -314,11 +321,21 @@ public final class Leader {
         return polls.read(request);
     }
 
+    public CompletableFuture<AttendResponse> attend(AttendRequest request) {
+        return clients.attend(request);
+    }
+
     public CompletableFuture<DescribeTableResponse> describeTable(DescribeTableRequest request) {
-        return read(() -> DescribeTableResponse.newBuilder()
-                .setTable(term.state().catalog().requireTable(request.getName()).descriptor())
-                .setClusterVersion(term.state().catalog().clusterVersion().number())
-                .build());
+        CompletableFuture<?> listed = request.getAttends() ? Futures.done() : clients.listUnknown();
+        return listed.thenCompose(_ -> term.log().barrier())
+                .thenApply(_ -> DescribeTableResponse.newBuilder()
+                        .setTable(term.state()
+                                .catalog()
+                                .requireTable(request.getName())
+                                .descriptor())
+                        .setClusterVersion(
+                                term.state().catalog().clusterVersion().number())
+                        .build());
     }
 
     public CompletableFuture<LocateResponse> locate(LocateRequest request) {
@@ -458,7 +475,8 @@ public final class Leader {
             case SPLIT_TABLET -> Operation.of(() -> placementOperations.split(request.getSplitTablet()));
             case MERGE_TABLETS -> Operation.of(() -> merges.merge(request));
             case MOVE_TABLET -> Operation.of(() -> placementOperations.move(request.getMoveTablet()));
-            case DRAIN_NODE -> drains.drain(request);
+            case DRAIN_NODE ->
+                request.getDrainNode().equals(JavaClients.NAME) ? clients.forgetSilent() : drains.drain(request);
             case MAINTENANCE -> absences.announce(requestId, request.getMaintenance());
             case FINISH_UPGRADE ->
                 Operation.of(new Upgrade(term, nodes, new ClusterVersion(request.getFinishUpgrade())));

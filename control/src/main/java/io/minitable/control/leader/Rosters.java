@@ -23,6 +23,7 @@ final class Rosters {
 
     private static final ClusterVersion CLIENTS_SINCE = new ClusterVersion(5);
     private static final int CLIENTS_RELAYS_PER_ROLE = 3;
+    private static final ClusterVersion SERVING_LEASES = new ClusterVersion(5);
 
     private final Term term;
     private final NodeTracker tracker;
@@ -93,6 +94,11 @@ final class Rosters {
             Roster.Builder next = Roster.newBuilder().addAllControllers(controllers());
             for (NodeRecord record : nodes.all()) {
                 if (!record.getReplaced() && NodeRegistry.isServer(record.getDescription())) {
+                    if (NodeRegistry.hasRole(record, NodeRole.TABLET)
+                            && !tracker.server(record).leaving()
+                            && term.state().catalog().clusterVersion().isAtLeast(SERVING_LEASES)) {
+                        next.addTabletServers(next.getServersCount());
+                    }
                     next.addServers(NodeRegistry.refOf(record).getAddress());
                 }
             }

@@ -15,7 +15,6 @@ import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.rpc.Messages;
-import io.minitable.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -164,9 +163,6 @@ class ForceLossesTest {
     }
 
     @Test
-    @KnownBug(
-            value = "old replicas serve a Java client that is cut off with them",
-            failsWith = "the write was acknowledged")
     void aClientThatIsCutOffWithTheOldReplicasIsNotServedAfterAForce() {
         SimulatedNode far = scene.cluster.add("far", NodeRole.SAMPLE);
         scene.runSeconds(3);

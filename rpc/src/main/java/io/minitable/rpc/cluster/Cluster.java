@@ -35,6 +35,11 @@ public interface Cluster {
      */
     CompletableFuture<Void> catalogVouchedFor();
 
+    /** On a tablet server, whether it is sure that no force of the tablet has been reported done. */
+    default boolean mayServe(long tabletId) {
+        return true;
+    }
+
     /** False from a heartbeat that no controller answered until one is answered. Any thread may ask. */
     boolean hearsControllers();
 

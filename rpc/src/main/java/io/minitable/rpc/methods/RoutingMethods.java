@@ -1,5 +1,7 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.protocol.AttendRequest;
+import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
 import io.minitable.protocol.LocateRequest;
@@ -13,6 +15,11 @@ public final class RoutingMethods {
             .forClients();
     public static final Method<LocateRequest, LocateResponse> LOCATE = Method.live(
                     "routing.locate", LocateRequest.parser(), LocateResponse.parser())
+            .forClients();
+
+    /** Refused with 0A000 before cluster version 0.5. */
+    public static final Method<AttendRequest, AttendResponse> ATTEND = Method.live(
+                    "routing.attend", AttendRequest.parser(), AttendResponse.parser())
             .forClients();
 
     private RoutingMethods() {}

@@ -5,6 +5,8 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Lineage;
@@ -80,6 +82,9 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     /** The caller bounds what waits here. The future never fails. */
     public CompletableFuture<WriteResult> write(WriteRequest request) {
+        if (!replicas.mayServe(id())) {
+            return CompletableFuture.completedFuture(new WriteResult.Refused(mayHaveBeenForced()));
+        }
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
         proposer.write(request, result);
         return result;
@@ -87,7 +92,12 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     /** Completes once the step is applied here. */
     public CompletableFuture<Void> commit(PinStep step) {
-        return pinSteps.commit(step);
+        return replicas.mayServe(id()) ? pinSteps.commit(step) : CompletableFuture.failedFuture(mayHaveBeenForced());
+    }
+
+    private MinitableException mayHaveBeenForced() {
+        return SqlState.UNAVAILABLE.error("tablet " + id()
+                + " may have been forced: its server reaches neither the controllers nor enough other tablet servers");
     }
 
     public Proposer proposer() {
@@ -141,6 +151,9 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private void requireReadable() {
         if (!isServing()) {
             throw notLeader();
+        }
+        if (!replicas.mayServe(id())) {
+            throw mayHaveBeenForced();
         }
         if (isSealed()) {
             throw Tablet.sealedError();

@@ -171,6 +171,10 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         }
     }
 
+    boolean mayServe(long tabletId) {
+        return cluster.mayServe(tabletId);
+    }
+
     boolean isFenced(long tabletId) {
         return !fencedIds.isEmpty() && fencedIds.contains(tabletId);
     }

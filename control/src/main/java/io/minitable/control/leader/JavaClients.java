@@ -1,0 +1,145 @@
+package io.minitable.control.leader;
+
+import io.minitable.core.ClusterVersion;
+import io.minitable.protocol.AttendRequest;
+import io.minitable.protocol.AttendResponse;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.JavaClient;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.cluster.Catalog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Knows which Java clients may run, since a force must not leave one with the old replicas. A client is listed before it has a
+ * route, and until it closes, an operator says that it has stopped, or it is long silent while no tablet's majority is.
+ */
+final class JavaClients {
+    /** What {@code drain_node} takes as word that all the silent ones have stopped. */
+    static final String NAME = "java clients";
+
+    private static final ClusterVersion SINCE = new ClusterVersion(5);
+    private static final Duration SILENCE = Duration.ofSeconds(3);
+    private static final Duration LONG_SILENCE = Duration.ofMinutes(1);
+    private static final Duration BETWEEN_REVIEWS = Duration.ofSeconds(10);
+    private static final int MAX_LISTED = 4_096;
+    private static final int MAX_NAMED = 10;
+
+    /** They are never heard, so only an operator's word ends them. */
+    private static final JavaClient UNKNOWN =
+            JavaClient.newBuilder().setName("any of release 0.4 or older").build();
+
+    private record Heard(long nanos, long catalogVersion) {}
+
+    private final Term term;
+    private final NodeTracker nodes;
+    private final Map<Long, Heard> heardById = new HashMap<>();
+    private final Deadline nextReview = new Deadline();
+
+    JavaClients(Term term, NodeTracker nodes) {
+        this.term = term;
+        this.nodes = nodes;
+    }
+
+    CompletableFuture<AttendResponse> attend(AttendRequest request) {
+        Catalog catalog = term.state().catalog();
+        if (!catalog.clusterVersion().isAtLeast(SINCE)) {
+            throw catalog.clusterVersion().refusalOf("a list of Java clients", SINCE);
+        }
+        AttendResponse.Builder response = AttendResponse.newBuilder().setCatalogVersion(catalog.version());
+        if (request.getCatalogVersion() != catalog.version()) {
+            catalog.state()
+                    .getTablesList()
+                    .forEach(table -> response.addAllAbandonedTabletIds(table.getAbandonedTabletIdsList()));
+        }
+        return record(request).thenApply(_ -> response.build());
+    }
+
+    private CompletableFuture<?> record(AttendRequest request) {
+        JavaClient client = request.getClient();
+        if (request.getLeaves()) {
+            return forget(List.of(client));
+        }
+        if (term.state().javaClients().size() >= MAX_LISTED && !isListed(client)) {
+            return list(UNKNOWN);
+        }
+        heardById.put(client.getId(), new Heard(term.nowNanos(), request.getCatalogVersion()));
+        return list(client);
+    }
+
+    /** For a client that opens a table, and does not attend. */
+    CompletableFuture<?> listUnknown() {
+        return term.state().catalog().clusterVersion().isAtLeast(SINCE) ? list(UNKNOWN) : Futures.done();
+    }
+
+    private CompletableFuture<?> list(JavaClient client) {
+        return isListed(client)
+                ? Futures.done()
+                : term.log().propose(ControlCommand.newBuilder().setListClient(client));
+    }
+
+    private boolean isListed(JavaClient client) {
+        return term.state().javaClients().stream().anyMatch(listed -> listed.getId() == client.getId());
+    }
+
+    List<JavaClient> silent() {
+        return silentFor(SILENCE);
+    }
+
+    /** Whether one is in reach, and has yet to act on this version of the catalog. */
+    boolean isAnyUnawareOf(long catalogVersion) {
+        return heardById.values().stream()
+                .anyMatch(heard ->
+                        term.nowNanos() - heard.nanos <= SILENCE.toNanos() && heard.catalogVersion < catalogVersion);
+    }
+
+    CompletableFuture<Operation> forgetSilent() {
+        if (nodes.listeningFor().compareTo(SILENCE) <= 0) {
+            throw term.tryAgain();
+        }
+        return forget(silent()).thenApply(_ -> Operation::done);
+    }
+
+    void review() {
+        if (nodes.listeningFor().compareTo(LONG_SILENCE) > 0 && nextReview.tryRenew(term.nowNanos(), BETWEEN_REVIEWS)) {
+            List<JavaClient> ended = silentFor(LONG_SILENCE).stream()
+                    .filter(client -> !client.equals(UNKNOWN))
+                    .toList();
+            if (!ended.isEmpty()
+                    && CatalogSpread.withMajorityAmong(term.directory().tablets(), id -> !nodes.isUp(id))
+                            .isEmpty()) {
+                var _ = forget(ended);
+            }
+        }
+    }
+
+    /** One that this leader has not heard counts too. */
+    private List<JavaClient> silentFor(Duration time) {
+        return term.state().javaClients().stream()
+                .filter(client -> {
+                    Heard heard = heardById.get(client.getId());
+                    return heard == null || term.nowNanos() - heard.nanos > time.toNanos();
+                })
+                .toList();
+    }
+
+    private CompletableFuture<?> forget(List<JavaClient> clients) {
+        List<Long> ids = clients.stream().map(JavaClient::getId).toList();
+        ids.forEach(heardById::remove);
+        return term.log()
+                .propose(ControlCommand.newBuilder()
+                        .setForgetClients(ControlCommand.ClientIds.newBuilder().addAllIds(ids)));
+    }
+
+    static String names(List<JavaClient> clients) {
+        return clients.stream()
+                .map(JavaClient::getName)
+                .distinct()
+                .limit(MAX_NAMED)
+                .collect(Collectors.joining(", "));
+    }
+}

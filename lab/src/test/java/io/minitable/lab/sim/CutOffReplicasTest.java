@@ -1,0 +1,166 @@
+package io.minitable.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.minitable.client.ClientOptions;
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Table;
+import io.minitable.core.Key;
+import io.minitable.protocol.NodeRole;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A Java client is on the far side of a cut, with replicas whose keys go on elsewhere. */
+class CutOffReplicasTest {
+    private static final long KEY = 40;
+    private static final ClientOptions OPTIONS = ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(5));
+    private static final String CLIENTS = "java clients";
+
+    private final SampleScene scene =
+            new SampleScene(1, Map.of("controller.repair_after", "1h", "tablet.tick", "1s"), "100%");
+    private final List<SimulatedNode> members = scene.replicas(KEY);
+    private final List<SimulatedNode> majority = members.subList(0, 2);
+    private final SimulatedNode spare = scene.outsider(KEY);
+    private final SimulatedNode far = scene.cluster.add("far", NodeRole.SAMPLE);
+
+    @Test
+    void aForceWaitsForTheOperatorsWordOnASilentClientHoweverLongItIsSilent() {
+        var _ = open(program());
+        cutOffWith(majority);
+        scene.runSeconds(80);
+
+        assertThatThrownBy(this::force)
+                .hasMessageContaining("Java clients may be cut off")
+                .hasMessageEndingWith("loader");
+
+        scene.world.await(scene.cluster.control().drainNode(CLIENTS));
+        force();
+    }
+
+    @Test
+    void controllersThatRestartStillKnowOfIt() {
+        var _ = open(program());
+        cutOffWith(majority);
+        scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::restart);
+        scene.runSeconds(5);
+
+        assertThatThrownBy(this::force).hasMessageEndingWith("loader");
+    }
+
+    @Test
+    void itWaitsTooIfAClientThatDoesNotAttendHasOpenedATable() {
+        var _ = open(unlisted());
+        cutOffWith(majority);
+
+        assertThatThrownBy(this::force).hasMessageContaining("release 0.4");
+
+        scene.world.await(scene.cluster.control().drainNode(CLIENTS));
+        force();
+    }
+
+    @Test
+    void aClientInReachHoldsNoForceUp() {
+        Table table = open(program());
+        majority.forEach(SimulatedNode::crash);
+
+        force();
+
+        write(table);
+    }
+
+    @Test
+    void norDoesOneThatDiedLongBefore() {
+        var _ = open(program());
+        far.crash();
+        scene.runSeconds(80);
+        majority.forEach(SimulatedNode::crash);
+
+        force();
+
+        assertThat(scene.put(KEY)).isPositive();
+    }
+
+    @Test
+    void oneThatWasWronglySaidToHaveStoppedCanNeitherWriteNorRead() {
+        Table table = open(program());
+        cutOffWith(majority);
+        scene.runSeconds(4);
+        scene.world.await(scene.cluster.control().drainNode(CLIENTS));
+
+        force();
+
+        assertNotServed(table);
+    }
+
+    @Test
+    void serversThatAreRestoredFromBeforeAMoveDoNotServeByThemselves() {
+        List.of("t5", "t6").forEach(name -> scene.cluster.add(name, NodeRole.TABLET));
+        scene.runSeconds(5);
+        Table table = open(program());
+        List<SimulatedNode.Backup> backups =
+                members.stream().map(SimulatedNode::backUp).toList();
+        scene.world.await(scene.cluster
+                .control()
+                .moveTablet(
+                        scene.tablet(KEY).getRoute().getTabletId(),
+                        members.getLast().name(),
+                        spare.name()));
+
+        members.forEach(SimulatedNode::crash);
+        cutOffWith(members);
+        members.forEach(node -> node.restore(backups.get(members.indexOf(node))));
+        scene.runSeconds(10);
+
+        assertNotServed(table);
+    }
+
+    @Test
+    void withoutControllersServersGoOnThroughARestartOfAllAndTheLossOfOne() {
+        Table table = open(program());
+        scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::restart);
+        scene.runSeconds(10);
+        members.getFirst().crash();
+
+        for (int second = 0; second < 20; second++) {
+            scene.runSeconds(1);
+            write(table);
+        }
+    }
+
+    private MinitableClient program() {
+        return MinitableClient.named("loader", far.process(), SimulatedCluster.CONTROLLERS, OPTIONS);
+    }
+
+    private MinitableClient unlisted() {
+        return MinitableClient.on(far.process(), SimulatedCluster.CONTROLLERS, OPTIONS);
+    }
+
+    private Table open(MinitableClient client) {
+        Table table = scene.world.await(client.tableAsync(SampleScene.TABLE));
+        write(table);
+        return table;
+    }
+
+    private void write(Table table) {
+        assertThat(scene.world.await(table.put(List.of(KEY, 1L))).applied()).isTrue();
+    }
+
+    private void assertNotServed(Table table) {
+        assertThatThrownBy(() -> write(table)).hasMessageContaining("did not answer in time");
+        assertThatThrownBy(() -> scene.world.await(table.get(Key.of(KEY))))
+                .hasMessageContaining("did not answer in time");
+    }
+
+    private void cutOffWith(List<SimulatedNode> servers) {
+        scene.cluster.cutOff(Stream.concat(servers.stream(), Stream.of(far)).toList());
+    }
+
+    private void force() {
+        scene.force(KEY, false);
+    }
+}
