@@ -14,6 +14,7 @@ import io.minitable.protocol.BackupProgress;
 import io.minitable.protocol.BackupRecords;
 import io.minitable.protocol.BackupRuns;
 import io.minitable.protocol.BackupSchedule;
+import io.minitable.protocol.ClockReading;
 import io.minitable.protocol.Empty;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
@@ -125,7 +126,8 @@ public final class BackupKeeper implements ControlPlugin {
             // Any one server may be the last to remember that a schedule was ended, and expiry is in no hurry.
             boolean mayExpire = !ledger.schedules().isEmpty() && context.confirmation() == Confirmation.ALL;
             for (BackupSchedule schedule : ledger.schedules()) {
-                var scheduler = new Scheduler(ledger, schedule, now);
+                var scheduler =
+                        new Scheduler(ledger, schedule, now, context.clock().getUnmeasuredMicros());
                 if (mayExpire) {
                     scheduler.addDueJobs(change, context.environment()::entropy);
                 } else {
@@ -165,10 +167,12 @@ public final class BackupKeeper implements ControlPlugin {
     }
 
     private CompletableFuture<BackupJob> save(BackupJob asked) {
-        return decide(now -> JobRules.save(
-                        ledger,
-                        JobRules.afterBreak(ledger, asked, context.clock().getUnbrokenSinceMicros()),
-                        now))
+        return decide(now -> {
+                    ClockReading clock = context.clock();
+                    BackupRecords change = JobRules.save(
+                            ledger, JobRules.afterBreak(ledger, asked, clock.getUnbrokenSinceMicros()), now);
+                    return JobRules.withUnmeasured(change, asked.getId(), clock.getUnmeasuredMicros());
+                })
                 .thenApply(_ -> {
                     BackupJob stored = require(asked.getId());
                     if (stored.getEnded()) {

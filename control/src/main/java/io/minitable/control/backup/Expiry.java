@@ -3,6 +3,7 @@ package io.minitable.control.backup;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupSchedule;
+import io.minitable.rpc.cluster.MeasuredDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class Expiry {
     private final BackupLedger ledger;
     private final BackupSchedule schedule;
     private final long now;
+    private final long unmeasuredMicros;
 
     /** Those of the schedule that have files, newest first. */
     private final List<BackupJob> backups;
@@ -30,10 +32,11 @@ final class Expiry {
     private final List<BackupJob> steps;
 
     /** @param own the schedule's jobs, newest first */
-    Expiry(BackupLedger ledger, BackupSchedule schedule, List<BackupJob> own, long now) {
+    Expiry(BackupLedger ledger, BackupSchedule schedule, List<BackupJob> own, long now, long unmeasuredMicros) {
         this.ledger = ledger;
         this.schedule = schedule;
         this.now = now;
+        this.unmeasuredMicros = unmeasuredMicros;
         this.backups = own.stream().filter(Jobs::hasFiles).toList();
         this.steps = own.stream().filter(job -> isStepOf(schedule, job)).toList();
     }
@@ -104,7 +107,7 @@ final class Expiry {
         Map<String, Long> dueAt = new HashMap<>();
         Map<String, String> basesByLocation = new HashMap<>();
         for (BackupJob backup : backups) {
-            dueAt.merge(backup.getLocation(), backup.getMarks().getEndedAt() + schedule.getKeepMicros(), Math::max);
+            dueAt.merge(backup.getLocation(), keptUntil(backup), Math::max);
             dueAt.merge(
                     backup.getLocation(),
                     Jobs.retryAt(schedule, backup.getMarks().getSparedAt()),
@@ -125,6 +128,15 @@ final class Expiry {
             }
         }
         return dueAt;
+    }
+
+    /** A leap of the clock since the backup ended does not age it. */
+    private long keptUntil(BackupJob backup) {
+        long keepMicros = schedule.getKeepMicros();
+        return backup.getMarks().getEndedAt()
+                + keepMicros
+                + MeasuredDate.doubtedMicros(
+                        unmeasuredMicros - backup.getMarks().getUnmeasuredMicros(), keepMicros);
     }
 
     private static BackupJob.Builder step(BackupJob.Kind kind, BackupJob backup) {

@@ -72,6 +72,15 @@ final class JobRules {
                 .build();
     }
 
+    /** Notes in the job that a change ends how much of the clock's time had not been measured by then. */
+    static BackupRecords withUnmeasured(BackupRecords change, long jobId, long unmeasuredMicros) {
+        BackupRecords.Builder noted = change.toBuilder();
+        noted.getJobsBuilderList().stream()
+                .filter(job -> job.getId() == jobId && job.getEnded())
+                .forEach(job -> job.getMarksBuilder().setUnmeasuredMicros(unmeasuredMicros));
+        return noted.build();
+    }
+
     /** A schedule's drop rests on the verification just before it, which says nothing once the cluster has been down meanwhile. */
     private static boolean isStaleDrop(BackupJob job, long now) {
         return job.getKind() == BackupJob.Kind.DROP

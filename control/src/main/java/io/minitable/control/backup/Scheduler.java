@@ -17,14 +17,21 @@ final class Scheduler {
     private final BackupLedger ledger;
     private final BackupSchedule schedule;
     private final long now;
+    private final long unmeasuredMicros;
 
     /** The schedule's jobs, newest first. */
     private final List<BackupJob> own;
 
     Scheduler(BackupLedger ledger, BackupSchedule schedule, long now) {
+        this(ledger, schedule, now, 0);
+    }
+
+    /** @param unmeasuredMicros as in the clock's reading */
+    Scheduler(BackupLedger ledger, BackupSchedule schedule, long now, long unmeasuredMicros) {
         this.ledger = ledger;
         this.schedule = schedule;
         this.now = now;
+        this.unmeasuredMicros = unmeasuredMicros;
         this.own = ledger.jobs().reversed().stream()
                 .filter(job -> job.getSchedule().equals(schedule.getLocation()))
                 .toList();
@@ -32,7 +39,9 @@ final class Scheduler {
 
     void addDueJobs(BackupRecords.Builder change, LongSupplier ids) {
         addDueBackup(change, ids);
-        new Expiry(ledger, schedule, own, now).dueStep().ifPresent(step -> change.addJobs(begun(step, ids)));
+        new Expiry(ledger, schedule, own, now, unmeasuredMicros)
+                .dueStep()
+                .ifPresent(step -> change.addJobs(begun(step, ids)));
     }
 
     void addDueBackup(BackupRecords.Builder change, LongSupplier ids) {

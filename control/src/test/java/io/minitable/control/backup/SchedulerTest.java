@@ -39,6 +39,7 @@ class SchedulerTest {
     private final Set<String> rotten = new HashSet<>();
     private Predicate<BackupJob> fails = _ -> false;
     private long now = 20_000 * DAY;
+    private long unmeasured;
     private long lastId;
 
     @BeforeEach
@@ -53,8 +54,9 @@ class SchedulerTest {
     }
 
     private void end(BackupJob.Builder job) {
-        ledger.apply(JobRules.save(
-                ledger, job.setRevision(job.getRevision() + 1).setEnded(true).build(), now));
+        BackupRecords change = JobRules.save(
+                ledger, job.setRevision(job.getRevision() + 1).setEnded(true).build(), now);
+        ledger.apply(JobRules.withUnmeasured(change, job.getId(), unmeasured));
     }
 
     private BackupJob.Builder carryOut(BackupJob job) {
@@ -96,6 +98,20 @@ class SchedulerTest {
         assertThat(shape()).isEqualTo("FiiiiiiFii");
         assertThat(ledger.jobs()).hasSizeLessThanOrEqualTo(JobRules.MAX_HISTORY + stored.size() + 1);
         assertThat(health()).isEqualTo(new BackupHealth(0, 0));
+    }
+
+    @Test
+    void aLeapOfTheClockAgesNoBackupAndLaterOnesStillExpire() {
+        pass(9 * DAY);
+        List<String> before = List.copyOf(stored.keySet());
+
+        unmeasured = 3_500 * DAY;
+        now += unmeasured;
+
+        pass(7 * DAY);
+        assertThat(stored.keySet()).containsAll(before);
+        pass(29 * DAY);
+        assertThat(shape()).isEqualTo("FiiiiiiFii");
     }
 
     @Test
@@ -246,7 +262,7 @@ class SchedulerTest {
 
     private List<BackupJob> startDueJobs() {
         BackupRecords.Builder due = BackupRecords.newBuilder();
-        new Scheduler(ledger, ledger.schedules().getFirst(), now).addDueJobs(due, () -> ++lastId);
+        new Scheduler(ledger, ledger.schedules().getFirst(), now, unmeasured).addDueJobs(due, () -> ++lastId);
         ledger.apply(due.build());
         return due.getJobsList();
     }
