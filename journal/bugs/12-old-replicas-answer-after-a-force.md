@@ -20,10 +20,35 @@ If those cannot move, it fails at once with `55000`, and says that the word coun
 Marking the node as draining lost: on its return it would hold no replicas, and three servers would be too few for a new table. Letting the drain succeed lost too, since an operator would then retire the last copies.
 The mark is a new command in the controllers' log.
 
-**Java clients.** The cut-off side cannot stop: client and replicas see the same messages as when the controllers and one server are dead, and must serve then. A lease from tablet servers is renewed by those very replicas.
-So only the force can wait, and it does for gateways only because each is a named, lasting member whose stop an operator can declare. A Java client is neither. To list them, the controllers would have to store each before its first write.
-Every client that ever crashed would then block every force until it was declared, since a silent one may only be cut off from the controllers. That ends at the operator's word, which the manual asks for already. It was not built.
-
-**Left.** A Java client that is cut off with the old replicas is still served. So is a gateway that was drained but not stopped. Their writes are kept and listed; their reads can be old.
-
 **Test.** `ForceLossesTest`, and `TwoRolesTest`, which replaces a test that demanded the force without the operator's word. `OneHistoryTest.aForceReturnsOnlyOnceEveryGatewayInReachHasHeardAndNamesTheOthers` now loses its gateway after the force is decided, since one that is lost before has it refused. The old scenario stands beside it, with that outcome.
+
+## Java clients, drained gateways and restored servers
+
+The old replicas still served these three. So did servers that were restored from before a move.
+
+**Fix.** There are three rules.
+
+1. A Java client *attends*: the controllers list it before it has a route, and it calls them each second until it closes. A force is refused while a listed client is silent together with the tablet's majority, until `drain_node('java clients')`.
+   Clients in reach hear of the force before it returns. One of 0.4 does not attend, so once such a client has opened a table, the next force asks for that word too.
+2. A drained gateway uses no tablet while it lacks its lease, even for a statement that is running.
+3. A tablet server serves only under a `ServingLease`. Without controllers it has to reach most tablet servers, or five with itself, and takes their word on forces. A force returns only once that lease has run out.
+   This needs nothing from the client or the operator, so it also covers a word that was wrong, and restored servers.
+
+**Why not more.** Take two of three tablet servers and a client, which reach nobody else. They see the same whether the controllers and the third server are dead, or have forced the tablet. They must serve in the first case, so they do in the second.
+Only the force can wait then, and it cannot tell a dead client from a cut-off one, so it ends at an operator's word. The same holds for any side that is allowed to serve without controllers.
+
+| option, compared by argument | verdict |
+| --- | --- |
+| A long lease from the controllers. | Writes would stop in any longer outage, and each force would wait that long. |
+| Ask for the operator's word on every silent server. | Sound, but every force would need it, also where no client can be cut off. |
+| Take a refused connection as proof that a server has stopped. | A firewall or a proxy gives the same answer. |
+| A majority of all servers, however many. | At 1,000 servers that is 500,000 calls for each renewal. |
+| Keep a silent client listed for ever. | Every client that ever crashed would hold up the next force. It is dropped after a minute of silence, unless some tablet's majority is silent too. |
+
+**Cost.** With four or more tablet servers, an outage of the controllers stops reads and writes on a server that also cannot reach that quorum. Before, a tablet's own majority was enough.
+A force with a silent server takes 6 s more there. Each Java client makes a call a second to the controllers, and two entries in their log. `close` can wait a second for them.
+
+**Left.** A side with a quorum of servers, which two of three are, still serves a client that the operator has wrongly said to have stopped. So it does one that was silent for a minute before the cut and then woke on that side,
+or one of 0.4 that opened its tables before `finish_upgrade`. Their writes are kept and listed when the replicas return.
+
+**Test.** `CutOffReplicasTest`, and `ForceLossesTest.aClientThatIsCutOffWithTheOldReplicasIsNotServedAfterAForce`.

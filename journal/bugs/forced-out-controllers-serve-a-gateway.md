@@ -1,13 +1,24 @@
-# Forced-out controllers go on serving a gateway that is cut off with them
-
-Open.
+# Forced-out controllers went on serving a gateway that was cut off with them
 
 **Found by** review.
 
-**How it shows.** One controller is forced while the other two and a gateway are cut off, but run. That gateway gives a lower watermark than others have given, and admits a role after `DROP ROLE` has succeeded.
+**How it showed.** One controller was forced while the other two and a gateway were cut off, but ran. That gateway gave a lower watermark than others had given, and admitted a role after `DROP ROLE` had succeeded.
 
-**Likely cause.** The two are still a majority of the old group, so they give watermarks and renew leases. `CatalogSpread` takes a silent gateway to have only tablet servers to renew with.
+**Cause.** The two were still a majority of the old group, so they gave watermarks and renewed leases. `CatalogSpread` took a silent gateway to have only tablet servers to renew with.
 
-**Not yet tried.** Have a force wait for silent gateways as that of a tablet does, or have a leader serve only while tablet servers confirm it.
+**Fix.** A leader renews leases, takes commands and gives watermarks only under a `Mandate` of 3 s. It gets one from all the other controllers, or from any tablet server, that know of no later force.
+Forced controllers give no watermark, and report no change done, until every gateway has heard of the force or is drained. With a silent gateway it is enough that the old ones can get no mandate, and that one and a lease have run out.
 
-**Test.** `ForgottenWatermarkTest.aGatewayThatIsCutOffWithForcedOutControllersGivesNoLowerOne` and `CutOffGatewayTest.oneThatIsCutOffWithForcedOutControllersHasStoppedByThen`, marked `@KnownBug`.
+| option, compared by argument | verdict |
+| --- | --- |
+| Only have the force wait for silent gateways. | Sample reads would need an operator's word also where the old side has no tablet server. |
+| A mandate from two tablet servers, as for a gateway's lease. | With one controller and two of three servers lost, nobody could log in to force a tablet. |
+| Take heartbeats for a mandate. | A leader that was paused finds old ones in its sockets. |
+
+**Cost.** With one controller and every tablet server away, gateways run no statements, where they could read stale samples. After a force with a gateway and a tablet server silent, sample reads wait until
+an empty controller has taken an old one's address, or that gateway is drained. The status says so. The leader makes about three more calls a second.
+
+**Left.** The forced side waits only under cluster version 0.5.
+
+**Test.** The tests of forced-out controllers in `ForgottenWatermarkTest` and `CutOffGatewayTest`.
+`TwoClocksTest` had such controllers give watermarks with no tablet server. They now keep one, and no relays.

@@ -46,6 +46,10 @@ final class Attempts<R extends MessageLite> {
     /** Makes one attempt at the route's target. Its answer may be that to an earlier attempt there. */
     <Q extends MessageLite> CompletableFuture<R> ask(
             Routes.Route route, Method<Q, R> method, Q request, Duration patience) {
+        if (!servers.mayAsk()) {
+            return CompletableFuture.failedFuture(
+                    SqlState.UNAVAILABLE.error("this gateway is drained, and cannot reach the controllers"));
+        }
         var place = new Place(
                 route.tablet().getTabletId(),
                 route.tablet().getKeys(),

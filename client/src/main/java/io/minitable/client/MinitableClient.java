@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * A connection to a cluster. Share one among threads: their writes then share requests. A write that is given after
@@ -161,6 +162,11 @@ public final class MinitableClient implements AutoCloseable {
                 catalog.tables().stream().mapToLong(Catalog.Table::id).max().orElse(0);
         // A table with a higher id may be one that this catalog is too old to know.
         sessions.keySet().removeIf(id -> id < newestId && catalog.table(id).isEmpty());
+    }
+
+    /** For a gateway. No force waits for a drained one, so even its running statements use no tablet unless the condition holds. */
+    public void useTabletsOnlyWhile(BooleanSupplier condition) {
+        servers.askOnlyWhile(condition);
     }
 
     /** Waits for the writes that were given, and for the rest of a list that is being given. Reads that are left fail with 08003. */

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Calls tablet servers, and learns from all their answers whether one is slow or has stopped. On the loop only. */
 final class Servers {
@@ -20,6 +21,8 @@ final class Servers {
 
     private final Environment environment;
     private final LinkedHashMap<String, Server> byAddress = new LinkedHashMap<>(16, 0.75f, true);
+
+    private volatile BooleanSupplier mayAsk = () -> true;
 
     final class Server {
         final String address;
@@ -87,6 +90,15 @@ final class Servers {
 
     Loop loop() {
         return environment.loop();
+    }
+
+    /** Any thread may call. */
+    void askOnlyWhile(BooleanSupplier condition) {
+        mayAsk = condition;
+    }
+
+    boolean mayAsk() {
+        return mayAsk.getAsBoolean();
     }
 
     /** Makes a call that is no evidence of what has become of the others to that server. */

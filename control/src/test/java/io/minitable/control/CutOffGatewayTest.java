@@ -372,9 +372,6 @@ class CutOffGatewayTest {
     }
 
     @Test
-    @KnownBug(
-            value = "controllers that a force has given up go on renewing leases",
-            failsWith = "it still admits the role")
     void oneThatIsCutOffWithForcedOutControllersHasStoppedByThen() {
         cluster.cutOff("far", "c2", "c3");
         cluster.node("c1").crash();
@@ -389,6 +386,34 @@ class CutOffGatewayTest {
                         && far.agent.catalog().state().getRolesCount() > 0)
                 .as("it still admits the role")
                 .isFalse();
+    }
+
+    @Test
+    void withATabletServerTheyGoOnSoTheForcedOneWaitsAndSaysWhy() {
+        cluster.cutOff("far", "c2", "c3", "t1");
+        cluster.node("c1").crash();
+        cluster.settings.put("controller.force_recovery", "c1@1");
+        cluster.node("c1").restart();
+        cluster.runSeconds(15);
+
+        assertThat(mayBeginStatements()).isTrue();
+        cluster.assertRefused(client.dropRole("ada"), SqlState.OUTCOME_UNKNOWN);
+        assertThat(cluster.await(client.describeNodes()).getWarningsList())
+                .anyMatch(warning -> warning.contains("wait for far"));
+
+        far.crash();
+        cluster.await(client.drainNode("far"));
+        cluster.assertRefused(client.dropRole("ada"), SqlState.UNDEFINED_OBJECT);
+    }
+
+    @Test
+    void twoControllersNeedOnlyOneTabletServer() {
+        List.of("c3", "t1", "t2", "t3", "t4").forEach(name -> cluster.node(name).crash());
+        cluster.runSeconds(15);
+
+        cluster.await(client.dropRole("ada"));
+
+        assertThat(mayBeginStatements()).isTrue();
     }
 
     @Test

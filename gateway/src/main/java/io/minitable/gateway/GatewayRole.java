@@ -51,6 +51,8 @@ public final class GatewayRole implements Role {
         MinitableClient client = MinitableClient.on(
                 environment.withNewLoop("gateway-client"), cluster.controllerAddresses(), ClientOptions.DEFAULTS);
         cluster.onCatalog(environment.loop(), client::follow);
+        client.useTabletsOnlyWhile(
+                () -> !cluster.isDraining() || cluster.catalogVouchedFor().isDone());
         Gateways gateways = new Gateways(environment, cluster);
         OpenSessions open = new OpenSessions(environment, gateways);
         RecentHistograms.serve(environment);

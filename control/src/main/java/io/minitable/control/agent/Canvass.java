@@ -3,7 +3,7 @@ package io.minitable.control.agent;
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.rpc.Environment;
-import io.minitable.rpc.methods.ControlMethods;
+import io.minitable.rpc.Method;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +29,7 @@ public final class Canvass {
 
     private final Environment environment;
     private final BiPredicate<String, ReadCatalogResponse> counts;
+    private final Method<ReadCatalogRequest, ReadCatalogResponse> question;
     private final Runnable onAnswer;
     private final Set<String> asked = new HashSet<>();
     private final SequencedMap<String, Moment> answered = new LinkedHashMap<>();
@@ -36,8 +37,13 @@ public final class Canvass {
     private int witnessesToAsk = FIRST_WITNESSES;
 
     /** {@code counts} takes each answer, with its address. {@code onAnswer} runs once one that counts has been noted. */
-    public Canvass(Environment environment, BiPredicate<String, ReadCatalogResponse> counts, Runnable onAnswer) {
+    public Canvass(
+            Environment environment,
+            Method<ReadCatalogRequest, ReadCatalogResponse> question,
+            BiPredicate<String, ReadCatalogResponse> counts,
+            Runnable onAnswer) {
         this.environment = environment;
+        this.question = question;
         this.counts = counts;
         this.onAnswer = onAnswer;
     }
@@ -85,7 +91,7 @@ public final class Canvass {
         asked.add(address);
         environment
                 .rpc()
-                .call(address, ControlMethods.WITNESS_CATALOG, request, TIMEOUT)
+                .call(address, question, request, TIMEOUT)
                 .thenApply(response -> counts.test(address, response))
                 .whenComplete((doesCount, failure) -> {
                     asked.remove(address);

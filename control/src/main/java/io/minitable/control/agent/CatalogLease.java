@@ -8,6 +8,7 @@ import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
+import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,7 +64,7 @@ public final class CatalogLease {
         this.zone = zone;
         this.environment = environment;
         this.catalog = catalog;
-        this.canvass = new Canvass(environment, this::hear, this::extendByQuorum);
+        this.canvass = new Canvass(environment, ControlMethods.WITNESS_CATALOG, this::hear, this::extendByQuorum);
         this.answered = canvass.answered();
     }
 

@@ -157,6 +157,13 @@ public final class NodeAgent implements Cluster, Role {
             }
             if (roles.contains(NodeRole.TABLET)) {
                 environment.loop().execute(agent.servingLease::keepRenewing);
+                environment
+                        .rpc()
+                        .serve(
+                                ControlMethods.WITNESS_FORCES,
+                                request -> agent.testify(request).thenApply(ServingLease::onlyForces));
+            }
+            if (roles.contains(NodeRole.TABLET) || roles.contains(NodeRole.CONTROLLER)) {
                 environment.rpc().serve(ControlMethods.WITNESS_CATALOG, agent::testify);
             }
             return agent;

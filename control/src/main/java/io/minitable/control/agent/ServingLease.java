@@ -8,6 +8,7 @@ import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.methods.ControlMethods;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -62,7 +63,8 @@ public final class ServingLease {
         this.memory = memory;
         this.disk = disk;
         this.clusterId = clusterId;
-        this.canvass = new Canvass(environment, (_, response) -> hear(response), this::extendByQuorum);
+        this.canvass = new Canvass(
+                environment, ControlMethods.WITNESS_FORCES, (_, response) -> hear(response), this::extendByQuorum);
         this.savedServers = memory.tabletServers();
         setServers(savedServers);
         learn(catalog.remembered());
@@ -71,6 +73,16 @@ public final class ServingLease {
     /** How many of so many tablet servers have to reach each other, or 0 if they need no lease. */
     public static int quorumOf(int servers) {
         return servers < LEAST_SERVERS ? 0 : Math.min(servers / 2 + 1, MAX_QUORUM);
+    }
+
+    static ReadCatalogResponse onlyForces(ReadCatalogResponse whole) {
+        CatalogState.Builder forces =
+                CatalogState.newBuilder().setVersion(whole.getCatalog().getVersion());
+        whole.getCatalog().getTablesList().stream()
+                .filter(table -> table.getAbandonedTabletIdsCount() > 0)
+                .forEach(
+                        table -> forces.addTablesBuilder().addAllAbandonedTabletIds(table.getAbandonedTabletIdsList()));
+        return whole.toBuilder().setCatalog(forces).build();
     }
 
     void keepRenewing() {

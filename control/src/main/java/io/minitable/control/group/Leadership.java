@@ -245,6 +245,16 @@ public final class Leadership implements ControlContext {
     }
 
     @Override
+    public boolean hasForceSpread() {
+        return requireLeader().hasForceSpread();
+    }
+
+    @Override
+    public boolean hasMandate() {
+        return requireLeader().hasMandate();
+    }
+
+    @Override
     public int countNodes(NodeRole role) {
         return state.nodes().withRole(role).size();
     }

@@ -48,14 +48,24 @@ final class Doubts {
         long watermark = ledger.watermark(table.getId());
         WatermarkRecord record = ledger.record(table.getId());
         boolean isOutrun = watermark < outrunToMicros;
-        if (WatermarkRule.readyBands(table).isEmpty() || (record.getHistory() == history() && !isOutrun)) {
+        if (WatermarkRule.readyBands(table).isEmpty()) {
+            return false;
+        }
+        if (!context.hasMandate()) {
+            return true;
+        }
+        if (record.getHistory() == history() && !isOutrun) {
             return false;
         }
         // A forgotten catalog may have had other replicas.
         boolean knowsReplicas = record.getRecalls() == catalog().getRecalledVersionsCount();
-        return !context.hasHeardEveryone()
+        return !hasHeardAll()
                 || !knowsReplicas
                 || WatermarkRule.servingShards(table).stream().noneMatch(shard -> servedUpTo(shard, watermark));
+    }
+
+    private boolean hasHeardAll() {
+        return context.hasHeardEveryone() && context.hasForceSpread();
     }
 
     private CatalogState catalog() {
@@ -75,8 +85,7 @@ final class Doubts {
     WatermarkRecord stamp(WatermarkRecord next, TableDescriptor table) {
         WatermarkRecord earlier = ledger.record(table.getId());
         // If the tablets went back too, only a node that kept running knows how far the clock had come.
-        boolean sure = earlier.getHistory() == history()
-                || (next.getWatermark() >= noticedAtMicros && context.hasHeardEveryone());
+        boolean sure = earlier.getHistory() == history() || (next.getWatermark() >= noticedAtMicros && hasHeardAll());
         return sure
                 ? beyondDoubt(next).build()
                 : next.toBuilder()

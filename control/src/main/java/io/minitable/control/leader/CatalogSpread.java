@@ -30,10 +30,15 @@ import java.util.stream.Collectors;
  *
  * <p>A gateway may have registered that it needs an answer from outside its zone too. For that one it is enough that all who lack the
  * change are in its zone. So a zone that is cut off, but runs on, holds no change up for longer than a lease.
+ *
+ * <p>Until a force of the controllers has spread, those that it left behind may renew leases and give watermarks too. They stop once
+ * all tablet servers, or all but one of themselves, have heard of it, and their {@link Mandate} has run out.
  */
 final class CatalogSpread {
     /** With room for clocks that run at different rates. */
     private static final long LEASE_NANOS = CatalogLease.LENGTH.toNanos() * 101 / 100;
+
+    private static final long MANDATE_NANOS = Mandate.LENGTH.toNanos() * 101 / 100;
 
     private final Term term;
     private final NodeTracker nodes;
@@ -120,7 +125,7 @@ final class CatalogSpread {
                 return false;
             }
             long sinceNanos = unrenewableSinceNanos.computeIfAbsent(version, _ -> term.nowNanos());
-            if (term.nowNanos() - sinceNanos < LEASE_NANOS) {
+            if (term.nowNanos() - sinceNanos < LEASE_NANOS + (isForceUnspread() ? MANDATE_NANOS : 0)) {
                 return false;
             }
         }
@@ -129,6 +134,23 @@ final class CatalogSpread {
         var _ = term.log().propose(ControlCommand.newBuilder().setRaiseSpreadVersion(version));
         unrenewableSinceNanos.headMap(version, true).clear();
         return true;
+    }
+
+    /** Whether no gateway can be served any more by controllers that a force has left behind. */
+    boolean hasForceSpread() {
+        return !isForceUnspread() || hasSpread(term.state().forcedVersion());
+    }
+
+    private boolean isForceUnspread() {
+        return spreadVersion < term.state().forcedVersion();
+    }
+
+    Optional<String> forceWarning() {
+        return strandedBefore(term.state().forcedVersion()).stream()
+                .findFirst()
+                .map(gateway ->
+                        "Sample reads and DDL wait for %s, which may be cut off with the controllers from before the force. Bring it back, or stop it and pass it to minitable.drain_node."
+                                .formatted(gateway.getName()));
     }
 
     List<NodeRef> gatewaysBehind(long version) {
@@ -152,6 +174,11 @@ final class CatalogSpread {
 
     private List<NodeRef> misledGateways(List<NodeRef> gateways, LongPredicate isAmong) {
         List<NodeRef> servers = gateways.isEmpty() ? List.of() : present(NodeRole.TABLET, isAmong);
+        List<NodeRef> undrained =
+                gateways.stream().filter(gateway -> !isDrained(gateway.getId())).toList();
+        if (!undrained.isEmpty() && mayKeepAMandate(servers, isAmong)) {
+            return undrained;
+        }
         if (servers.size() < quorum()) {
             return List.of();
         }
@@ -164,6 +191,12 @@ final class CatalogSpread {
                         || withMajorityAmong(term.directory().tablets(), isAmong)
                                 .isPresent())
                 .toList();
+    }
+
+    private boolean mayKeepAMandate(List<NodeRef> servers, LongPredicate isAmong) {
+        return isForceUnspread()
+                && present(NodeRole.CONTROLLER, isAmong).size() > Members.MAX_VOTERS / 2
+                && (!servers.isEmpty() || present(NodeRole.TABLET, _ -> true).isEmpty());
     }
 
     private NodeDescription descriptionOf(NodeRef node) {

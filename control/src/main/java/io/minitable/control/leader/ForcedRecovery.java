@@ -21,6 +21,7 @@ import io.minitable.rpc.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -76,6 +77,9 @@ final class ForcedRecovery {
 
         /** Since when all in reach have had that version. */
         OptionalLong spreadNanos = OptionalLong.empty();
+
+        /** A drained one may be forgotten before the force is done. */
+        final Set<String> unreachedGateways = new LinkedHashSet<>();
 
         /** The operator has been told that nothing was changed, so a late copy of the request must change nothing. */
         @Nullable
@@ -405,7 +409,7 @@ final class ForcedRecovery {
         if (unled.isPresent()) {
             return awaitStart(unled.get());
         }
-        List<String> unreached = new ArrayList<>();
+        Set<String> unreached = attempt.unreachedGateways;
         for (NodeRecord record : nodes.unawareOf(attempt.catalogVersion)) {
             NodeRef node = NodeRegistry.refOf(record);
             boolean isGateway = NodeRegistry.hasRole(record, NodeRole.GATEWAY);

@@ -96,6 +96,7 @@ public final class Leader {
     private final SharedWalk<ListNodesResponse> nodeListings = new SharedWalk<>(this::describeNodes);
     private final Locator locator;
     private final Reminders reminders;
+    private final Mandate mandate;
     private final KeptDataKeeper kept;
     private final CatalogPolls polls;
     private final Rosters rosters;
@@ -139,6 +140,7 @@ public final class Leader {
         forcedRecovery =
                 new ForcedRecovery(term, nodes, clients, tablets, commands, placement, catalogOperations, lifecycle);
         reminders = new Reminders(term, tablets);
+        mandate = new Mandate(term);
         kept = new KeptDataKeeper(term, nodes, tablets, commands);
         listings = new Listings(term, listingSurvey, totals, risks, nodes, tablets);
         locator = new Locator(term, routeSurvey, totals, tablets);
@@ -166,6 +168,8 @@ public final class Leader {
         merges.pursueAll();
         fences.review();
         reminders.announceForce();
+        mandate.renew();
+        var _ = spread.hasForceSpread();
     }
 
     /** Any thread may ask. */
@@ -245,6 +249,14 @@ public final class Leader {
         return nodes.hasHeardEveryone();
     }
 
+    public boolean hasForceSpread() {
+        return spread.hasForceSpread();
+    }
+
+    public boolean hasMandate() {
+        return mandate.holds();
+    }
+
     public List<TabletRoute> routes(long tableId, Function<TableTablets, List<TabletEntry>> pick) {
         return listings.routes(tableId, pick);
     }
@@ -318,6 +330,9 @@ public final class Leader {
 
     public CompletableFuture<ReadCatalogResponse> readCatalog(ReadCatalogRequest request) {
         nodes.noteCatalog(request.getNodeId(), request.getKnownVersion(), request.getSavedVersion());
+        if (!request.getWait()) {
+            mandate.require();
+        }
         return polls.read(request);
     }
 
@@ -361,6 +376,7 @@ public final class Leader {
                         .addAllCutLinks(nodes.cutLinks())
                         .addAllWarnings(absences.warning().stream().toList())
                         .addAllWarnings(risks.warnings())
+                        .addAllWarnings(spread.forceWarning().stream().toList())
                         .addAllWarnings(time.date().warning().stream().toList())
                         .build());
     }
@@ -383,6 +399,7 @@ public final class Leader {
     }
 
     public CompletableFuture<OperationResponse> operate(OperationRequest request) {
+        mandate.require();
         long endNanos = term.nowNanos() + OPERATION_HOLD.toNanos();
         return term.log().barrier().thenCompose(_ -> answer(request, endNanos)).thenApply(response -> {
             Optional<ControlResult> applied =

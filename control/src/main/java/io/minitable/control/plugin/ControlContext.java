@@ -60,6 +60,12 @@ public interface ControlContext {
     /** Whether every tablet server that is up has this version of the catalog, or a later one, on its disk. */
     boolean isSavedByServers(long version);
 
+    /** Whether no gateway can be served any more by controllers that a force has left behind. */
+    boolean hasForceSpread();
+
+    /** Whether these controllers are sure that no force has left them behind. */
+    boolean hasMandate();
+
     /** How many {@link #nodes} there are, or a few more just after some were replaced. */
     int countNodes(NodeRole role);
 

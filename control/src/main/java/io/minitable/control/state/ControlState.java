@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.plugin.PluginState;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -55,6 +56,7 @@ public final class ControlState {
             "the controllers forgot that a column was dropped, and its tablets may have forgotten too, so it is kept";
 
     private static final int SNAPSHOT_FORMAT = 1;
+    private static final ClusterVersion FORCES_SPREAD = new ClusterVersion(5);
 
     /** A caller repeats a request for seconds, and commands that carry an id come at human pace. */
     private static final int REMEMBERED_REQUESTS = 4_096;
@@ -450,6 +452,8 @@ public final class ControlState {
         long name = Math.max(dateMicros, clock.getCeilingMicros());
         catalog.skipTo(name);
         catalog.edit(next -> next.setForcedAt(Math.max(name, next.getForcedAt() + 1)));
+        forcedVersion =
+                catalog().clusterVersion().isAtLeast(FORCES_SPREAD) ? catalog().version() : 0;
         skipEpochs();
     }
 

@@ -8,7 +8,6 @@ import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.NodeRole;
 import io.minitable.rpc.cluster.WatermarkReader;
 import io.minitable.rpc.cluster.WatermarkReading;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -287,24 +286,9 @@ class ForgottenWatermarkTest {
     }
 
     @Test
-    @KnownBug(
-            value = "controllers that a force has given up go on giving their last watermark",
-            failsWith = "the later watermark")
     void aGatewayThatIsCutOffWithForcedOutControllersGivesNoLowerOne() {
-        SimulatedNode follower = scene.world.await(scene.cluster.control().listNodes()).stream()
-                .filter(listed -> !listed.getLeadsControllers())
-                .map(listed -> listed.getNode().getNode().getName())
-                .filter(SimulatedCluster.CONTROLLERS::contains)
-                .map(scene.cluster::node)
-                .findFirst()
-                .orElseThrow();
         SimulatedNode gateway = scene.cluster.node("g1");
-        scene.cluster.cutOff(
-                Stream.concat(Stream.of(gateway), controllers.stream().filter(node -> !node.equals(follower)))
-                        .toList());
-        scene.runSeconds(5);
-        new Rescuer(scene.cluster, _ -> {}).forceControllers(follower);
-        scene.runSeconds(15);
+        forceBesideTwoControllersAnd(gateway);
         long last = readAt("g2").watermark(tableId);
 
         long later = scene.world.await(new WatermarkReader(gateway.process(), gateway.agent())
@@ -313,6 +297,37 @@ class ForgottenWatermarkTest {
                 .exceptionally(_ -> last));
 
         assertThat(later).as("the later watermark").isGreaterThanOrEqualTo(last);
+    }
+
+    @Test
+    void ifATabletServerIsWithThemTheForcedOneGivesNoneUntilThatGatewayIsDrained() {
+        SimulatedNode gateway = scene.cluster.node("g1");
+        forceBesideTwoControllersAnd(gateway, scene.outsider(1));
+        scene.runSeconds(15);
+
+        long old = readAt("g1").watermark(tableId);
+        assertThatThrownBy(() -> readAt("g2").watermark(tableId)).hasMessageContaining("may have forgotten");
+
+        gateway.crash();
+        scene.world.await(scene.cluster.control().drainNode("g1"));
+        scene.runSeconds(10);
+        assertThat(readAt("g2").watermark(tableId)).isGreaterThan(old);
+    }
+
+    private void forceBesideTwoControllersAnd(SimulatedNode... cutOff) {
+        SimulatedNode follower = scene.world.await(scene.cluster.control().listNodes()).stream()
+                .filter(listed -> !listed.getLeadsControllers())
+                .map(listed -> listed.getNode().getNode().getName())
+                .filter(SimulatedCluster.CONTROLLERS::contains)
+                .map(scene.cluster::node)
+                .findFirst()
+                .orElseThrow();
+        scene.cluster.cutOff(
+                Stream.concat(Stream.of(cutOff), controllers.stream().filter(node -> !node.equals(follower)))
+                        .toList());
+        scene.runSeconds(5);
+        new Rescuer(scene.cluster, _ -> {}).forceControllers(follower);
+        scene.runSeconds(15);
     }
 
     private WatermarkReading readAt(String name) {

@@ -6,6 +6,7 @@ import io.minitable.lab.sim.history.Excuses;
 import io.minitable.protocol.FrontierReport;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.RelayedCall;
 import io.minitable.rpc.cluster.WatermarkReading;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,8 +25,11 @@ class TwoClocksTest {
     void controllersThatAForceLeftBehindGiveNoAgeToATimestampOfTheForcedOne() {
         SimulatedNode forced = controllers.getLast();
         List<SimulatedNode> leftBehind = controllers.subList(0, 2);
-        List<SimulatedNode> tablets = scene.cluster.nodes(NodeRole.TABLET);
+        List<SimulatedNode> tablets = scene.replicas(0);
         List<SimulatedNode> samples = scene.cluster.nodes(NodeRole.SAMPLE);
+        // They give watermarks only while a tablet server is with them, and no relay brings word of the force.
+        cut(List.of(scene.outsider(0)), List.of(forced));
+        scene.network.hold(packet -> packet.message() instanceof RelayedCall);
         cut(List.of(forced, scene.cluster.node("g1"), scene.cluster.node("g2")), leftBehind);
         cut(tablets, leftBehind);
         cut(samples, List.of(forced));

@@ -24,9 +24,13 @@ public final class ControlMethods {
             Method.live("control.heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
     public static final Method<ReadCatalogRequest, ReadCatalogResponse> READ_CATALOG =
             Method.live("control.read_catalog", ReadCatalogRequest.parser(), ReadCatalogResponse.parser());
-    /** To a tablet server, which answers with the last catalog that it had. */
+    /** To a tablet server or a controller, which answers with the last catalog that it had. */
     public static final Method<ReadCatalogRequest, ReadCatalogResponse> WITNESS_CATALOG =
             Method.live("control.witness_catalog", ReadCatalogRequest.parser(), ReadCatalogResponse.parser());
+
+    /** The same, but the catalog has only its version, and the tablets that forces have given up. */
+    public static final Method<ReadCatalogRequest, ReadCatalogResponse> WITNESS_FORCES =
+            Method.live("control.witness_forces", ReadCatalogRequest.parser(), ReadCatalogResponse.parser());
 
     public static final Method<OperationRequest, OperationResponse> OPERATE =
             Method.live("control.operate", OperationRequest.parser(), OperationResponse.parser());
