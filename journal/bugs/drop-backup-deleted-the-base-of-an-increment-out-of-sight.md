@@ -13,6 +13,6 @@ The drop of an increment that was removed by hand ends the claims at the bases t
 
 **Cost.** One empty file for each claim. An increment that is removed by hand holds its bases, even against a schedule, until it is dropped too or the file that the hint names is deleted.
 
-**Release 0.4 and the side files.** By reading its code: it takes only names of 16 digits for claims, so it ignores `.firm` and `.ended`, and deletes them and `claimed` with their folders. It leaves `deleting` and `manifest.spare`, and a spare without parts counts for nothing.
+**Release 0.4 and the side files.** With all of them planted in a chain, its own processes verified, restored, extended and dropped that, and used a location again. It takes only names of 16 digits for claims, so it ignores `.firm` and `.ended`, and deletes them and `claimed` with their folders. It leaves `deleting` and `manifest.spare`, and a spare without parts counts for nothing.
 
 **Test.** `ClaimsTest`.

@@ -106,7 +106,7 @@ class DisturbedRestoreTest {
 
         assertThat(refusal).hasMessageContaining("was given up");
         awaitValue("5001", "SELECT count(*) FROM docs");
-        awaitValue("done", STATE);
+        awaitValue("5000", "SELECT rows FROM minitable.backup_history WHERE kind = 'restore' AND state = 'done'");
     }
 
     private LocalNode server() {

@@ -104,6 +104,11 @@ final class Restore implements Work {
     private void restore(BackupManifest manifest) {
         BackupJob job = run.job();
         List<Source> sources = sourcesIn(manifest);
+        List<BackupTable> data = sources.stream().map(Source::data).toList();
+        if (isInService()) {
+            backup.sumUp(data);
+            return;
+        }
         Catalog catalog = run.cancellation().await(cluster.refreshCatalog());
         ClusterVersion needed = Versions.active(manifest.getCatalog().getClusterVersion());
         if (!catalog.clusterVersion().isAtLeast(needed)) {
@@ -130,7 +135,7 @@ final class Restore implements Work {
         while (true) {
             if (!run.job().getCommitting()) {
                 backup.read(manifest, sharesOf(sources));
-                backup.sumUp(sources.stream().map(Source::data).toList());
+                backup.sumUp(data);
             }
             try {
                 finish(sources, finish);
