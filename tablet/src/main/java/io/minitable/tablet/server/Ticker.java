@@ -4,6 +4,7 @@ import io.minitable.core.HashBand;
 import io.minitable.core.Micros;
 import io.minitable.protocol.KnownColumns;
 import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.TabletRecord;
 import io.minitable.replication.ReplicationHost;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
@@ -205,10 +206,21 @@ public final class Ticker {
         return changed;
     }
 
+    /** A fenced tablet logs its columns as the fence is lifted. Otherwise {@code DROP COLUMN} could return while writes still wait. */
+    private Optional<KnownColumns> columnsChange(TabletRecord tablet) {
+        Optional<KnownColumns> change = TableColumns.change(tablet, cluster.catalog());
+        if (change.isPresent() && tablet.getFencesCount() > 0) {
+            // The entry that lifts it may be on its way with older columns, so the next tick looks again.
+            checkedCatalogVersion = 0;
+            return Optional.empty();
+        }
+        return change;
+    }
+
     private void tick(Replica replica, boolean checksCatalog, boolean chores) {
         Optional<TabletCommand.Capture> capture = checksCatalog ? captureChange(replica.tablet()) : Optional.empty();
         Optional<KnownColumns> columns =
-                checksCatalog ? TableColumns.change(replica.tablet().record(), cluster.catalog()) : Optional.empty();
+                checksCatalog ? columnsChange(replica.tablet().record()) : Optional.empty();
         boolean followsCatalog = capture.isPresent() || columns.isPresent();
         boolean lags = replica.last() < tickMicros;
         if (followsCatalog
