@@ -26,7 +26,10 @@ final class Health {
         Optional.ofNullable(parts).map(Parts::fitness).ifPresent(Fitness::noteStopping);
     }
 
-    /** Why the node is not healthy, if it is not. */
+    /**
+     * Why the node is not healthy, if it is not. A move or a split must not take it, and a gateway that it may have, out of a load
+     * balancer. So it waits for copies only after its start, as far as the controllers say that it must.
+     */
     Optional<String> trouble() {
         Parts started = parts;
         if (started == null) {
@@ -36,7 +39,7 @@ final class Health {
             return Optional.of("it is stopping");
         }
         return started.roles.entrySet().stream()
-                .filter(role -> !role.getValue().isHealthy())
+                .filter(role -> !role.getValue().isHealthyButForArrivals())
                 .map(role -> "its " + role.getKey() + " " + role.getValue().trouble())
                 .findFirst()
                 .or(started.copies::missing);

@@ -7,6 +7,11 @@ public interface Role {
     /** Whether it has caught up and serves. */
     boolean isHealthy();
 
+    /** The same, but for the replicas that are still being copied to it, on which nothing rests yet. */
+    default boolean isHealthyButForArrivals() {
+        return isHealthy();
+    }
+
     /** What to say of it while it is not healthy. */
     default String trouble() {
         return "is not ready";

@@ -74,6 +74,7 @@ public final class TabletRole implements Role {
     private final WarmUp warmUp;
     private final long bootId;
     private volatile boolean healthy;
+    private volatile boolean healthyButForArrivals;
     private volatile String trouble = Role.super.trouble();
     private boolean stopping;
     private Runnable stopReporting = () -> {};
@@ -207,6 +208,17 @@ public final class TabletRole implements Role {
                 !stopping && fault.isEmpty() && host.laggingGroupIds().allMatch(this::isOutOfService);
         warmUp.note(caughtUp);
         healthy = caughtUp && warmUp.hasKeptPace();
+        healthyButForArrivals = healthy
+                || (!stopping
+                        && fault.isEmpty()
+                        && warmUp.hasKeptPace()
+                        && host.laggingGroupIds().filter(this::isVoter).allMatch(this::isOutOfService));
+    }
+
+    private boolean isVoter(long tabletId) {
+        return host.group(tabletId)
+                .filter(group -> group.members().getVotersList().contains(environment.self()))
+                .isPresent();
     }
 
     private Optional<String> diskFault() {
@@ -236,6 +248,11 @@ public final class TabletRole implements Role {
     @Override
     public boolean isHealthy() {
         return healthy;
+    }
+
+    @Override
+    public boolean isHealthyButForArrivals() {
+        return healthyButForArrivals;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.minitable.sample.replica;
 
+import com.google.common.collect.Comparators;
 import io.minitable.core.Micros;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
@@ -35,6 +36,13 @@ final class Replicas {
     /** A replica that has moved away stays this long, for the queries that were planned before. */
     private static final Duration LINGER = Duration.ofSeconds(10);
 
+    /** Which replicas are behind their watermarks. Arrivals are those that were assigned here later, and have yet to catch up once. */
+    enum Lag {
+        NONE,
+        ARRIVALS,
+        IN_SERVICE
+    }
+
     private final Environment environment;
     private final ShardStorage storage;
     private final Worker worker;
@@ -43,6 +51,8 @@ final class Replicas {
     private final Imports imports;
     private final SortedMap<Long, ShardReplica> replicas = new TreeMap<>();
     private final Map<Long, Long> leftAtNanos = new HashMap<>();
+    private final Set<Long> onceCurrentIds = new HashSet<>();
+    private boolean wereAllCurrent;
     private final Set<Long> keptIds = new HashSet<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private @Nullable Catalog catalog;
@@ -89,15 +99,26 @@ final class Replicas {
         return replicas.values();
     }
 
-    /** Whether it knows what it should hold, and holds all of that in every ready band, nearly up to the watermarks. */
-    boolean areCurrent(LongFunction<OptionalLong> watermarks) {
-        return catalog != null
-                && replicas.values().stream().allMatch(replica -> {
-                    ShardReplica.Assignment assignment = replica.assignment();
-                    return assignment == null
-                            || replica.reaches(
-                                    watermarks.apply(assignment.table().id()).orElse(Long.MAX_VALUE) - MAX_LAG_MICROS);
-                });
+    /** There is none once it knows what it should hold, and holds all of that in every ready band, nearly up to the watermarks. */
+    Lag lag(LongFunction<OptionalLong> watermarks) {
+        onceCurrentIds.retainAll(replicas.keySet());
+        Lag worst = catalog == null ? Lag.IN_SERVICE : Lag.NONE;
+        for (ShardReplica replica : replicas.values()) {
+            Assignment assignment = replica.assignment();
+            if (assignment == null || leftAtNanos.containsKey(replica.shardId())) {
+                // One that lingers is sent no changes.
+                onceCurrentIds.remove(replica.shardId());
+            } else if (replica.reaches(
+                    watermarks.apply(assignment.table().id()).orElse(Long.MAX_VALUE) - MAX_LAG_MICROS)) {
+                onceCurrentIds.add(replica.shardId());
+            } else {
+                worst = Comparators.max(
+                        worst,
+                        wereAllCurrent && !onceCurrentIds.contains(replica.shardId()) ? Lag.ARRIVALS : Lag.IN_SERVICE);
+            }
+        }
+        wereAllCurrent |= worst == Lag.NONE;
+        return worst;
     }
 
     /** Whether some store may yet be set aside for a lost history. A damaged one does not count, since a failing disk may never move it. */

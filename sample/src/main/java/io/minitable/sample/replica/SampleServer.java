@@ -18,7 +18,7 @@ public final class SampleServer implements Role {
     private final Replicas replicas;
     private final Admission admission;
     private final DiskWatch disk;
-    private volatile boolean healthy;
+    private volatile Replicas.Lag lag = Replicas.Lag.IN_SERVICE;
     private volatile boolean maySetMoreAside = true;
     private LongFunction<OptionalLong> watermarks = _ -> OptionalLong.empty();
 
@@ -65,7 +65,7 @@ public final class SampleServer implements Role {
             exports.start();
             cluster.onCatalog(environment.loop(), replicas::follow);
             environment.loop().every(HEALTH_INTERVAL, () -> {
-                server.healthy = replicas.areCurrent(reporter::watermark);
+                server.lag = replicas.lag(reporter::watermark);
                 server.maySetMoreAside = replicas.mayHoldLastCopies();
             });
         });
@@ -83,7 +83,12 @@ public final class SampleServer implements Role {
 
     @Override
     public boolean isHealthy() {
-        return healthy && !diskHangs();
+        return lag == Replicas.Lag.NONE && !diskHangs();
+    }
+
+    @Override
+    public boolean isHealthyButForArrivals() {
+        return lag != Replicas.Lag.IN_SERVICE && !diskHangs();
     }
 
     @Override
