@@ -99,8 +99,8 @@ public final class ScaleRun {
         this.shards = Math.max(2, size.tabletServers() / SERVERS_FOR_EACH_SHARD);
         int zones = size.hasZones() ? ZONES : 0;
         Map<String, String> settings = new TreeMap<>(SETTINGS);
-        if (size.hasQuickTicks()) {
-            settings.put("tablet.shortest_tick", "10ms");
+        if (!size.hasQuickTicks()) {
+            settings.put("tablet.shortest_tick", "1min");
         }
         this.cluster = new SimulatedCluster(world, settings, size.tabletServers(), Math.max(zones, shards), zones);
         for (int number = cluster.nodes(NodeRole.GATEWAY).size() + 1; number <= size.gateways(); number++) {

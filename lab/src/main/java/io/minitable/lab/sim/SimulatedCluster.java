@@ -53,10 +53,7 @@ public final class SimulatedCluster {
             World world, Map<String, String> settings, int tabletServers, int sampleServers, int zones) {
         this.zones = zones;
         this.world = world;
-        Map<String, String> chosen = new TreeMap<>(settings);
-        // Quick ticks make a run about twice as dear, so it has them only if it asks.
-        chosen.putIfAbsent("tablet.shortest_tick", "1min");
-        this.values = Map.copyOf(chosen);
+        this.values = Map.copyOf(settings);
         CONTROLLERS.forEach(name -> add(name, NodeRole.CONTROLLER));
         IntStream.rangeClosed(1, tabletServers).forEach(number -> add("t" + number, NodeRole.TABLET));
         IntStream.rangeClosed(1, sampleServers).forEach(number -> add("s" + number, NodeRole.SAMPLE));

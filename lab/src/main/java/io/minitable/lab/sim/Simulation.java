@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
  * four also has disasters, after which the cluster has to become whole, and every answer to be right or its loss reported.
  */
 public final class Simulation {
-    private static final int TEST_SUITE_SEEDS = 1_000;
 
     private static final int STEPS = 40;
     private static final int STEPS_AROUND_A_DISASTER = 8;
@@ -52,7 +51,7 @@ public final class Simulation {
         this.world = new World(seed);
         this.random = world.random();
         this.trace = trace;
-        Map<String, String> settings = settings(random, seed);
+        Map<String, String> settings = settings(random);
         note("settings " + settings);
         if (random.nextInt(4) > 0) {
             world.network().allowRelays();
@@ -285,7 +284,7 @@ public final class Simulation {
     }
 
     /** Bounds and intervals so small that seconds bring what hours would. */
-    private static Map<String, String> settings(RandomGenerator random, long seed) {
+    private static Map<String, String> settings(RandomGenerator random) {
         Map<String, List<String>> choices = new TreeMap<>();
         choices.put("replication.segment_bytes", List.of("2kb", "8kb"));
         choices.put("replication.retained_log_bytes", List.of("8kb", "64kb"));
@@ -302,10 +301,7 @@ public final class Simulation {
         choices.put("controller.merge_patience", List.of("1s", "10s"));
         choices.put("tablet.merge_bytes", List.of("400", "4mb"));
         choices.put("tablet.write_buffer_bytes", List.of("4kb", "64mb"));
-        // Quick ticks make a seed about twice as dear. Half of a campaign's seeds have them, and a quarter of the test
-        // suite's.
-        String inCampaigns = seed < TEST_SUITE_SEEDS ? "1s" : "10ms";
-        choices.put("tablet.shortest_tick", List.of("10ms", "25ms", inCampaigns, inCampaigns, "1s", "1s", "1s", "1s"));
+        choices.put("tablet.shortest_tick", List.of("10ms", "25ms", "10ms", "10ms", "10ms", "10ms", "1s", "1s"));
         choices.put("tablet.tick", List.of("50ms", "50ms", "100ms"));
         Map<String, String> settings = new TreeMap<>();
         choices.forEach((name, values) -> settings.put(name, Faults.any(values, random)));

@@ -342,7 +342,8 @@ class ForwardingFaultsTest {
 
     @Test
     void aServerSendsEachPeerOneMessageATickWhateverItsTabletsAndBands() {
-        SampleScene scene = new SampleScene(16, Map.of("tablet.tick", "100ms"), "10%", "30%", "100%");
+        SampleScene scene = new SampleScene(
+                16, Map.of("tablet.tick", "100ms", "tablet.shortest_tick", "1min"), "10%", "30%", "100%");
         scene.churn();
         scene.runSeconds(2);
         AtomicInteger messages = new AtomicInteger();

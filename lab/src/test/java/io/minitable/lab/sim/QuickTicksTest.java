@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Tablet servers tick quickly while their tables are read, and each tick is cheap. */
 class QuickTicksTest {
-    private final SampleScene scene = new SampleScene(16, Map.of("tablet.shortest_tick", "10ms"), "50%", "100%");
+    private final SampleScene scene = new SampleScene(16, Map.of(), "50%", "100%");
 
     @Test
     void aTableThatIsReadHasYoungWatermarksForNoMoreSyncs() {

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StalledLeaderTest {
     private static final String ELECTIONS = "replication.events elected tablet";
 
-    private final SampleScene scene = new SampleScene(12, Map.of("tablet.shortest_tick", "10ms"), "100%");
+    private final SampleScene scene = new SampleScene(12, Map.of(), "100%");
 
     @BeforeEach
     void settle() {
@@ -78,18 +78,44 @@ class StalledLeaderTest {
         for (int i = 0; i < 40; i++) {
             scene.put(7);
         }
-        List<String> receivers = new ArrayList<>();
-        scene.network.observe(packet -> {
-            if (packet.message() instanceof WriteRequest) {
-                receivers.add(packet.to());
-            }
-        });
+        List<String> receivers = watchWrites();
 
         for (int i = 0; i < 10; i++) {
             scene.put(7);
         }
 
         assertThat(receivers).hasSize(10).containsOnly(scene.leader(7).name());
+    }
+
+    @Test
+    void asDisksTurnSlowAWriteIsSentAgainOnlyForAChangeOfLeader() {
+        scene.put(7);
+        scene.cluster.nodes(NodeRole.TABLET).forEach(node -> node.process().setMaxWorkTime(Duration.ofMillis(300)));
+        List<String> receivers = watchWrites();
+        int calmWrites = 0;
+
+        for (int i = 0; i < 40; i++) {
+            long elections = scene.count(ELECTIONS);
+            receivers.clear();
+            scene.put(7);
+            if (scene.count(ELECTIONS) == elections) {
+                calmWrites++;
+                assertThat(receivers).as("the receivers of write %d", i).hasSize(1);
+            }
+        }
+
+        assertThat(calmWrites).isGreaterThanOrEqualTo(30);
+        scene.finish();
+    }
+
+    private List<String> watchWrites() {
+        List<String> receivers = new ArrayList<>();
+        scene.network.observe(packet -> {
+            if (packet.message() instanceof WriteRequest) {
+                receivers.add(packet.to());
+            }
+        });
+        return receivers;
     }
 
     @Test
