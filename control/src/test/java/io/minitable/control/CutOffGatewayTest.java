@@ -1,15 +1,16 @@
 package io.minitable.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.control.VirtualCluster.Node;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.TabletListing;
 import io.minitable.simulation.VirtualNetwork;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -417,9 +418,48 @@ class CutOffGatewayTest {
     }
 
     @Test
-    @KnownBug(
-            value = "machines that were replaced under new names may only be cut off, and no warning says so",
-            failsWith = "a warning, since DDL is refused")
+    void machinesThatWereShutDownHoldNoDdlUpOnceTheyAreGone() {
+        List<Node> old = Stream.of("old1", "old2")
+                .map(name -> cluster.start(name, NodeRole.TABLET, NodeRole.GATEWAY))
+                .toList();
+        cluster.runSeconds(5);
+        for (Node node : old) {
+            cluster.await(node.agent.sayFarewell());
+            node.crash();
+            cluster.runSeconds(60);
+        }
+
+        cluster.await(client.rename("docs", "pages"));
+        cluster.await(client.dropRole("ada"));
+
+        assertThat(cluster.await(client.describeNodes()).getWarningsList()).isEmpty();
+    }
+
+    @Test
+    void aFarewellThatArrivesAfterARestartCountsForNothing() {
+        cluster.world
+                .network()
+                .hold(packet -> packet.message() instanceof HeartbeatRequest heartbeat
+                        && heartbeat.getStoppedAfterMicros() != 0);
+        var _ = far.agent.sayFarewell();
+        cluster.runUntil(() -> cluster.world.network().heldCount() > 0);
+        far.crash();
+        far.restart();
+        cluster.runSeconds(2);
+        far.process.pause();
+        cluster.runSeconds(1);
+        cluster.world.network().release();
+        cluster.runSeconds(60);
+
+        assertThatThrownBy(() -> cluster.await(client.rename("docs", "pages")))
+                .hasMessageContaining("\"far\" is down or cut off");
+        assertThat(cluster.await(client.describeNodes()).getWarningsList())
+                .singleElement()
+                .asString()
+                .contains("Renames", "far");
+    }
+
+    @Test
     void afterTwoMachinesAreReplacedUnderNewNamesDdlRunsOrTheStatusWarns() {
         List<Node> old = Stream.of("old1", "old2")
                 .map(name -> cluster.start(name, NodeRole.TABLET, NodeRole.GATEWAY))

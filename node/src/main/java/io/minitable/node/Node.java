@@ -54,11 +54,13 @@ final class Node {
     private final DataFolder folder;
     private final SequencedMap<String, Role> roles;
     private final Health health;
+    private final NodeAgent agent;
 
-    private Node(DataFolder folder, SequencedMap<String, Role> roles, Health health) {
+    private Node(DataFolder folder, SequencedMap<String, Role> roles, Health health, NodeAgent agent) {
         this.folder = folder;
         this.roles = roles;
         this.health = health;
+        this.agent = agent;
     }
 
     static Node start(NodeOptions options) throws IOException {
@@ -104,7 +106,7 @@ final class Node {
         }
         health.noteStarted(roles, copies, agent.fitness());
         LOG.info("Node {} started as {} at {}", options.name(), options.roles(), options.address());
-        return new Node(folder, roles, health);
+        return new Node(folder, roles, health, agent);
     }
 
     private static void watchData(Environment environment, CopyCheck copies, Fitness fitness, DataFolder folder) {
@@ -167,13 +169,23 @@ final class Node {
     void shutDown() {
         health.noteStopping();
         LOG.info("Stopping, and handing over what it leads");
+        boolean clean = true;
         for (Map.Entry<String, Role> role : roles.reversed().entrySet()) {
-            try {
-                role.getValue().shutDown().get(SECONDS_TO_SHUT_DOWN_A_ROLE, TimeUnit.SECONDS);
-            } catch (ExecutionException | TimeoutException | InterruptedException unfinished) {
-                LOG.warn("The {} did not shut down cleanly: {}", role.getKey(), unfinished.toString());
-            }
+            clean &= succeeds(role.getValue().shutDown(), "The " + role.getKey() + " did not shut down cleanly");
+        }
+        if (clean) {
+            var _ = succeeds(agent.sayFarewell(), "The controllers were not told that this gateway has stopped");
         }
         LOG.info("Stopped. The data is in {}", folder.path());
+    }
+
+    private static boolean succeeds(CompletableFuture<Void> step, String complaint) {
+        try {
+            step.get(SECONDS_TO_SHUT_DOWN_A_ROLE, TimeUnit.SECONDS);
+            return true;
+        } catch (ExecutionException | TimeoutException | InterruptedException unfinished) {
+            LOG.warn("{}: {}", complaint, unfinished.toString());
+            return false;
+        }
     }
 }

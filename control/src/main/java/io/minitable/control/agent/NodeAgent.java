@@ -61,6 +61,7 @@ public final class NodeAgent implements Cluster, Role {
     private static final Duration ASIDE_INTERVAL = Duration.ofSeconds(2);
     private static final Duration REMINDER_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_QUICK_HEARTBEATS = 3;
+    private static final ClusterVersion FAREWELLS_SINCE = new ClusterVersion(5);
 
     private final Environment environment;
     private final List<String> controllerAddresses;
@@ -95,6 +96,9 @@ public final class NodeAgent implements Cluster, Role {
     private volatile String lastComplaint = "";
     private long lastComplaintNanos;
     private long lastAnswerNanos;
+    private long lastAnswerMicros;
+    private CompletableFuture<Void> heartbeat = Futures.done();
+    private boolean saysFarewell;
     private volatile boolean stopped;
 
     private NodeAgent(
@@ -225,7 +229,7 @@ public final class NodeAgent implements Cluster, Role {
         if (stopped) {
             return;
         }
-        beat(0).whenComplete((_, failure) -> {
+        heartbeat = beat(0).whenComplete((_, failure) -> {
             if (failure != null) {
                 complain(MinitableException.from(failure));
             }
@@ -252,6 +256,7 @@ public final class NodeAgent implements Cluster, Role {
                 .setYetToLook(!lookedAside)
                 .setHungMicros(TimeUnit.MICROSECONDS.convert(hungFor.get()))
                 .setVotes(votes.getAsBoolean())
+                .setStoppedAfterMicros(saysFarewell ? lastAnswerMicros : 0)
                 .setUnfit(version().isAtLeast(Fitness.SINCE) ? fitness.flaw() : "")
                 .setUnansweredMicros(hearsControllers() ? 0 : (sent.nanos() - lastAnswerNanos) / 1_000)
                 .putAllDetours(environment.rpc().detours());
@@ -318,6 +323,7 @@ public final class NodeAgent implements Cluster, Role {
         clock.observe(response.getClock(), sent.nanos());
         servingLease.hearControllers(sent, response.getCatalogVersion());
         catalog.follow(clusterId, response.getCatalogVersion());
+        lastAnswerMicros = response.getClock().getNowMicros();
         draining = response.getDraining();
         lease.setWitnesses(response.getWitnesses(), description);
         description = description.toBuilder()
@@ -457,6 +463,24 @@ public final class NodeAgent implements Cluster, Role {
     @Override
     public boolean isHealthy() {
         return catalog.current().version() > 0;
+    }
+
+    /**
+     * Tells the controllers that this node's gateway has stopped and is not merely cut off, so that no DDL waits for it. Call it only
+     * once the gateway's last statement has ended. A first heartbeat finds the leader.
+     */
+    public CompletableFuture<Void> sayFarewell() {
+        stopped = true;
+        return environment
+                .loop()
+                .submit(() -> description.getRolesList().contains(NodeRole.GATEWAY)
+                                && hearsControllers()
+                                && version().isAtLeast(FAREWELLS_SINCE)
+                        ? heartbeat.thenCompose(_ -> beat(0)).thenCompose(_ -> {
+                            saysFarewell = true;
+                            return beat(0);
+                        })
+                        : Futures.done());
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Knows when no gateway can begin a statement under an older catalog any more. That is so once each has said that it has the
@@ -151,6 +152,24 @@ final class CatalogSpread {
                 .map(gateway ->
                         "Sample reads and DDL wait for %s, which may be cut off with the controllers from before the force. Bring it back, or stop it and pass it to minitable.drain_node."
                                 .formatted(gateway.getName()));
+    }
+
+    /** Names the gateways for whose sake some DDL is refused. */
+    Optional<String> silenceWarning() {
+        List<NodeRef> misled = misledGateways(id -> !nodes.isUp(id));
+        List<String> names = Stream.concat(
+                        misled.stream(),
+                        nodes.unaccountedGateways().stream().filter(gateway -> !nodes.isReplaced(gateway.getId())))
+                .map(NodeRef::getName)
+                .distinct()
+                .toList();
+        return names.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "%s fail while these gateways are down or cut off: %s. Bring each back, or stop it and pass it to minitable.drain_node."
+                                .formatted(
+                                        misled.isEmpty() ? "Renames and DROP COLUMN" : "Most DDL and restores",
+                                        String.join(", ", names)));
     }
 
     List<NodeRef> gatewaysBehind(long version) {

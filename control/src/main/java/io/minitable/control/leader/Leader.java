@@ -100,6 +100,7 @@ public final class Leader {
     private final KeptDataKeeper kept;
     private final CatalogPolls polls;
     private final Rosters rosters;
+    private final Farewells farewells;
     private final JavaClients clients;
     private final Deadline nextCeiling = new Deadline();
 
@@ -125,6 +126,7 @@ public final class Leader {
         listingSurvey = new Survey(term, LISTING_PAUSE);
         routeSurvey = new Survey(term, ROUTES_PAUSE);
         Totals totals = new Totals(term, survey, tablets);
+        farewells = new Farewells(term, nodes);
         rosters = new Rosters(term, nodes);
         copies = new Copies(term, nodes, tablets, rosters);
 
@@ -161,6 +163,7 @@ public final class Leader {
             tablesHeldByDate = time.date().heldTables().size();
             nodes.tick();
             absences.review();
+            farewells.review();
             clients.review();
         }
         tablets.record();
@@ -298,7 +301,11 @@ public final class Leader {
         return nodes.heardFrom(request)
                 .thenApply(_ -> response.setClock(clockUnderCeiling(request))
                         .setCatalogVersion(term.state().catalog().version())
-                        .build());
+                        .build())
+                .thenApply(answer -> {
+                    farewells.note(request, answer);
+                    return answer;
+                });
     }
 
     public CompletableFuture<TabletServerReportResponse> report(TabletServerReport report) {
@@ -376,6 +383,7 @@ public final class Leader {
                         .addAllCutLinks(nodes.cutLinks())
                         .addAllWarnings(absences.warning().stream().toList())
                         .addAllWarnings(risks.warnings())
+                        .addAllWarnings(spread.silenceWarning().stream().toList())
                         .addAllWarnings(spread.forceWarning().stream().toList())
                         .addAllWarnings(time.date().warning().stream().toList())
                         .build());

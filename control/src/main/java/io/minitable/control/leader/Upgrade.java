@@ -101,9 +101,7 @@ final class Upgrade implements Operation {
     private Optional<String> obstacle(NodeRecord record) {
         String name = NodeRegistry.refOf(record).getName();
         if (!nodes.isUp(NodeRegistry.refOf(record).getId())) {
-            return record.getReplaced() || NodeRegistry.isWrittenOff(record)
-                    ? Optional.empty()
-                    : Optional.of(name + " is down");
+            return record.getReplaced() || record.getDraining() ? Optional.empty() : Optional.of(name + " is down");
         }
         Build build = Versions.build(record.getDescription().getBuild());
         return build.newest().isAtLeast(target) ? Optional.empty() : Optional.of(name + " runs " + build.version());
