@@ -1,5 +1,6 @@
 package io.minitable.gateway;
 
+import com.google.common.primitives.Ints;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.core.LiveSettings;
@@ -25,6 +26,7 @@ import io.minitable.query.execute.ClusterQueryRunner;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Role;
 import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.memory.Use;
 import io.minitable.rpc.net.Certificates;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -48,8 +50,12 @@ public final class GatewayRole implements Role {
         Security security =
                 Security.read(settings, certificates, address.getAddress().isLoopbackAddress());
         GatewayMeters meters = new GatewayMeters(environment.meters());
-        MinitableClient client = MinitableClient.on(
-                environment.withNewLoop("gateway-client"), cluster.controllerAddresses(), ClientOptions.DEFAULTS);
+        long changesBytes = environment.memory().limitBytes(Use.CHANGES);
+        // Large statements are held to that, so whatever they wait for, the client has room for small ones.
+        ClientOptions options = ClientOptions.DEFAULTS.withMaxPendingBytes(
+                Ints.saturatedCast(changesBytes + ClientOptions.DEFAULTS.maxPendingBytes()));
+        MinitableClient client =
+                MinitableClient.on(environment.withNewLoop("gateway-client"), cluster.controllerAddresses(), options);
         cluster.onCatalog(environment.loop(), client::follow);
         client.useTabletsOnlyWhile(
                 () -> !cluster.isDraining() || cluster.catalogVouchedFor().isDone());
@@ -70,7 +76,7 @@ public final class GatewayRole implements Role {
                         () -> settings.get(LiveSettings.WRITE_SPOOL_DISK),
                         environment.meters()),
                 environment.memory(),
-                new SendWindows(System::nanoTime),
+                new SendWindows(System::nanoTime, changesBytes),
                 new KeyLocks(),
                 open,
                 new TemporaryTables(environment, cluster),

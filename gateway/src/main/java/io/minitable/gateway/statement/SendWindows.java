@@ -5,6 +5,7 @@ import io.minitable.query.fetch.Cancellation;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import java.util.function.LongSupplier;
  * written. Any thread may call.
  *
  * <p>A table's <em>window</em> is what it has written in the last few seconds. A statement begins once those that are sending hold less.
+ *
+ * <p>Statements that wait for a tablet keep their memory. So one user's writes to one table take no more of it than they leave free.
  */
 public final class SendWindows {
     private static final long LEAST_WINDOW_BYTES = 32 << 20;
@@ -38,9 +41,12 @@ public final class SendWindows {
     /** Of the tables that have statements waiting or sending. */
     private final Map<Long, Window> windows = new HashMap<>();
 
+    private long freeBytes;
+
     private static final class Window {
         private final SequencedSet<Place> waiting = new LinkedHashSet<>();
         private final Set<Place> sending = new HashSet<>();
+        private final Map<String, Long> bytesByUser = new HashMap<>();
         private double writtenBytes;
         private long decayedNanos;
         private long answeredNanos;
@@ -60,13 +66,15 @@ public final class SendWindows {
         }
     }
 
-    public SendWindows(LongSupplier nanoTime) {
+    public SendWindows(LongSupplier nanoTime, long memoryBytes) {
+        this.freeBytes = memoryBytes;
         this.nanoTime = nanoTime;
     }
 
     /** Asks for the place of a statement that will have so many bytes under way at a time. It must be closed. */
-    public synchronized Place request(long tableId, long bytes) {
-        var place = new Place(tableId, windows.computeIfAbsent(tableId, _ -> new Window(nanoTime.getAsLong())), bytes);
+    public synchronized Place request(long tableId, String user, long bytes) {
+        var place = new Place(
+                tableId, windows.computeIfAbsent(tableId, _ -> new Window(nanoTime.getAsLong())), user, bytes);
         place.window.waiting.add(place);
         admit(place.window);
         return place;
@@ -80,8 +88,17 @@ public final class SendWindows {
                 .filter(place -> !window.isStuck(place, now))
                 .mapToLong(place -> place.bytes)
                 .sum();
-        while (!window.waiting.isEmpty() && heldBytes < Math.max(LEAST_WINDOW_BYTES, (long) window.writtenBytes)) {
-            Place next = window.waiting.removeFirst();
+        Iterator<Place> waiting = window.waiting.iterator();
+        Set<String> passedOver = new HashSet<>();
+        while (waiting.hasNext() && heldBytes < Math.max(LEAST_WINDOW_BYTES, (long) window.writtenBytes)) {
+            Place next = waiting.next();
+            long ownBytes = window.bytesByUser.getOrDefault(next.user, 0L);
+            if (passedOver.contains(next.user) || (ownBytes > 0 && ownBytes + next.bytes > freeBytes - next.bytes)) {
+                passedOver.add(next.user);
+                continue;
+            }
+            waiting.remove();
+            next.book(next.bytes);
             window.sending.add(next);
             heldBytes += next.bytes;
             next.heardNanos = now;
@@ -92,14 +109,21 @@ public final class SendWindows {
     public final class Place implements AutoCloseable {
         private final long tableId;
         private final Window window;
+        private final String user;
         private final long bytes;
         private final CompletableFuture<Boolean> begun = new CompletableFuture<>();
         private long heardNanos;
 
-        private Place(long tableId, Window window, long bytes) {
+        private Place(long tableId, Window window, String user, long bytes) {
+            this.user = user;
             this.tableId = tableId;
             this.window = window;
             this.bytes = bytes;
+        }
+
+        private void book(long moreBytes) {
+            window.bytesByUser.merge(user, moreBytes, Long::sum);
+            freeBytes -= moreBytes;
         }
 
         boolean hasBegun() {
@@ -135,7 +159,9 @@ public final class SendWindows {
         public void close() {
             synchronized (SendWindows.this) {
                 window.waiting.remove(this);
-                window.sending.remove(this);
+                if (window.sending.remove(this)) {
+                    book(-bytes);
+                }
                 admit(window);
                 if (window.sending.isEmpty()) {
                     windows.remove(tableId, window);

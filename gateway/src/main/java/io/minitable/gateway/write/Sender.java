@@ -61,7 +61,9 @@ final class Sender {
         if (Use.CHANGES.isSmall(bytes) || context.isInBlock()) {
             return sendAll(changes, () -> {});
         }
-        try (SendWindows.Place place = context.services().sendWindows().request(table.id(), bytes)) {
+        try (SendWindows.Place place = context.services()
+                .sendWindows()
+                .request(table.id(), context.session().user(), bytes)) {
             place.await(context.cancellation());
             long batchBytes = changes.heapBytes(1);
             return sendAll(changes, () -> place.wrote(batchBytes));

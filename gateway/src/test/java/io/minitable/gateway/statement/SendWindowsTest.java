@@ -11,9 +11,10 @@ class SendWindowsTest {
     private static final long MEGABYTE = 1 << 20;
 
     private long nanos;
-    private final SendWindows windows = new SendWindows(() -> nanos);
-    private final List<SendWindows.Place> crowd =
-            Stream.generate(() -> windows.request(1, MEGABYTE)).limit(400).toList();
+    private final SendWindows windows = new SendWindows(() -> nanos, 1_000 * MEGABYTE);
+    private final List<SendWindows.Place> crowd = Stream.generate(() -> windows.request(1, "loader", MEGABYTE))
+            .limit(400)
+            .toList();
 
     private long begun() {
         return crowd.stream().takeWhile(SendWindows.Place::hasBegun).count();
@@ -28,7 +29,23 @@ class SendWindowsTest {
             crowd.get(ended).close();
         }
 
-        assertThat(windows.request(2, MEGABYTE).hasBegun()).isTrue();
+        assertThat(windows.request(2, "loader", MEGABYTE).hasBegun()).isTrue();
+    }
+
+    @Test
+    void oneUsersWritesToADeadTabletLeaveHalfOfTheMemoryAndHoldUpNobodyElse() {
+        List<SendWindows.Place> more = Stream.generate(() -> windows.request(1, "loader", MEGABYTE))
+                .limit(600)
+                .toList();
+        for (int round = 0; round < 40; round++) {
+            nanos += Duration.ofSeconds(20).toNanos();
+            more.getLast().close();
+        }
+
+        assertThat(begun() + more.stream().filter(SendWindows.Place::hasBegun).count())
+                .isEqualTo(500);
+        assertThat(windows.request(1, "other", MEGABYTE).hasBegun()).isTrue();
+        assertThat(windows.request(2, "loader", MEGABYTE).hasBegun()).isTrue();
     }
 
     @Test
