@@ -6,7 +6,6 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.TableSchema;
 import io.minitable.rpc.cluster.TemporaryName;
-import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,6 @@ class TemporaryRoomTest {
     private final VirtualCluster cluster = new VirtualCluster(1, 3);
 
     @Test
-    @KnownBug(value = "temporary tables can fill the catalog", failsWith = "the catalog would exceed")
     void theyLeaveRoomForLastingTables() {
         for (int bytes = 4 << 20; bytes > 100; bytes /= 2) {
             cluster.await(create(new TemporaryName(1, 1, "t" + bytes).toString(), bytes)

@@ -44,7 +44,7 @@ final class Alterations {
 
     void addColumn(AddColumn request) {
         Catalog.Table table = store.catalog().requireTable(request.getTable());
-        store.requireRoomFor(request);
+        store.requireRoomIn(table.descriptor(), request);
         alter(table, table.schema().withColumn(Messages.column(request.getColumn())), List.of(), 0);
     }
 
@@ -58,13 +58,13 @@ final class Alterations {
                     "\"" + table.name() + "\" was altered meanwhile", "Run the statement again.");
         }
         if (request.getAfter().getSerializedSize() > request.getBefore().getSerializedSize()) {
-            store.requireRoomFor(request.getAfter());
+            store.requireRoomIn(table.descriptor(), request.getAfter());
         }
         if (request.hasPassedKeyCheck()) {
             altered = withoutKeyCheck(altered, request.getPassedKeyCheck()).build();
         }
         if (request.hasNewKeyCheck()) {
-            store.requireRoomFor(request.getNewKeyCheck());
+            store.requireRoomIn(table.descriptor(), request.getNewKeyCheck());
             altered = altered.toBuilder().addKeyChecks(request.getNewKeyCheck()).build();
         }
         alter(

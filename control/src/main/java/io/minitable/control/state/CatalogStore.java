@@ -15,6 +15,7 @@ import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.VersionState;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
 import io.minitable.rpc.cluster.Versions;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +27,8 @@ import java.util.function.Consumer;
 final class CatalogStore implements CatalogEditor {
     /** The catalog travels whole to every node. */
     private static final int MAX_CATALOG_BYTES = 8 << 20;
+
+    private static final int FREE_BYTES_FOR_A_TEMPORARY_ONE = 3;
 
     /** As many as the nodes are told of. The controllers go by their {@link Annals} for what is older. */
     private static final int RECENT_GAPS = 16;
@@ -229,7 +232,26 @@ final class CatalogStore implements CatalogEditor {
     void requireRoomFor(TableDescriptor table) {
         TableDescriptor.Builder stored = table.toBuilder();
         rules.clearLaterFields(stored);
-        requireRoomFor(stored.build(), 0);
+        requireRoomIn(table, stored.build());
+    }
+
+    /** Any user may make temporary tables, so those of each must leave most of the free room to others. */
+    void requireRoomIn(TableDescriptor table, MessageLite addition) {
+        requireRoomFor(addition, 0);
+        if (!TemporaryName.is(table.getName()) || rules != Release.PRESENT) {
+            return;
+        }
+        int ownBytes = catalog.state().getTablesList().stream()
+                .filter(other ->
+                        TemporaryName.is(other.getName()) && other.getOwner().equals(table.getOwner()))
+                .mapToInt(TableDescriptor::getSerializedSize)
+                .sum();
+        long freeBytes = (long) MAX_CATALOG_BYTES - rules.sizeOf(catalog.state()) - addition.getSerializedSize();
+        if (ownBytes + addition.getSerializedSize() > freeBytes / FREE_BYTES_FOR_A_TEMPORARY_ONE) {
+            throw SqlState.LIMIT_EXCEEDED.error(
+                    "the definitions of this user's temporary tables would exceed their share of the catalog",
+                    "Drop some, in any session, or give them fewer columns and shorter defaults.");
+        }
     }
 
     void requireRoomFor(MessageLite addition) {
