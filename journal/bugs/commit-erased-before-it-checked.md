@@ -12,10 +12,7 @@ with the block's own copy of it.
 
 - It checks names, columns, views, rights, the session's limits, and every write's condition and size. The controllers check servers and room for the new tables.
 - Rows go in rounds, so that a copy is stored before its original is overwritten.
-- A table's deletes, drop or truncation [follow the writes that came before them](checkpoint-overtook-its-block.md). A table that gets new rows is emptied just before them, and neither a cancel nor a dropped column keeps them out.
-
-**What is left.** If the gateway dies or a tablet stays down during a reload, the table has a part of its new rows, and the client has `40003` or a broken connection. Filling a
-hidden table and swapping it in would end that. It was not built: a successor must take no writes until its predecessor is sealed, and its samples would have to be filled again.
+- A table's deletes, drop or truncation [follow the writes that came before them](checkpoint-overtook-its-block.md). A table that gets new rows is [swapped](reload-stops-halfway.md).
 
 **Cost.** The commit reads each key that has a condition once more, and asks the controllers once more if it makes a table. Two blocks that claim a row by `DELETE` and commit in the
 same moment may both write their other rows, and the loser then gets `40003`. A drop makes no room for a table of another name in the same block.

@@ -169,6 +169,11 @@ public final class MinitableClient implements AutoCloseable {
         servers.askOnlyWhile(condition);
     }
 
+    /** For a gateway. Whoever opens the table from now on has to ask the controllers where its tablets are. */
+    public void forgetRoutes(long tableId) {
+        sessions.remove(tableId);
+    }
+
     /** Waits for the writes that were given, and for the rest of a list that is being given. Reads that are left fail with 08003. */
     @Override
     public void close() {

@@ -105,6 +105,11 @@ public final class ControlClient {
                 : this;
     }
 
+    /** This client, for a drop or a truncation by which a temporary table takes the other's place, with its rows. It needs {@link #TABLES_BY_ID}. */
+    public ControlClient succeededBy(long tableId) {
+        return new ControlClient(this, conditions.toBuilder().setSuccessorId(tableId), tableIds);
+    }
+
     /**
      * This client, but before a creation or a truncation completes, it tells the new table's id, since the name may have passed on by
      * then. It tells 0 before {@link #TABLES_BY_ID}.
@@ -146,6 +151,12 @@ public final class ControlClient {
 
     public CompletableFuture<String> createTable(CreateTable table) {
         return change(CatalogChange.newBuilder().setCreateTable(table));
+    }
+
+    /** Makes an empty table with the other's columns, owner, boundaries and samples. It needs {@link #TABLES_BY_ID}. */
+    public CompletableFuture<String> createLike(String model, String name) {
+        return change(CatalogChange.newBuilder()
+                .setCreateLike(Rename.newBuilder().setName(model).setNewName(name)));
     }
 
     public static CreateTable creation(

@@ -177,6 +177,21 @@ class BufferedBlocksTest {
     }
 
     @Test
+    void aReloadKeepsTheTablesSamplesViewsAndBoundaries() throws Exception {
+        TestCluster.shared().createSamples(table, "100%");
+        other.run(named("CREATE VIEW %1$s_total AS SELECT count(*), sum(n) FROM %1$s"));
+        load("TRUNCATE %s");
+        load("INSERT INTO %s SELECT i, 2 FROM generate_series(1, 9000) i");
+
+        loader.connection().commit();
+
+        assertThat(other.rows(named("SELECT count(*) FROM minitable.tablets WHERE table_name = '%s'")))
+                .isEqualTo("3");
+        other.run("SET minitable.sample = '100%'");
+        assertThat(other.rows(named("SELECT * FROM %s_total"))).isEqualTo("9000|18000");
+    }
+
+    @Test
     void theDefaultRefusesAndNamesTheSetting() throws Exception {
         other.connection().setAutoCommit(false);
 

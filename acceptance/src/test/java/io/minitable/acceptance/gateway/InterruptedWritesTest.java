@@ -7,6 +7,7 @@ import static io.minitable.acceptance.gateway.Wire.SYNC;
 import static io.minitable.acceptance.gateway.Wire.parse;
 import static io.minitable.acceptance.gateway.Wire.query;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
 import io.minitable.node.RoleName;
@@ -14,14 +15,19 @@ import io.minitable.node.local.LocalNode;
 import java.io.IOException;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client is told, and what its next statements meet, when its writes are stopped halfway. */
 class InterruptedWritesTest {
+    private static final String ROWS_WRITTEN = "minitable_gateway_rows_written";
+
     private static TestCluster cluster;
 
     @BeforeAll
@@ -67,6 +73,33 @@ class InterruptedWritesTest {
             cluster.restart();
         }
         assertThat(cluster.value("SELECT count(*) FROM stopped")).isEqualTo("4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE reloaded", "DROP TABLE reloaded; CREATE TABLE reloaded (id bigint PRIMARY KEY)"})
+    void aGatewayThatDiesDuringAReloadLeavesTheOldRows(String emptying) throws Exception {
+        cluster.execute(
+                "DROP TABLE IF EXISTS reloaded",
+                "CREATE TABLE reloaded (id integer PRIMARY KEY)",
+                "INSERT INTO reloaded VALUES (-1)");
+        LocalNode gateway = cluster.nodes(RoleName.GATEWAY).getFirst();
+        double before = TestCluster.metric(gateway, ROWS_WRITTEN);
+        try (Wire loader = new Wire(cluster)) {
+            loader.send(query("SET minitable.transactions = buffered; BEGIN; " + emptying
+                    + "; INSERT INTO reloaded SELECT generate_series(1, 1000000); COMMIT"));
+            await().atMost(TestCluster.PATIENCE)
+                    .pollInterval(Duration.ofMillis(5))
+                    .until(() -> TestCluster.metric(gateway, ROWS_WRITTEN) > before);
+            cluster.kill(gateway);
+        } finally {
+            cluster.restart();
+        }
+
+        assertThat(cluster.value("SELECT min(id) || ' ' || count(*) FROM reloaded"))
+                .isIn("-1 1", "1 1000000");
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> cluster.query("SELECT 1 FROM minitable.tablets WHERE table_name LIKE 'pg_temp%'")
+                        .isEmpty());
     }
 
     @Test

@@ -109,10 +109,6 @@ final class CatalogOperations {
             }
             return fences.behindFence(requestId, change, () -> commit(command));
         }
-        if (change.hasRename() || change.hasFinishRestore()) {
-            undecidedNamings++;
-            return commit(command).whenComplete((_, _) -> undecidedNamings--);
-        }
         if (!change.hasCreateTable()) {
             return commit(command);
         }
@@ -166,6 +162,14 @@ final class CatalogOperations {
     }
 
     private CompletableFuture<Operation> commit(ControlCommand.ChangeCatalog.Builder command) {
+        if (!CatalogWaits.namesFilledTable(command.getChange())) {
+            return propose(command);
+        }
+        undecidedNamings++;
+        return propose(command).whenComplete((_, _) -> undecidedNamings--);
+    }
+
+    private CompletableFuture<Operation> propose(ControlCommand.ChangeCatalog.Builder command) {
         return term.log()
                 .propose(ControlCommand.newBuilder().setChangeCatalog(command))
                 .exceptionally(failure -> term.state()

@@ -91,6 +91,11 @@ final class CatalogWaits {
                                 .equals(after.get(position).getName()));
     }
 
+    /** Whether it may give a name to a table that has rows. */
+    static boolean namesFilledTable(CatalogChange change) {
+        return change.hasRename() || change.hasFinishRestore() || change.getSuccessorId() != 0;
+    }
+
     static boolean addsColumn(CatalogChange change) {
         AlterTable alteration = change.getAlterTable();
         return change.hasAddColumn()
@@ -117,7 +122,7 @@ final class CatalogWaits {
                 || (ofGateways.getDone() && !ofTablets.getDetail().isEmpty())) {
             return ofTablets;
         }
-        if ((addsColumn(change) || change.hasRename() || change.hasFinishRestore())
+        if ((addsColumn(change) || namesFilledTable(change))
                 && isWithin(SAVE_PATIENCE, requestId)
                 && !term.witnesses()
                         .haveSaved(

@@ -174,7 +174,8 @@ final class Locator {
                                             .setEnd(found.get(i + 1).getKeys().getStart())
                                             .build()));
         }
-        if (routes.isEmpty()) {
+        // A write to a generation that was filled beside the old one must not be followed by a read of that.
+        if (routes.isEmpty() || term.directory().unsealedPredecessor(table).isPresent()) {
             throw term.tryAgain();
         }
         return routes;

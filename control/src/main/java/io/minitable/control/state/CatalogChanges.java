@@ -16,8 +16,6 @@ import io.minitable.protocol.Owner;
 import io.minitable.protocol.PlannedTables;
 import io.minitable.protocol.SampleOfTable;
 import io.minitable.protocol.TableDescriptor;
-import io.minitable.protocol.TabletDescriptor;
-import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Views;
 import java.util.List;
@@ -35,6 +33,7 @@ final class CatalogChanges {
     private final TabletDirectory directory;
     private final ViewChanges views;
     private final Alterations alterations;
+    private final Generations generations;
     private final RoleChanges roles;
 
     CatalogChanges(CatalogStore store, TabletDirectory directory) {
@@ -42,6 +41,7 @@ final class CatalogChanges {
         this.directory = directory;
         this.views = new ViewChanges(store);
         this.alterations = new Alterations(store, directory, views);
+        this.generations = new Generations(store, directory);
         this.roles = new RoleChanges(store);
     }
 
@@ -60,7 +60,10 @@ final class CatalogChanges {
                 return create(change.getCreateTable(), command);
             }
             case DROP_TABLE -> {
-                return drop(table(change.getDropTable()), command.getSealFully());
+                TableDescriptor table = table(change.getDropTable());
+                return change.getSuccessorId() == 0
+                        ? drop(table, command.getSealFully())
+                        : generations.replace(table, command);
             }
             case DROP_TABLE_AND_VIEWS -> {
                 TableDescriptor table = table(change.getDropTableAndViews());
@@ -68,7 +71,15 @@ final class CatalogChanges {
                 return drop(table, command.getSealFully());
             }
             case TRUNCATE_TABLE -> {
-                return truncate(table(change.getTruncateTable()), command.getSealFully());
+                TableDescriptor table = table(change.getTruncateTable());
+                return change.getSuccessorId() == 0
+                        ? generations.truncate(table, command.getSealFully())
+                        : generations.replace(table, command);
+            }
+            case CREATE_LIKE -> {
+                return generations.createLike(
+                        table(change.getCreateLike().getName()),
+                        change.getCreateLike().getNewName());
             }
             case ADD_COLUMN -> alterations.addColumn(change.getAddColumn());
             case ALTER_TABLE -> alterations.alter(change.getAlterTable(), command.getProposedMicros());
@@ -180,22 +191,6 @@ final class CatalogChanges {
         Views.requireUnread("table " + table.getName(), store.catalog().views().readersOf(table.getName()));
         store.remove(table);
         directory.retire(table.getId(), sealFully);
-        return table.getId();
-    }
-
-    /** The new generation keeps the old one's boundaries and servers, since it will probably be filled alike. */
-    private long truncate(TableDescriptor old, boolean sealFully) {
-        TableDescriptor table = SampleBands.withNewShards(
-                old.toBuilder().setId(store.nextId()).clearAbandonedTabletIds().build(), store::nextId);
-        TableTablets oldTablets = directory.table(old.getId()).orElseThrow();
-        TableTablets tablets = directory.add(table.getId(), table.getName(), old.getId());
-        oldTablets.pinnedKeys().forEach(tablets::pin);
-        for (TabletEntry oldTablet : oldTablets.tablets()) {
-            TabletDescriptor tablet = oldTablet.getTablet();
-            directory.addUnstarted(tablets, store.nextId(), oldTablets.rangeOf(tablet), tablet.getVotersList(), 1);
-        }
-        directory.retire(old.getId(), sealFully);
-        store.put(SampleBands.rebuilt(table, store::nextId));
         return table.getId();
     }
 

@@ -6,6 +6,7 @@ import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.DropViews;
 import io.minitable.protocol.Issuer;
 import io.minitable.protocol.Owner;
+import io.minitable.protocol.Rename;
 import io.minitable.protocol.SqlRole;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
@@ -55,14 +56,16 @@ public record Ownership(Catalog catalog, Owner user) {
     }
 
     void require(CatalogChange change) {
+        catalog.table(change.getSuccessorId()).ifPresent(successor -> requireOwned(successor.name()));
         switch (change.getChangeCase()) {
             case CREATE_TABLE -> requireMayCreate(change.getCreateTable().getName());
             case DROP_TABLE -> requireOwned(change.getDropTable());
             case TRUNCATE_TABLE -> requireOwned(change.getTruncateTable());
             case DROP_TABLE_AND_VIEWS -> requireOwnedWithReaders(List.of(change.getDropTableAndViews()));
-            case RENAME -> {
-                requireOwned(change.getRename().getName());
-                requireMayCreate(change.getRename().getNewName());
+            case RENAME, CREATE_LIKE -> {
+                Rename names = change.hasRename() ? change.getRename() : change.getCreateLike();
+                requireOwned(names.getName());
+                requireMayCreate(names.getNewName());
             }
             case ALTER_TABLE -> {
                 AlterTable alter = change.getAlterTable();

@@ -308,6 +308,13 @@ public final class TabletDirectory {
         putTable(table(tableId).orElseThrow().header().toBuilder().setName(name));
     }
 
+    /** Gives a table another's name, and keeps clients from it until that one is sealed. */
+    void succeed(long tableId, long predecessorId) {
+        putTable(table(tableId).orElseThrow().header().toBuilder()
+                .setName(table(predecessorId).orElseThrow().name())
+                .setPredecessorId(predecessorId));
+    }
+
     void retire(long tableId, boolean sealFully) {
         putTable(table(tableId).orElseThrow().header().toBuilder()
                 .setRetired(true)

@@ -27,10 +27,10 @@ import java.util.function.Predicate;
  * The commit of a buffered block. It is not atomic, so it goes in an order in which a failure does the least harm:
  *
  * <ol>
- *   <li>It checks all that can be checked. A failure up to here changes nothing, and one after the next change is 40003.
+ *   <li>It checks all that can be checked, and fills the {@link Successors} of the tables that it reloads. A failure up to here changes
+ *       nothing, and one after the next change is 40003.
  *   <li>It makes the new tables that stay empty.
- *   <li>It writes and erases in the block's {@link CommitOrder}. A table that is new, or takes the place of another, is made just before
- *       its rows.
+ *   <li>It writes and erases in the block's {@link CommitOrder}. Any other new table is made just before its rows.
  * </ol>
  */
 public final class BlockCommit {
@@ -56,24 +56,34 @@ public final class BlockCommit {
     public static void run(HeldBlock block, StatementContext context) {
         context.markUnrepeatable();
         var commit = new BlockCommit(block, context);
-        commit.check();
-        commit.write();
+        try (Successors successors = new Successors(context)) {
+            commit.prepare(successors);
+            commit.write(successors);
+        }
     }
 
-    private void check() {
+    private void prepare(Successors successors) {
         context.session().require(block.needed(), "COMMIT");
         List<Definition> definitions = block.definitions().net();
         Catalog before =
                 definitions.isEmpty() ? controllers.currentCatalog(context.cancellation()) : context.confirmedCatalog();
         checkDefinitions(definitions, before);
-        due.values().forEach(written -> onTable(written, () -> checkRows(written)));
         List<CreateTable> created =
                 definitions.stream().flatMap(each -> each.creation().stream()).toList();
         context.session()
                 .temporaries()
                 .requireRoomFor(created.stream().map(CreateTable::getName).toList());
         checkRoom(created);
-        // Reading the rows can take long.
+        // Filling can take long, so the conditions on other tables' rows are tested after it.
+        for (Written written : due.values()) {
+            if (HeldDefinitions.isHeld(written.table().id()) && successors.canServe(makerOf(written.table()))) {
+                checkRows(written);
+                onTable(written, () -> successors.fill(makerOf(written.table()), written));
+            }
+        }
+        due.values().stream()
+                .filter(written -> successors.holding(written).isEmpty())
+                .forEach(written -> onTable(written, () -> checkRows(written)));
         Catalog after = context.services().cluster().catalog();
         if (after.version() != before.version()) {
             checkDefinitions(definitions, after);
@@ -149,7 +159,7 @@ public final class BlockCommit {
         }
     }
 
-    private void write() {
+    private void write(Successors successors) {
         List<CommitOrder.Action> actions = block.actions(context);
         carryOutAll(change -> !change.erases() && due.keySet().stream().noneMatch(change::makes));
         sendsLeft = actions.stream().filter(CommitOrder.Send.class::isInstance).count();
@@ -157,12 +167,22 @@ public final class BlockCommit {
             switch (action) {
                 case CommitOrder.Send(long tableId, long round) -> {
                     Written written = requireNonNull(due.get(tableId));
-                    onTable(written, () -> write(written, round));
+                    successors
+                            .holding(written)
+                            .ifPresentOrElse(
+                                    id -> swapIn(written, id), () -> onTable(written, () -> write(written, round)));
                     sendsLeft--;
                 }
                 case CommitOrder.Erase(String table) -> erase(table);
             }
         }
+    }
+
+    private void swapIn(Written written, long successorId) {
+        TableChange maker = makerOf(written.table());
+        changes.remove(maker);
+        beginErasing(true);
+        maker.swapIn(successorId, context);
     }
 
     private void erase(String table) {
@@ -186,11 +206,6 @@ public final class BlockCommit {
         changes.remove(maker);
         long id = carryOut(maker);
         written.rows().send(context, new Table.Stored(table.name(), id, table.schema()), round);
-        // Tablets take these rows whatever has been dropped since, so the loss of a column's values is told here.
-        controllers
-                .currentCatalog(context.cancellation())
-                .table(id)
-                .ifPresent(now -> table.schema().requireUndropped(_ -> true, now.schema()));
     }
 
     private void carryOutAll(Predicate<TableChange> which) {

@@ -54,14 +54,7 @@ record TableChange(Definition definition, Optional<Catalog.Table> former) {
         String name = definition.name();
         var id = new AtomicLong();
         ControlClient controllers = new Rights(context).controllers().tellingIds(id::set);
-        former.ifPresent(table -> {
-            // Controllers that know no ids yet do not check this.
-            if (idByName(context.services().cluster().catalog(), name, table.schema()) != table.id()) {
-                throw changedMeanwhile(name);
-            }
-            ControlClient meant = controllers.meaning(table);
-            context.awaitChange(truncates() ? meant.truncateTable(name) : meant.dropTable(name));
-        });
+        erase(context, controllers);
         if (definition.after().isEmpty()) {
             context.session().temporaries().remove(name);
             return 0;
@@ -77,6 +70,23 @@ record TableChange(Definition definition, Optional<Catalog.Table> former) {
                         context.services().cluster().catalog(),
                         name,
                         Messages.schema(definition.after().get().getSchema()));
+    }
+
+    /** Carries it out by giving the name to a table that has its new rows already. */
+    void swapIn(long successorId, StatementContext context) {
+        erase(context, new Rights(context).controllers().succeededBy(successorId));
+    }
+
+    private void erase(StatementContext context, ControlClient controllers) {
+        String name = definition.name();
+        former.ifPresent(table -> {
+            // Controllers that know no ids yet do not check this.
+            if (idByName(context.services().cluster().catalog(), name, table.schema()) != table.id()) {
+                throw changedMeanwhile(name);
+            }
+            ControlClient meant = controllers.meaning(table);
+            context.awaitChange(truncates() ? meant.truncateTable(name) : meant.dropTable(name));
+        });
     }
 
     /** Fails unless the name means a table with these columns. */

@@ -33,7 +33,7 @@ public final class CommitOrder {
     public record Erase(String table) implements Action {}
 
     /** Has all the rows of a table that the block has made or emptied. They are sent at the turn of the first. */
-    static final long FILLING_ROUND = 0;
+    public static final long FILLING_ROUND = 0;
 
     /** Stands for the table's id in a step that is a definition. */
     private static final long NO_ROWS = 0;

@@ -151,6 +151,12 @@ public final class TemporaryTables {
             name.ifPresent(names::add);
         }
 
+        /** As {@link #inCatalog}, for a table that no statement will name. It is kept until {@link #discard}. */
+        public String reserve(String name) {
+            openSessions.add(session);
+            return inCatalog(name);
+        }
+
         /** Notes that no table of the catalog has this name any more. */
         public void remove(String inCatalog) {
             nameOf(inCatalog).ifPresent(names::remove);

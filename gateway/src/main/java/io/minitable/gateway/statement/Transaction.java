@@ -231,6 +231,16 @@ public final class Transaction {
         settings.fixModes();
     }
 
+    /** Runs work on tables that nobody can see, whose writes no error has to own up to. */
+    public void outOfSight(Runnable work) {
+        boolean wasWritten = written;
+        try {
+            work.run();
+        } finally {
+            written = wasWritten;
+        }
+    }
+
     /** PostgreSQL takes the earlier statements of a query string or a pipeline into the block, which could then not be rolled back. */
     public void begin() {
         if (written) {

@@ -7,7 +7,6 @@ import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
-import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.RowValue;
@@ -108,9 +107,7 @@ final class SpooledRows implements HeldRows {
         for (Write write : writes) {
             boolean applies = !isConditional(write) || holds(context, write, versions.getOrDefault(write.key(), 0L));
             if (applies) {
-                // A column that is dropped while a table is refilled must not keep the rest of its rows out.
-                Write held = HeldDefinitions.isHeld(table.id()) ? write.naming(CellSet.NONE) : write;
-                keep(Change.of(held).committedAt(round));
+                keep(Change.of(write).committedAt(round));
             }
             results.add(CompletableFuture.completedFuture(applies ? APPLIED : MISSED));
         }

@@ -1,0 +1,84 @@
+package io.minitable.control.state;
+
+import io.minitable.core.SqlState;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletDescriptor;
+import io.minitable.protocol.TabletEntry;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
+import io.minitable.rpc.cluster.Views;
+
+/** Passes a table's name to its next generation: an empty one, or one that was filled beside it. Each call returns that one's id. */
+final class Generations {
+    private final CatalogStore store;
+    private final TabletDirectory directory;
+
+    Generations(CatalogStore store, TabletDirectory directory) {
+        this.store = store;
+        this.directory = directory;
+    }
+
+    long truncate(TableDescriptor old, boolean sealFully) {
+        TableDescriptor table = placeLike(old, old.getName(), old.getId());
+        directory.retire(old.getId(), sealFully);
+        store.put(SampleBands.rebuilt(table, store::nextId));
+        return table.getId();
+    }
+
+    long createLike(TableDescriptor model, String name) {
+        store.requireFreeName(name);
+        store.requireRoomFor(model);
+        TableDescriptor table = placeLike(model, name, 0);
+        store.put(SampleBands.rebuilt(table, store::nextId));
+        return table.getId();
+    }
+
+    /** The new generation keeps the old one's boundaries and servers, since it will probably be filled alike. */
+    private TableDescriptor placeLike(TableDescriptor old, String name, long predecessorId) {
+        TableDescriptor table = SampleBands.withNewShards(
+                old.toBuilder()
+                        .setId(store.nextId())
+                        .setName(name)
+                        .clearAbandonedTabletIds()
+                        .build(),
+                store::nextId);
+        TableTablets oldTablets = directory.table(old.getId()).orElseThrow();
+        TableTablets tablets = directory.add(table.getId(), name, predecessorId);
+        oldTablets.pinnedKeys().forEach(tablets::pin);
+        for (TabletEntry oldTablet : oldTablets.tablets()) {
+            TabletDescriptor tablet = oldTablet.getTablet();
+            directory.addUnstarted(tablets, store.nextId(), oldTablets.rangeOf(tablet), tablet.getVotersList(), 1);
+        }
+        return table;
+    }
+
+    /**
+     * The old table's watermark has not passed the time of the proposal, and no read of the successor's samples is from before that. So the
+     * name's watermark does not go back.
+     */
+    long replace(TableDescriptor old, ControlCommand.ChangeCatalog command) {
+        TableDescriptor successor = store.catalog()
+                .table(command.getChange().getSuccessorId())
+                .filter(table -> TemporaryName.is(table.name()) && table.id() != old.getId())
+                .map(Catalog.Table::descriptor)
+                .filter(table -> table.getAbandonedTabletIdsCount() == 0)
+                .orElseThrow(() -> SqlState.SERIALIZATION_FAILURE.error(
+                        "the new rows of \"" + old.getName() + "\" were dropped, or one of their tablets was forced",
+                        "Try again."));
+        if (command.getChange().hasTruncateTable()) {
+            successor = SampleBands.withSamplesOf(successor, old, store::nextId);
+        } else {
+            Views.requireUnread(
+                    "table " + old.getName(), store.catalog().views().readersOf(old.getName()));
+        }
+        directory.succeed(successor.getId(), old.getId());
+        directory.retire(old.getId(), command.getSealFully());
+        store.put(successor.toBuilder()
+                .setName(old.getName())
+                .setRenamedMicros(command.getProposedMicros())
+                .setAlteredVersion(store.nextVersion())
+                .build());
+        return successor.getId();
+    }
+}
