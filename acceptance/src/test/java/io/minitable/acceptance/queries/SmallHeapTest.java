@@ -101,6 +101,26 @@ class SmallHeapTest {
         askAll(statements.ofLongTexts());
     }
 
+    /** The shards' candidates are far more than the gateway could pass on, but the leaders are few. */
+    @Test
+    void aTopListOfLongKeysOnManyShardsIsAnswered() throws SQLException {
+        int shards = 48;
+        int rows = 240_000;
+        cluster.execute("CREATE TABLE docs (id int PRIMARY KEY, page text, visitor int)", """
+                INSERT INTO docs SELECT i, repeat(md5((CASE WHEN i %% 5 = 0 THEN -floor(sqrt(i / 5)) ELSE i END)::text), 30), i
+                FROM generate_series(1, %d) i""".formatted(rows));
+        for (int shard = 1; shard < shards; shard++) {
+            cluster.execute("CALL minitable.split_shard('docs', '%d')".formatted(shard * rows / shards));
+        }
+        cluster.createSamples("docs", "100%");
+        String top = "SELECT page, count(DISTINCT visitor) FROM docs GROUP BY 1 ORDER BY 2 DESC LIMIT 100";
+        String total = "SELECT sum(count) FROM (" + top + ") leaders";
+
+        try (var analyst = new Analyst(cluster, 0, ANY_AGE, "SET minitable.sample = '100%'")) {
+            assertThat(analyst.number(total)).isEqualTo(Long.parseLong(cluster.value(total)));
+        }
+    }
+
     @Test
     void aWideGeneratedColumnOverOldAndNewRows() throws Exception {
         int width = random.nextInt(12_000, 20_000);

@@ -19,7 +19,7 @@ final class FanOut implements Feed {
     private final Iterator<Function<Cancellation, Feed>> waiting;
     private final Deque<CompletableFuture<Feed>> started = new ArrayDeque<>();
     private final Cancellation statement;
-    private final Cancellation parts = new Cancellation();
+    private final Cancellation parts;
     private final Executor threads;
     private final int maxWidth;
     private int width;
@@ -43,6 +43,7 @@ final class FanOut implements Feed {
         this.width = width;
         this.maxWidth = maxWidth;
         this.statement = statement;
+        this.parts = statement.child();
         startMore();
     }
 
@@ -69,8 +70,8 @@ final class FanOut implements Feed {
     public @Nullable Chunk next() {
         while (true) {
             if (current != null) {
-                // A part may fetch more as it is read.
-                Chunk chunk = statement.<@Nullable Chunk>interruptibly(this::stopParts, current::next);
+                statement.check();
+                Chunk chunk = current.next();
                 if (chunk != null) {
                     return chunk;
                 }

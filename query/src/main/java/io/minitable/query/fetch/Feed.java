@@ -29,6 +29,11 @@ public interface Feed extends AutoCloseable {
         return 0;
     }
 
+    /** This feed from the chunk that was taken last. Whoever reads several feeds must hold a chunk of only one, or it could wait for itself. */
+    default Feed givingBack(Chunk taken) {
+        return of(List.of(of(taken), this));
+    }
+
     @Override
     default void close() {}
 

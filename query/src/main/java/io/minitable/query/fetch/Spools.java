@@ -80,8 +80,8 @@ public final class Spools {
         private final Claim readBack = memory.claim(Use.OPEN_ROWS);
         private final Cancellation cancellation;
         private long heldBytes;
-        private long takenBytes;
-        private int takenLimitedBytes;
+        private @Nullable InMemory takenFromMemory;
+        private @Nullable OnDisk takenFromDisk;
         private @Nullable FileChannel file;
         private long readPosition;
         private long fileBytes;
@@ -210,11 +210,9 @@ public final class Spools {
         @Override
         public @Nullable Chunk next() {
             releaseTaken();
-            InMemory rows = inMemory.poll();
-            if (rows != null) {
-                takenBytes = rows.heapBytes;
-                takenLimitedBytes = rows.limitedBytes;
-                return rows.chunk.get();
+            takenFromMemory = inMemory.poll();
+            if (takenFromMemory != null) {
+                return takenFromMemory.chunk.get();
             }
             if (onDisk.isEmpty()) {
                 return null;
@@ -222,7 +220,7 @@ public final class Spools {
             OnDisk piece = onDisk.element();
             cancellation.obtain(
                     readBack, piece.isPacked ? (long) UNPACKED_BYTES_FOR_A_BYTE * piece.bytes : piece.bytes * 3L / 2);
-            onDisk.remove();
+            takenFromDisk = onDisk.remove();
             try {
                 byte[] bytes = new byte[piece.bytes];
                 ByteStreams.readFully(Channels.newInputStream(openFile().position(readPosition)), bytes);
@@ -234,12 +232,27 @@ public final class Spools {
             }
         }
 
+        @Override
+        public Feed givingBack(Chunk taken) {
+            if (takenFromMemory != null) {
+                inMemory.addFirst(takenFromMemory);
+                takenFromMemory = null;
+            } else if (takenFromDisk != null) {
+                onDisk.addFirst(takenFromDisk);
+                readPosition -= takenFromDisk.bytes;
+            }
+            releaseTaken();
+            return this;
+        }
+
         /** Stops counting the chunk that was taken last. */
         public void releaseTaken() {
-            heldBytes -= takenBytes;
-            memoryBytes.addAndGet(-takenLimitedBytes);
-            takenBytes = 0;
-            takenLimitedBytes = 0;
+            if (takenFromMemory != null) {
+                heldBytes -= takenFromMemory.heapBytes;
+                memoryBytes.addAndGet(-takenFromMemory.limitedBytes);
+            }
+            takenFromMemory = null;
+            takenFromDisk = null;
             held.resize(heldBytes);
             readBack.close();
         }

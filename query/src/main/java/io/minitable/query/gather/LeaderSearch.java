@@ -48,7 +48,9 @@ record LeaderSearch(int fewRows, Function<Fragment, Feed> ask) {
     /** The groups that may be used, or nothing if all have to be fetched. */
     Optional<Chosen> choose(Fragment fragment, Gathering.Leaders leaders) {
         try {
-            return search(fragment, leaders);
+            Optional<Chosen> chosen = search(fragment, leaders);
+            chosen.map(Chosen::groups).ifPresent(Round::requireCopyableKeys);
+            return chosen;
         } catch (Round.TooLarge _) {
             return Optional.empty();
         }

@@ -207,11 +207,11 @@ final class LeadingGroups {
         if (partitions.isEmpty()) {
             return Optional.of(List.of());
         }
-        List<Scalar> byKey = Round.naming(
-                fragment,
-                Round.partsOf(partitions.values().stream()
-                        .map(round -> round.groups().iterator().next())
-                        .toList()));
+        List<Group> examples = partitions.values().stream()
+                .map(round -> round.groups().iterator().next())
+                .toList();
+        Round.requireCopyableKeys(examples);
+        List<Scalar> byKey = Round.naming(fragment, Round.partsOf(examples));
         Round all = Round.ask(
                 fragment.withHaving(wanted.partition().stream().map(byKey::get).toList())
                         .withTop(new Top(List.of(), List.of(), MAX_LEADERS)),

@@ -2,7 +2,6 @@ package io.minitable.query.gather;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.Subscription;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
@@ -22,17 +21,8 @@ final class Replies implements AutoCloseable {
     private final Shards shards;
     private final NavigableMap<Integer, Reply> replies = new TreeMap<>();
 
-    /** {@code chunks} starts with the first again. */
-    record Reply(RowBatch first, Feed chunks) {
-        boolean isRows() {
-            return !first.hasChanges();
-        }
-
-        /** Whether it has everything, and not only changes. */
-        boolean isWhole() {
-            return isRows() || first.getChanges().getIsWhole();
-        }
-    }
+    /** It is whole if it has everything, and not only changes. */
+    record Reply(boolean isRows, boolean isWhole, Feed chunks) {}
 
     Replies(Read.Partial read, Shards shards) {
         this.read = read;
@@ -55,7 +45,9 @@ final class Replies implements AutoCloseable {
             Iterator<Integer> senders = asked.keySet().iterator();
             for (Feed feed : feeds) {
                 var first = (Feed.Chunk.Encoded) requireNonNull(feed.next());
-                replies.put(senders.next(), new Reply(first.batch(), Feed.of(List.of(Feed.of(first), feed))));
+                boolean isRows = !first.batch().hasChanges();
+                boolean isWhole = isRows || first.batch().getChanges().getIsWhole();
+                replies.put(senders.next(), new Reply(isRows, isWhole, feed.givingBack(first)));
             }
         } catch (RuntimeException failure) {
             feeds.forEach(Feed::close);

@@ -39,8 +39,8 @@ final class Round {
 
     private static final int GROUP_BYTES = 200;
 
-    /** The chosen groups are copied twice more on their way to the final step. */
-    private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    /** What is named to the shards, or chosen for the final step, is copied a few times on its way. */
+    private static final long MAX_COPIED_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
     private final Fragment request;
     private final Function<Fragment, Feed> shards;
@@ -95,10 +95,8 @@ final class Round {
         try (Feed feed = shards.apply(request)) {
             for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = feed.next()) {
                 List<@Nullable Object[]> rows = chunk.rows();
-                long moreBytes = rows.stream()
-                        .mapToLong(row -> GROUP_BYTES + Rows.heapBytesOf(row))
-                        .sum();
-                if (bytes + moreBytes > MAX_BYTES || !Claimant.mayGrow(bytes, moreBytes)) {
+                long moreBytes = bytesOf(rows);
+                if (!Claimant.mayGrow(bytes, moreBytes)) {
                     throw new TooLarge();
                 }
                 bytes += moreBytes;
@@ -179,8 +177,28 @@ final class Round {
         if (incomplete.isEmpty() || incomplete.size() > MAX_NAMED_GROUPS) {
             return Optional.of(UnaryOperator.<Group>identity()).filter(_ -> incomplete.isEmpty());
         }
+        requireCopyableKeys(incomplete);
         Round rest = ask(request.withTop(null).withHaving(naming(request, partsOf(incomplete))), shards);
         return Optional.of(group -> rest.groups.getOrDefault(group.key, group));
+    }
+
+    /** Throws {@link TooLarge} unless the groups can be named to the shards. */
+    static void requireCopyableKeys(Collection<Group> groups) {
+        if (!areCopyable(groups.stream()
+                .<@Nullable Object[]>map(group -> group.parts.getFirst())
+                .toList())) {
+            throw new TooLarge();
+        }
+    }
+
+    static boolean areCopyable(List<@Nullable Object[]> rows) {
+        return bytesOf(rows) <= MAX_COPIED_BYTES;
+    }
+
+    private static long bytesOf(List<@Nullable Object[]> rows) {
+        return rows.stream()
+                .mapToLong(row -> GROUP_BYTES + Rows.heapBytesOf(row))
+                .sum();
     }
 
     static List<@Nullable Object[]> partsOf(Collection<Group> groups) {

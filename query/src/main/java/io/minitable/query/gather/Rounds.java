@@ -101,7 +101,7 @@ public record Rounds(int fewRows, StandingResults standing, Shards shards) {
         var search = new LeaderSearch(
                 fewRows,
                 round -> counted(unread.isEmpty() ? shards.rowsOf(read.with(round)) : unread.remove(), rowsFetched));
-        Optional<Chosen> chosen = search.choose(fragment, leaders);
+        Optional<Chosen> chosen = search.choose(fragment, leaders).filter(some -> Round.areCopyable(some.rows()));
         long worth = chosen.isEmpty()
                 ? maxGroups(read)
                 : Math.min(maxGroups(read) / LEADERS_SHARE, GROUPS_FOR_A_ROW * rowsFetched.get());

@@ -83,6 +83,22 @@ class SpoolsTest {
     }
 
     @Test
+    void aChunkThatIsGivenBackIsNotCountedAndComesAgain() {
+        Spools.Spool spool = newSpool(new Cancellation());
+        RowBatch small = RowBatches.of(List.of("VARCHAR"), List.<Object[]>of(new Object[] {"y"}));
+        List<RowBatch> pages = List.of(small, LARGE_ROW, small);
+        pages.forEach(spool::addWhole);
+
+        for (RowBatch page : pages) {
+            Feed again = spool.givingBack(spool.next());
+
+            assertThat(memory.usedBytes(Use.OPEN_ROWS)).isZero();
+            assertThat(again.next()).isEqualTo(new Feed.Chunk.Encoded(page));
+        }
+        assertThat(spool.next()).isNull();
+    }
+
+    @Test
     @KnownBug(value = "an idle cursor keeps the large row that it stands on in memory", failsWith = "readers that wait")
     void cursorsThatRestOnLargeRowsKeepNoOtherWaiting() throws InterruptedException {
         for (int cursor = 0; cursor < 40; cursor++) {
