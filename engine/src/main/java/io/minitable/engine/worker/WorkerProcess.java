@@ -48,7 +48,7 @@ final class WorkerProcess {
     private final Map<Long, CompletableFuture<FromWorker>> calls = new ConcurrentHashMap<>();
     private final Map<Long, ServedScan> scans = new ConcurrentHashMap<>();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
-    private volatile boolean isReady;
+    private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
     private volatile boolean isKilled;
     private volatile boolean ranOut;
 
@@ -93,7 +93,7 @@ final class WorkerProcess {
             while (true) {
                 FromWorker message = pipe.receive(maxMessageBytes);
                 switch (message.getKindCase()) {
-                    case READY -> isReady = true;
+                    case READY -> ready.complete(true);
                     case PAGE, FAILURE -> answer(message);
                     case PULL -> readers.execute(() -> serve(message.getId(), message.getPull()));
                     case KIND_NOT_SET -> throw new IOException("the worker sent an empty message");
@@ -109,7 +109,7 @@ final class WorkerProcess {
             try {
                 Folders.delete(folder);
             } finally {
-                ended.complete(isReady);
+                ended.complete(ready.isDone());
                 calls.values().forEach(call -> call.complete(FromWorker.getDefaultInstance()));
             }
         }
@@ -165,6 +165,11 @@ final class WorkerProcess {
         }
     }
 
+    /** Runs the action, which must not block, once the worker has started. */
+    void whenReady(Runnable action) {
+        ready.thenRun(action);
+    }
+
     boolean isWorkingFor(long session) {
         return calls.containsKey(session) && !isOver();
     }
@@ -185,7 +190,7 @@ final class WorkerProcess {
 
     /** Whether it ended by itself before it could serve. */
     boolean failedToStart() {
-        return ended.isDone() && !isReady && !isKilled;
+        return ended.isDone() && !ready.isDone() && !isKilled;
     }
 
     /** Completes once the process and its files are gone, with whether it had got ready. */

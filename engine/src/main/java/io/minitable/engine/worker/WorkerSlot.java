@@ -83,9 +83,10 @@ final class WorkerSlot implements AutoCloseable {
         }
     }
 
-    /** Sees to it that a worker stops working for a cancelled session, by force if need be. It never blocks. */
+    /** Sees to it that a worker stops working for a cancelled session, by force if need be. Its start does not count as such work. It never blocks. */
     void ensureStops(WorkerProcess busy, long session) {
-        timer.schedule(() -> watch(busy, session, 1), CANCEL_PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+        busy.whenReady(
+                () -> timer.schedule(() -> watch(busy, session, 1), CANCEL_PATIENCE.toNanos(), TimeUnit.NANOSECONDS));
     }
 
     private synchronized void watch(WorkerProcess busy, long session, int waits) {

@@ -280,13 +280,37 @@ class EngineWorkersTest {
         try (WorkerSession session = workers.session()) {
             session.queryValues("SELECT 1");
             ProcessHandle frozen = processes().getFirst();
-            new ProcessBuilder("sh", "-c", "kill -STOP " + frozen.pid()).start().waitFor();
+            signal("STOP", frozen);
             CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS).execute(session::cancel);
 
             assertFails("57014", () -> session.queryValues(ENDLESS + " AND '" + "x".repeat(1 << 20) + "' <> ''"));
             awaitEnd(frozen);
         }
         assertThat(value("SELECT 1")).isEqualTo(1);
+    }
+
+    @Test
+    void aCancelSparesAWorkerThatIsSlowToStart() throws Exception {
+        ProcessHandle slow;
+        try (WorkerSession session = workers.session()) {
+            var query = CompletableFuture.runAsync(() -> assertFails("57014", () -> session.queryValues(ENDLESS)));
+            slow = await().pollInterval(Duration.ofMillis(1))
+                    .until(this::processes, found -> !found.isEmpty())
+                    .getFirst();
+            signal("STOP", slow);
+            session.cancel();
+            query.join();
+        }
+
+        assertThat(slow.onExit()).failsWithin(Duration.ofSeconds(2));
+        signal("CONT", slow);
+        assertThat(value("SELECT 1")).isEqualTo(1);
+    }
+
+    private static void signal(String name, ProcessHandle worker) throws Exception {
+        new ProcessBuilder("sh", "-c", "kill -" + name + " " + worker.pid())
+                .start()
+                .waitFor();
     }
 
     @Test
