@@ -12,6 +12,7 @@
 | A gzipped file that was cut in the header of a later part lost the rest. | Java's decoder takes that for the end. | Commons Compress decodes it. |
 | `", "` inside a quoted name trimmed all values. | The test for padding read the quoted text too. | It does not. |
 | A Parquet list of instants ignored `--time-zone`. | A list lost the kind of its elements. | It keeps it. |
+| Spark's CSV had its backslashes doubled. | Spark escapes them inside quotes, and RFC 4180 does not. | Such a value in a file that is named as Spark's parts are stops the import. |
 | An `ALTER TABLE` just before the `COPY` shifted the values. | `COPY` had no list of columns. | It names them. |
 
 **What was rejected.** Stopping at every line of a row's width would refuse a spreadsheet's padded titles, which the manual says need no option. Taking a quoted `"NA"`
@@ -24,7 +25,7 @@ plain numbers in their columns of numbers, or later lines that fit when they are
 A second independent tester (a model) then had 999 of 1,001 rows joined. A quoted comma in another value of the first row, or a field too many in a line with a quote, made that line unfit, however many rows lay between.
 Commas in such values no longer count, and it is enough that most lines between are rows: two of them, or one with its numbers. At first that refused addresses and indented JSON in files of two columns, so a line does not count if its only comma is at its end.
 
-**What is left.** Stray quotes join rows if the table has no numbers to judge by, and the later lines are rows only by commas with a space after them, or most are no rows. That is how a quoted letter looks, and the file is valid CSV.
+**What is left.** Stray quotes join rows if the table has no numbers to judge by, and the later lines are rows only by commas with a space after them, or most are no rows. That is how a quoted letter looks, and the file is valid CSV. Both files can have the same bytes, so no rule can be right for both, and the import now says how many rows span several lines, and where the first is. Demanding `--quotes` for each would refuse ordinary exports.
 A last row such as `Total Recall` and a title such as `Report,,` stop the import and name their option, as the manual says: they cannot be told from `Total bytes` and from a row with only a key.
 
 **Cost.** Some files that loaded now stop, and name their option. Each word of `--null` costs up to two more passes over a delimited file; not timed.

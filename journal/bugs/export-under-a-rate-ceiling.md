@@ -1,15 +1,13 @@
-# A user with a rate ceiling cannot export her sample
-
-Open.
+# A user with a rate ceiling could not export her sample
 
 **Found by** an independent tester (a model).
 
-**How it shows.** `export --sample 10%` under a ceiling of 10% is refused.
+**How it showed.** `export --sample 10%` under a ceiling of 10% was refused.
 
-**Likely cause.** `ExportCommand` always sets `minitable.sample` to `off`.
+**Cause.** `ExportCommand` always set `minitable.sample` to `off`, which `TABLESAMPLE` needs.
 
-**Tried.** Going on when that is refused. The gateway then refuses `TABLESAMPLE`, since the session has a rate.
+**Fix.** Where that is refused, it sets the session's rate to the sample's instead. Such a session reads a small table without samples whole, so the export stops unless the answer names a watermark.
 
-**Not yet tried.** Set the session's rate to the sample's, and leave `TABLESAMPLE` out.
+**Cost.** None.
 
-**Test.** `CappedExportTest`, marked `@KnownBug`.
+**Test.** `CappedExportTest`, which failed before.

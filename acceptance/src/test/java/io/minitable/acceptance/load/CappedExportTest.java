@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.cli.load.ExportCommand;
 import io.minitable.node.Commands;
-import io.minitable.testing.KnownBug;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -41,9 +40,6 @@ class CappedExportTest {
     }
 
     @Test
-    @KnownBug(
-            value = "export always turns the session's rate off",
-            failsWith = "permission denied to set minitable.sample")
     void sheExportsHerSample() {
         assertThat(export("--sample=10%")).as("%s", output).isZero();
     }

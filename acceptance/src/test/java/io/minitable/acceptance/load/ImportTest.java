@@ -359,6 +359,19 @@ class ImportTest {
         assertThat(cluster.value("SELECT sum(score) FROM " + table)).isEqualTo("13.5");
     }
 
+    @Test
+    void rowsThatQuotesMayHaveJoinedAreCounted() throws IOException, SQLException {
+        assertThat(run(write("f.csv", "url,page_title\na,plain\nb,\"Dear Ann,\nthanks, and\nbye\"\n"), ""))
+                .isZero();
+
+        assertThat(output.toString()).contains("rows that span several lines: 1, the first at line 3");
+    }
+
+    @Test
+    void theBackslashesThatSparkDoublesAreNotTakenForText() throws IOException, SQLException {
+        assertRefused(write("part-00000-c000.csv", "url,page_title\na,\"C:\\\\dir, x\"\n"), "Spark");
+    }
+
     private Path patched(byte[] file, String text, String replacement) throws IOException {
         return Files.writeString(
                 folder.resolve("patched.parquet"), new String(file, ISO_8859_1).replace(text, replacement), ISO_8859_1);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -46,7 +47,7 @@ final class DelimitedRows implements RowSource {
         this.quotedNulls = new QuotedNulls(file, options, header);
         RowShape shape = new RowShape(header.names(), options, target);
         this.namedFields = shape.names().size();
-        this.lookalikes = new Lookalikes(options, header.format(), shape, this::place);
+        this.lookalikes = new Lookalikes(file, options, header.format(), shape, this::place);
     }
 
     static DelimitedRows open(Path file, FileOptions options, Target target, String usualDelimiter) throws IOException {
@@ -165,8 +166,11 @@ final class DelimitedRows implements RowSource {
     }
 
     @Override
-    public long skippedRows() {
-        return skippedRows;
+    public List<String> closingNotes() {
+        return Stream.concat(
+                        Stream.of("blank rows are skipped: " + skippedRows).filter(_ -> skippedRows > 0),
+                        lookalikes.doubt().stream())
+                .toList();
     }
 
     @Override

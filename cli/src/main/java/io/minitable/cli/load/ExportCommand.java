@@ -107,14 +107,20 @@ public final class ExportCommand implements Callable<Integer> {
         List<ExportedColumn> columns = ExportedColumn.of(connection, Sql.identifier(table));
         try (Statement statement = connection.createStatement();
                 var parts = new ParquetParts(unfinished, columns, (long) partMegabytes << 20)) {
-            statement.execute("SET minitable.sample = 'off'");
+            boolean isCapped = sample != null && !setIfAllowed(statement, "minitable.sample = 'off'");
+            statement.execute(
+                    "SET minitable.sample = '%s'".formatted(isCapped ? Rate.parse(requireNonNull(sample)) : "off"));
             setIfAllowed(statement, "minitable.allow_large_scans = on");
             setIfAllowed(statement, "statement_timeout = 0");
             // Only in a block does the driver fetch a result in pages.
             connection.setAutoCommit(false);
             statement.setFetchSize(FETCHED_ROWS);
             statement.setEscapeProcessing(false);
-            try (ResultSet rows = statement.executeQuery(query(columns))) {
+            try (ResultSet rows = statement.executeQuery(query(columns, isCapped))) {
+                if (isCapped && statement.getWarnings() == null) {
+                    // A session with a rate reads a small table whole.
+                    throw SqlState.UNDEFINED_OBJECT.error("\"" + table + "\" has no sample at " + sample);
+                }
                 // A sample's notice names its watermark.
                 PrintWriter notes = command.commandLine().getErr();
                 for (SQLWarning notice = statement.getWarnings(); notice != null; notice = notice.getNextWarning()) {
@@ -126,18 +132,20 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     /** A user whose role has a ceiling can export what fits below it. */
-    private static void setIfAllowed(Statement statement, String setting) throws SQLException {
+    private static boolean setIfAllowed(Statement statement, String setting) throws SQLException {
         try {
             statement.execute("SET " + setting);
+            return true;
         } catch (SQLException refusal) {
             if (!SqlState.INSUFFICIENT_PRIVILEGE.code().equals(refusal.getSQLState())) {
                 throw refusal;
             }
+            return false;
         }
     }
 
-    private String query(List<ExportedColumn> columns) {
-        String rate = sample == null
+    private String query(List<ExportedColumn> columns, boolean sessionHasRate) {
+        String rate = sample == null || sessionHasRate
                 ? ""
                 : " TABLESAMPLE BERNOULLI (" + Rate.parse(sample).percent().toPlainString() + ")";
         return columns.stream()

@@ -61,9 +61,7 @@ final class Import {
                 }
             }
             send(copy, piece);
-            if (rows.skippedRows() > 0) {
-                notes.accept("blank rows are skipped: " + rows.skippedRows());
-            }
+            rows.closingNotes().forEach(notes);
             progress.accept(1);
             return copy.endCopy();
         } catch (PSQLException refusal) {

@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -20,6 +22,7 @@ final class Lookalikes {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final String DUMPED_NULL = "\\N";
     private static final Pattern DUMPED_ESCAPE = Pattern.compile("\\\\[\\\\bfnrtv]");
+    private static final Pattern SPARK_PART = Pattern.compile("part-\\d{5}");
 
     private final FileOptions options;
     private final String delimiter;
@@ -27,10 +30,14 @@ final class Lookalikes {
     private final Set<String> names;
     private final Supplier<String> place;
     private final RowShape shape;
+    private final boolean isOfSpark;
     private final boolean isPadded;
     private final boolean isDump;
+    private long longRows;
+    private String firstLongRow = "";
 
-    Lookalikes(FileOptions options, CSVFormat format, RowShape shape, Supplier<String> place) {
+    Lookalikes(Path file, FileOptions options, CSVFormat format, RowShape shape, Supplier<String> place) {
+        this.isOfSpark = SPARK_PART.matcher(String.valueOf(file.getFileName())).lookingAt();
         this.options = options;
         this.delimiter = format.getDelimiterString();
         this.columns = shape.names().size();
@@ -63,10 +70,18 @@ final class Lookalikes {
             if (value != null && !options.plainBackslashes && value.indexOf('\\') >= 0) {
                 checkBackslashes(value);
             }
-            if (value != null && !options.quotes && hasLineBreak(value)) {
-                checkLineBreaks(row);
-            }
         }
+        if (!options.quotes && row.stream().anyMatch(value -> value != null && hasLineBreak(value))) {
+            checkLineBreaks(row);
+            firstLongRow = longRows++ == 0 ? place.get() : firstLongRow;
+        }
+    }
+
+    /** Two stray quotes can give the very bytes of a quoted letter, so the user is told of each file that has one. */
+    Optional<String> doubt() {
+        return Optional.of("rows that span several lines: " + longRows + ", the first at " + firstLongRow
+                        + ". If those lines are rows of their own, import again with --no-quotes.")
+                .filter(_ -> longRows > 0);
     }
 
     private boolean isHeader(List<? extends @Nullable String> row) {
@@ -89,6 +104,12 @@ final class Lookalikes {
                     place.get(),
                     "it has \\N, which is how a database dump writes NULL",
                     "If it means NULL, pass --null '\\N'. If it is text, pass --plain-backslashes.");
+        }
+        if (isOfSpark && value.contains("\\\\") && (value.contains(delimiter) || hasLineBreak(value))) {
+            throw RowSource.badFile(
+                    place.get(),
+                    "it has two backslashes in quotes, which is how Spark writes one",
+                    "Write the file with the option escape set to \", or as Parquet. If both are text, pass --plain-backslashes.");
         }
         if (isDump && DUMPED_ESCAPE.matcher(value).find()) {
             throw RowSource.badFile(

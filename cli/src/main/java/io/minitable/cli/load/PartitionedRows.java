@@ -110,8 +110,8 @@ record PartitionedRows(RowSource rows, Map<Integer, Value> ofFolders, Target tar
     }
 
     @Override
-    public long skippedRows() {
-        return rows.skippedRows();
+    public List<String> closingNotes() {
+        return rows.closingNotes();
     }
 
     @Override

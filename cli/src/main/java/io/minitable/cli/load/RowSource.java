@@ -27,9 +27,9 @@ interface RowSource extends Closeable {
         return List.of();
     }
 
-    /** How many rows so far had only blanks, apart from empty lines. */
-    default long skippedRows() {
-        return 0;
+    /** What the user should know of the rows that have been read. */
+    default List<String> closingNotes() {
+        return List.of();
     }
 
     static MinitableException badFile(String place, String cause, String hint) {
