@@ -1,13 +1,15 @@
-# Three kinds of regular expression differ from PostgreSQL's
+# Some regular expressions differed from PostgreSQL's
 
-Open.
+**Found by** an independent tester (a model), and by review.
 
-**Found by** an independent tester (a model).
+**How it showed.** `regexp_split_to_array('ab', '$')` had an empty second part. `'a b' ~ '\Mb'` was true, and so were `'ſ' ~* 's'` and `'οδος' ~* 'ΟΔΟΣ'`. Review found plainer ones: `[^[:print:]]` took every character beyond ASCII, and `\w` lacked the vowel signs of Hindi and Thai. `regexp_match` ignored the flag `g`.
 
-**How it shows.** `regexp_split_to_array('ab', '$')` has an empty second part. `'a b' ~ '\Mb'` is true. So are `'ſ' ~* 's'` and `'οδος' ~* 'ΟΔΟΣ'`.
+**Cause.** RE2 got a pattern unless it was on a list of spellings that were known to differ. Its own rules then decided cases, classes and empty matches.
 
-**Likely cause.** DuckDB splits at an empty match that PostgreSQL ignores. `Regex.matches` turns `\m` and `\M` into `\b`, guarded only by a list of spellings. RE2 folds whole classes of letters, and PostgreSQL only upper and lower case.
+**Fix.** The translation spells out cases and classes as PostgreSQL has them, so all three matchers get the same sets. RE2 gets a word boundary only by a proof on the pattern's structure (`WordBoundaries`), and never finds all matches of a pattern that can match nothing. The rest goes to `PosixPattern`.
 
-**Not yet tried.** Use RE2 only where it provably agrees, and `PosixPattern` elsewhere.
+**What went wrong on the way.** By its source, RE2 turns `[kK]` back into its own folding, so such a set gets a NUL as a third member. The first run of 3,000 random patterns differed in 50, all because the C library counts foreign digits as letters; that led to the classes. And the fix would have changed [generated columns](upgrade-changed-generated-values.md).
 
-**Test.** Three in `UnlistedDifferencesTest`, marked `@KnownBug`.
+**Cost.** Those patterns run in the slower matcher; not timed. `\w` is about a kilobyte longer in the engine's SQL. Of 1,490 random expressions that 0.4.0 took for a generated column, four are refused in a new one, besides those with the flag `g`.
+
+**Test.** `SameAsPostgresTest.theEdgesOfPatternsMatchAlike` and `namedClassesHaveTheSameCharacters`, and the cases of `UnlistedDifferencesTest`, which failed before.

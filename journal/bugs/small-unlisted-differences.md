@@ -1,13 +1,15 @@
 # Five small differences from PostgreSQL
 
-Open.
-
 **Found by** an independent tester (a model).
 
-**How it shows.** `N'a ' = 'a'::text` is false. A portal that is bound before an `UPDATE`, and executed after it, sees the update. `format('%I', NULL)`, `regexp_match` with `g`, and `a\.b` in a text `COPY` raise no error.
+**How it showed.** `N'a ' = 'a'::text` is false. A portal that is bound before an `UPDATE`, and executed after it, sees the update. `format('%I', NULL)`, `regexp_match` with `g`, and `a\.b` in a text `COPY` raise no error.
 
-**Likely cause.** A national literal is not typed as a `char`. A portal takes its snapshot when it is executed. The other three lack a check.
+**Cause.** A national literal is not typed as a `char`. A portal takes its snapshot when it is executed. The other three lack a check.
 
-**Not yet tried.** Any mend.
+**Fix.** `N` is read as the type `bpchar`, and the three checks are added. That of `format` is a new function, so it waits for cluster version 0.5. A portal now reads as of its Bind.
 
-**Test.** Five in `UnlistedDifferencesTest`, marked `@KnownBug`.
+**A fault on the way.** The check for the end marker first counted a row's bytes anew after a byte-order mark, and so dropped a second mark that began a value. `ImportTest` caught it.
+
+**Cost.** `N'5'` no longer passes for a number, as in PostgreSQL.
+
+**Test.** `UnlistedDifferencesTest`, whose cases failed before.

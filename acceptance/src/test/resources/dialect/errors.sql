@@ -110,3 +110,4 @@ select 'a' || (select max(t::int) from mixed) from langs
 select count(*) from langs where code = 'en' and length(name) > (select max(1 / (id - id)) from mixed)
 select sum(1 / (id - id)), (select count(*) from langs) from mixed
 select w::int from mixed
+select interval '2024-03-10'

@@ -10,3 +10,4 @@ create table sales (id uuid primary key, account_id bigint, sku text, qty intege
 create table products (sku text primary key, title text, category text, cost numeric(10,2), weight real)
 create table terms (id integer primary key, account_id bigint, starts date, ends date, mrr numeric(9,2), seats smallint)
 create table padded (id integer primary key, c char(3), wide char(5), v varchar(4), t text)
+create table spellings (id integer primary key, t text)

@@ -8,10 +8,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sql the expression as it was written, such as {@code split_part(url, '/', 1)}
  * @param keyNames what it calls the key's columns, in key order, whatever they have been renamed to
+ * @param version the cluster's when the column was made. Its functions keep the meanings that they had then.
  */
-public record Generation(String sql, List<String> keyNames) {
+public record Generation(String sql, List<String> keyNames, ClusterVersion version) {
     public Generation {
         keyNames = List.copyOf(keyNames);
+    }
+
+    /** One that every release can compute. */
+    public Generation(String sql, List<String> keyNames) {
+        this(sql, keyNames, ClusterVersion.FIRST);
+    }
+
+    public boolean hasFormerMeanings() {
+        return version.equals(ClusterVersion.FIRST);
     }
 
     /** Computes the generated columns of one table. */

@@ -2,6 +2,7 @@ package io.minitable.rpc;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.Cells;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Expiry;
@@ -76,6 +77,7 @@ public final class Messages {
                     added.getGeneratedBuilder()
                             .setType(ofKeyType(generated.type()))
                             .setSql(generated.generation().sql())
+                            .setVersion(storedVersion(generated.generation()))
                             .addAllKeyNames(generated.generation().keyNames())
                             .addAllKeyTypes(generated.keyTypes().stream()
                                     .map(Messages::ofKeyType)
@@ -102,7 +104,10 @@ public final class Messages {
                 ? new Sampling.GeneratedPart(
                         part.getColumn(),
                         keyType(generated.getType()),
-                        new Generation(generated.getSql(), generated.getKeyNamesList()),
+                        new Generation(
+                                generated.getSql(),
+                                generated.getKeyNamesList(),
+                                ClusterVersion.stored(generated.getVersion())),
                         generated.getKeyTypesList().stream()
                                 .map(Messages::keyType)
                                 .toList())
@@ -195,6 +200,7 @@ public final class Messages {
         }
         if (column.generation() != null) {
             message.setGeneratedSql(column.generation().sql())
+                    .setGeneratedVersion(storedVersion(column.generation()))
                     .addAllGeneratedKeyNames(column.generation().keyNames());
         }
         if (column.defaultValue() != null) {
@@ -220,7 +226,10 @@ public final class Messages {
                 column.getDropped(),
                 column.getHidden(),
                 column.hasGeneratedSql()
-                        ? new Generation(column.getGeneratedSql(), column.getGeneratedKeyNamesList())
+                        ? new Generation(
+                                column.getGeneratedSql(),
+                                column.getGeneratedKeyNamesList(),
+                                ClusterVersion.stored(column.getGeneratedVersion()))
                         : null);
     }
 
@@ -244,5 +253,9 @@ public final class Messages {
                 new SqlState(failure.getSqlState()),
                 failure.getMessage(),
                 failure.hasHint() ? failure.getHint() : null);
+    }
+
+    private static int storedVersion(Generation generation) {
+        return generation.hasFormerMeanings() ? 0 : generation.version().number();
     }
 }

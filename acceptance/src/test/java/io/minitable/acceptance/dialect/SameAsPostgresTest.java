@@ -35,8 +35,8 @@ import org.postgresql.util.PSQLException;
 /** Puts the same rows into a cluster and into a real PostgreSQL, and asks both the same queries. */
 class SameAsPostgresTest {
     /** The tables "langs" and "products" have no sample, so they are read whole beside the others. */
-    private static final List<String> SAMPLED_TABLES =
-            List.of("mixed", "docs", "orders", "links", "vacant", "accounts", "hits", "sales", "terms", "padded");
+    private static final List<String> SAMPLED_TABLES = List.of(
+            "mixed", "docs", "orders", "links", "vacant", "accounts", "hits", "sales", "terms", "padded", "spellings");
 
     private static final Pattern SAMPLED_SCAN = Pattern.compile(
             "\\b(?:" + String.join("|", SAMPLED_TABLES) + ")\\b(?<!'docs|'orders)(?: (?!on\\b)[a-z]{1,2}\\b)?");
@@ -447,6 +447,29 @@ class SameAsPostgresTest {
             assertThat(outcome.expected.state()).isEqualTo("00000");
             assertThat(outcome.actual.state()).isEqualTo("0A000");
         });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SOURCE", "WHOLE_SAMPLE"})
+    void theEdgesOfPatternsMatchAlike(Reading reading) throws SQLException {
+        Random random = new Random(SEED);
+        List<String> queries = Stream.generate(() -> RandomPatterns.queryOfEdges(random))
+                .limit(Integer.getInteger("dialect.patterns", RANDOM_QUERIES))
+                .toList();
+        assertSameText(reading, queries);
+    }
+
+    /** The blocks are among those that recent versions of Unicode have left as they were. */
+    @Test
+    void namedClassesHaveTheSameCharacters() throws SQLException {
+        String members = "select n from generate_series(1, 8575) n where chr(n) ~ '[[:%s:]]'"
+                + " and (n < 864 or n / 128 in (7, 8, 12, 18, 28, 64, 66)) order by n";
+        assertSameText(
+                Reading.SOURCE,
+                Stream.of("alpha alnum word upper lower space blank cntrl print graph punct digit xdigit ascii"
+                                .split(" "))
+                        .map(members::formatted)
+                        .toList());
     }
 
     @Test

@@ -32,7 +32,10 @@ final class ColumnChanges {
     Column column(Statement.ColumnDefinition definition, List<String> keyNames) {
         Column column = new Column(definition.name(), Binder.columnType(definition.type()), definition.notNull(), null);
         if (definition.generatedSql() != null) {
-            return column.generatedAs(new Generation(definition.generatedSql(), keyNames));
+            return column.generatedAs(new Generation(
+                    definition.generatedSql(),
+                    keyNames,
+                    context.services().cluster().version()));
         }
         String sql = definition.defaultSql();
         if (sql == null) {

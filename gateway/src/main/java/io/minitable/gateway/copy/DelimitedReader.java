@@ -61,7 +61,7 @@ final class DelimitedReader implements RowReader {
         rowBytes = 0;
         int ending;
         do {
-            ending = readField();
+            ending = readField(fields.isEmpty());
             if (fields.isEmpty() && ending == ByteSource.END && raw.length == 0) {
                 // The input was only a byte-order mark.
                 return null;
@@ -112,7 +112,7 @@ final class DelimitedReader implements RowReader {
     }
 
     /** Returns the delimiter, line break or end that follows the field. */
-    private int readField() {
+    private int readField(boolean isFirst) {
         raw.length = 0;
         meant.length = 0;
         boolean csv = options.format() == CopyOptions.Format.CSV;
@@ -120,7 +120,7 @@ final class DelimitedReader implements RowReader {
         while (true) {
             takeOrdinary();
             int next = take();
-            if (next == options.delimiter() || next == '\n' || next == '\r' || next == ByteSource.END) {
+            if (next == options.delimiter() || isEndOfLine(next)) {
                 raw.length--;
                 return next;
             }
@@ -129,13 +129,17 @@ final class DelimitedReader implements RowReader {
             } else if (csv) {
                 readQuoted();
             } else {
-                meant.add(readEscape());
+                meant.add(readEscape(isFirst));
             }
             if (line == 1 && rowBytes == BYTE_ORDER_MARK.length && raw.is(BYTE_ORDER_MARK)) {
                 raw.length = 0;
                 meant.length = 0;
             }
         }
+    }
+
+    private static boolean isEndOfLine(int next) {
+        return next == '\n' || next == '\r' || next == ByteSource.END;
     }
 
     private void readQuoted() {
@@ -155,13 +159,20 @@ final class DelimitedReader implements RowReader {
         }
     }
 
-    private int readEscape() {
+    private int readEscape(boolean isFirstField) {
         if (Character.digit(in.peek(), 8) >= 0) {
             return readDigits(8, 3);
         }
         int next = take();
         return switch (next) {
             case ByteSource.END -> throw CopyOptions.BAD_FORMAT.error("COPY data ends in a backslash");
+            case '.' -> {
+                // Some versions of PostgreSQL end the data here, so what the writer meant is unknown.
+                if (!isFirstField || !raw.is(END_MARKER) || !isEndOfLine(in.peek())) {
+                    throw CopyOptions.BAD_FORMAT.error("end-of-copy marker is not alone on its line");
+                }
+                yield next;
+            }
             case 'b' -> '\b';
             case 'f' -> '\f';
             case 'n' -> '\n';

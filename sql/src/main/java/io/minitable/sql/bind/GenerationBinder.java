@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
+import io.minitable.core.Generation;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
@@ -84,9 +85,15 @@ public final class GenerationBinder {
         Scalar value = new ExpressionBinder(context, Scope.EMPTY.enter(Map.of(), visible))
                 .plain(
                         "column generation expressions",
-                        Parser.parseExpression(
-                                requireNonNull(column.generation()).sql()));
+                        Parser.parseExpression(sqlOf(requireNonNull(column.generation()))));
         return WriteBinder.assigned(context, column, value);
+    }
+
+    /** Release 0.4 took {@code N'a '} for plain text. */
+    private static String sqlOf(Generation generation) {
+        return generation.hasFormerMeanings()
+                ? generation.sql().replaceAll("(?is)(\\be'(?:[^'\\\\]++|\\\\.)*+'|'[^']*'|\"[^\"]*\")|\\bn(?=')", "$1")
+                : generation.sql();
     }
 
     private static MinitableException invalid(String message, String hint) {

@@ -58,7 +58,7 @@ record Behaviour(Role role, Slope slope) {
         list(FORMATTING, UNKNOWN, "%,to_char,pg_size_pretty,format,in width,concat,concat_ws,||,with padding,to_hex");
         list(FORMATTING, UNKNOWN, "upper,lower,initcap,right,lpad,rpad,ltrim,rtrim,btrim,split_part,repeat,encode");
         list(FORMATTING, UNKNOWN, "length,char_length,character_length,octet_length,quote_literal,quote_ident,md5");
-        list(FORMATTING, UNKNOWN, "replace,translate,regexp_replace,regexp_substr,overlay,reverse");
+        list(FORMATTING, UNKNOWN, "checked name,replace,translate,regexp_replace,regexp_substr,overlay,reverse");
         list(FORMATTING, UNKNOWN, "with offset,offset text,with scale,months part,days part,micros part,interval of");
         list(FORMATTING, UNKNOWN, "array,[],[:],array_to_string,array_sort,array_remove,unnest,generate_series");
         list(FORMATTING, UNKNOWN, "calendar generate_series,set size,json string,json key,json number or time");

@@ -54,6 +54,8 @@ public final class Builtins {
         IntervalAggregates.register(REGISTRY);
         PlanFunction.register(REGISTRY);
         Bodies.register(REGISTRY);
+        REGISTRY.since(TextLayout.NAME_CHECK_SINCE);
+        TextLayout.registerNameCheck(REGISTRY);
     }
 
     private Builtins() {}

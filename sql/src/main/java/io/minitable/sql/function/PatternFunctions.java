@@ -134,8 +134,8 @@ final class PatternFunctions {
         }
         int occurrence = (Integer) call.constant(3);
         int group = call.arguments().size() > 5 ? (Integer) call.constant(5) : 0;
-        if (occurrence < 1 || group < 0 || call.textOr(4, "").contains("g")) {
-            throw SqlState.INVALID_PARAMETER_VALUE.error("invalid occurrence, flag or group for regexp_substr");
+        if (occurrence < 1 || group < 0) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error("invalid occurrence or group for regexp_substr");
         }
         Regex regex = occurrence == 1 ? regex(call, 4) : regex(call, 4).repeatedly();
         return group > Math.max(regex.groups(), 1)
@@ -144,7 +144,7 @@ final class PatternFunctions {
     }
 
     private static Regex regex(Invocation call, int flagsIndex) {
-        return Regex.of(call.text(1), call.textOr(flagsIndex, ""));
+        return Regex.of(call.text(1), Regex.optionsIn(call.name(), call.textOr(flagsIndex, "")));
     }
 
     /** Without an escape clause DuckDB turns simple patterns into prefix and substring tests. */

@@ -52,10 +52,11 @@ final class PosixFunctions {
                 options::put);
         String flags = options.getOrDefault("flags", name.equals("~*") ? "i" : "");
         isGlobal = flags.contains("g");
-        if (isGlobal && !name.matches(".*_(replace|matches)")) {
+        String own = isGlobal ? Regex.optionsIn(name, flags) : flags;
+        if (own.contains("g")) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(name + "() does not support the \"global\" option");
         }
-        pattern = COMPILED.asMap().computeIfAbsent(List.of(given.get(2), flags), _ -> Regex.posix(given.get(2), flags));
+        pattern = COMPILED.asMap().computeIfAbsent(List.of(given.get(2), own), _ -> Regex.posix(given.get(2), own));
         search = new Search(pattern, given.get(1), number("start", 1, Integer.MAX_VALUE) - 1);
     }
 

@@ -7,20 +7,22 @@ import static java.util.stream.Collectors.joining;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.posix.PosixPattern;
+import io.minitable.sql.function.regex.FormerPatterns;
 import io.minitable.sql.function.regex.LongestMatch;
+import io.minitable.sql.function.regex.NamedClass;
+import io.minitable.sql.function.regex.RegexSets;
 import io.minitable.sql.function.regex.RegexShape;
 import io.minitable.sql.function.regex.RegexTree;
+import io.minitable.sql.function.regex.WordBoundaries;
 import io.minitable.sql.pattern.Regular;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -36,17 +38,6 @@ public final class Regex {
     private static final int MIN_WORD_CHARACTERS = 3;
     private static final int MAX_QUICK_TESTS = 3;
     private static final Pattern COLUMN = Pattern.compile("[\\w.\"]+");
-    private static final String WORD = "\\pL\\p{Nd}_";
-    private static final String SPACE =
-            "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200a}\\x{2028}\\x{2029}\\x{205f}\\x{3000}";
-    private static final Map<String, String> CLASSES = Map.ofEntries(
-            Map.entry("alpha", "\\pL"),
-            Map.entry("alnum", "\\pL\\p{Nd}"),
-            Map.entry("upper", "\\p{Lu}"),
-            Map.entry("lower", "\\p{Ll}"),
-            Map.entry("word", WORD),
-            Map.entry("space", SPACE),
-            Map.entry("punct", "\\pP\\pS"));
     private static final Pattern OPTIONS = Pattern.compile("\\(\\?([a-z]+)\\)");
     private static final Pattern TOKEN = Pattern.compile(
             "(?<escape>\\\\(?:u\\p{XDigit}{4}|x\\p{XDigit}{1,6}|.))|(?<set>\\[\\^?\\]?(?:\\[:[a-z]+:\\]|\\\\.|[^\\]])*+\\])"
@@ -58,6 +49,7 @@ public final class Regex {
     private static final Pattern REPLACEMENT_ESCAPE = Pattern.compile("\\\\([1-9&\\\\]?)");
 
     private final String source;
+    private final boolean isFormer;
     private final List<String> tokens = new ArrayList<>();
     private boolean ignoreCase;
     /** Whether the anchors match at each line. */
@@ -67,7 +59,8 @@ public final class Regex {
 
     private int groups;
 
-    private Regex(String source) {
+    private Regex(String source, boolean isFormer) {
+        this.isFormer = isFormer;
         this.source = source;
     }
 
@@ -79,22 +72,35 @@ public final class Regex {
         return regex;
     }
 
+    /** A call's flags without {@code g}, which is no option of the pattern, if its function takes that. */
+    public static String optionsIn(String function, String flags) {
+        return function.matches(".*_(replace|matches)") ? flags.replace("g", "") : flags;
+    }
+
     static PosixPattern posix(String pattern, String flags) {
         Regex regex = read(pattern, flags);
         regex.tokens.replaceAll(token -> regex.stopsAtLines && token.equals(".") ? "[^\\n]" : token);
         return new PosixPattern(regex.tokens, regex.ignoreCase, regex.byLine);
     }
 
-    private static Regex read(String pattern, String flags) {
+    private static Regex read(String marked, String flags) {
+        boolean isFormer = marked.startsWith(FormerPatterns.MARK);
+        String pattern = isFormer ? marked.substring(1) : marked;
         if (pattern.length() > MAX_PATTERN_CHARACTERS) {
             throw SqlState.LIMIT_EXCEEDED.error(
                     "regular expression is longer than " + MAX_PATTERN_CHARACTERS + " characters");
         }
         Matcher options = OPTIONS.matcher(pattern);
         boolean embedded = options.lookingAt();
-        Regex regex = new Regex(embedded ? pattern.substring(options.end()) : pattern);
-        (flags + (embedded ? options.group(1) : "")).chars().forEach(regex::setFlag);
+        Regex regex = new Regex(embedded ? pattern.substring(options.end()) : pattern, isFormer);
+        (flags + (embedded ? options.group(1) : ""))
+                .chars()
+                .filter(flag -> !isFormer || flag != 'g')
+                .forEach(regex::setFlag);
         regex.translate();
+        if (regex.ignoreCase && !isFormer) {
+            regex.tokens.replaceAll(RegexSets::inBothCases);
+        }
         return regex;
     }
 
@@ -102,12 +108,11 @@ public final class Regex {
     public static Optional<Regular> tree(String pattern, String flags, boolean forExtraction) {
         try {
             Regex regex = of(pattern, flags);
-            if (regex.byLine || (forExtraction && regex.tokens.stream().anyMatch(Regex::isBoundary))) {
+            if (regex.byLine || (forExtraction && regex.tokens.stream().anyMatch(WordBoundaries::isBoundary))) {
                 return Optional.empty();
             }
-            return RegexTree.of(
-                    forExtraction ? LongestMatch.arranged(regex.tokens, regex.ignoreCase, false) : regex.tokens,
-                    regex.ignoreCase);
+            List<String> tokens = forExtraction ? LongestMatch.arranged(regex.tokens, false) : regex.tokens;
+            return regex.isFormer ? FormerPatterns.tree(tokens, regex.ignoreCase) : RegexTree.of(tokens);
         } catch (MinitableException refused) {
             return Optional.empty();
         }
@@ -120,7 +125,6 @@ public final class Regex {
                 byLine = flag != 's' && flag != 'p';
                 stopsAtLines = flag != 's' && flag != 'w';
             }
-            case 'g' -> {}
             default -> throw Errors.unsupported("the regular expression option \"" + Character.toString(flag) + "\"");
         }
     }
@@ -155,7 +159,9 @@ public final class Regex {
             return Matcher.quoteReplacement(
                     part.group(1) == null
                             ? escape(part.group(), true)
-                            : CLASSES.getOrDefault(part.group(1), part.group()));
+                            : NamedClass.of(part.group(1), ignoreCase && !isFormer)
+                                    .map(this::membersOf)
+                                    .orElse(part.group()));
         });
         if (stopsAtLines && text.startsWith("[^")) {
             return "[^"
@@ -166,14 +172,20 @@ public final class Regex {
         return members;
     }
 
+    private String membersOf(NamedClass named) {
+        return isFormer ? FormerPatterns.membersOf(named) : named.members();
+    }
+
     private String escape(String text, boolean inSet) {
         char letter = text.charAt(1);
         if (text.length() > 2 && (letter == 'u' || letter == 'x')) {
             return "\\x{" + text.substring(2) + "}";
         }
         return switch (letter) {
-            case 'w', 's' -> (inSet ? "%s" : "[%s]").formatted(letter == 'w' ? WORD : SPACE);
-            case 'W', 'S' -> inSet ? negatedInSet(text) : "[^" + (letter == 'W' ? WORD : SPACE) + "]";
+            case 'w', 's' ->
+                (inSet ? "%s" : "[%s]").formatted(membersOf(letter == 'w' ? NamedClass.WORD : NamedClass.SPACE));
+            case 'W', 'S' ->
+                inSet ? negatedInSet(text) : "[^" + membersOf(letter == 'W' ? NamedClass.WORD : NamedClass.SPACE) + "]";
             case 'b' -> "\\x08";
             case 'B' -> "\\\\";
             case 'e' -> "\\x1b";
@@ -204,19 +216,17 @@ public final class Regex {
         return groups;
     }
 
-    private static boolean isBoundary(String token) {
-        return token.equals("\\y") || token.equals("\\m") || token.equals("\\M");
-    }
-
+    /** RE2 would take a set of just k and K for k in any case, the Kelvin sign included. No text has the NUL that keeps it from that. */
     private String literal(List<String> parts) {
-        return Template.text((ignoreCase ? "(?i)" : "")
-                + (byLine ? "(?m)" : parts.contains(".") ? "(?s)" : "")
-                + String.join("", parts));
+        return Template.text((byLine ? "(?m)" : parts.contains(".") ? "(?s)" : "")
+                + parts.stream()
+                        .map(part -> part.matches("\\[[kKsS]+\\]") ? "[\\x00" + part.substring(1) : part)
+                        .collect(joining()));
     }
 
     /** Searching a column for the words that every match has costs less than matching, and rules most rows out. */
     private String afterQuickTests(Invocation call, String test) {
-        if (ignoreCase || source.startsWith("^") || !(call.argument(0) instanceof Variable)) {
+        if (source.startsWith("^") || !(call.argument(0) instanceof Variable)) {
             return test;
         }
         String quick = RegexShape.parse(tokens).map(RegexShape::requiredWords).orElse(List.of()).stream()
@@ -229,24 +239,24 @@ public final class Regex {
 
     /** RE2's word boundary knows only ASCII, so for the test every other letter of the text becomes an underscore. */
     String matches(Invocation call) {
-        if (tokens.stream().noneMatch(Regex::isBoundary)) {
+        if (tokens.stream().noneMatch(WordBoundaries::isBoundary)) {
             return call.fill(afterQuickTests(call, "regexp_matches({0}, " + literal(tokens) + ")"));
         }
-        if (!source.matches("(?s)[\\x01-\\x7f&&[^_]]*")
-                || source.matches("(?s).*(\\[:|\\\\[ux]|\\\\m[^\\w(]|[^\\w)]\\\\M|\\\\m$).*")) {
+        if (!WordBoundaries.workInAscii(tokens)) {
             throw Errors.unsupported("this use of a word boundary in a regular expression");
         }
-        return call.fill("regexp_matches(regexp_replace({0}, '[^\\PL\\x00-\\x7f]', '_', 'g'), "
+        return call.fill("regexp_matches(regexp_replace({0}, " + Template.text(WordBoundaries.BEYOND_ASCII)
+                + ", '_', 'g'), "
                 + literal(tokens.stream()
-                        .map(token -> isBoundary(token) ? "\\b" : token)
+                        .map(token -> WordBoundaries.isBoundary(token) ? "\\b" : token)
                         .toList()) + ")");
     }
 
     String forExtraction() {
-        if (tokens.stream().anyMatch(Regex::isBoundary)) {
+        if (tokens.stream().anyMatch(WordBoundaries::isBoundary)) {
             throw Errors.unsupported("a word boundary in a regular expression whose match is used");
         }
-        return literal(LongestMatch.arranged(tokens, ignoreCase, byLine));
+        return literal(LongestMatch.arranged(tokens, byLine));
     }
 
     /** A template for the list of what one group took in each match. */
@@ -301,27 +311,11 @@ public final class Regex {
                 .orElse(0L);
     }
 
-    /** After a match, PostgreSQL finds an empty one at the same place and RE2 does not. */
+    /** PostgreSQL and RE2 differ on empty matches: after another match, and at the ends of a text that is split. */
     Regex repeatedly() {
-        if (tokens.stream().anyMatch(token -> token.matches("[*?].*|\\{0.*"))
-                && !tokens.getFirst().equals("^")
-                && matchesEmptyText()) {
-            throw Errors.unsupported(
-                    "finding every match of a regular expression that can match nothing", "Use + in place of *.");
+        if (RegexShape.parse(tokens).filter(RegexShape::canBeEmpty).isPresent()) {
+            throw Errors.unsupported("finding every match of a regular expression that can match nothing");
         }
         return this;
-    }
-
-    /** Only the shape matters, so each part that takes a character is replaced by one that Java knows. */
-    private boolean matchesEmptyText() {
-        try {
-            return Pattern.matches(
-                    tokens.stream()
-                            .map(token -> token.matches("[()|^$*+?{].*") ? token : "x")
-                            .collect(joining()),
-                    "");
-        } catch (PatternSyntaxException invalid) {
-            return false;
-        }
     }
 }

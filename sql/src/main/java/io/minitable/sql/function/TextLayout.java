@@ -1,5 +1,6 @@
 package io.minitable.sql.function;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
@@ -13,6 +14,8 @@ import java.util.regex.Pattern;
 final class TextLayout {
     private static final Pattern FORMAT_PART = Pattern.compile("%([0-9]{1,4}\\$)?(-?[1-9][0-9]{0,2})?([sIL%]?)|[^%]+");
 
+    static final ClusterVersion NAME_CHECK_SINCE = new ClusterVersion(5);
+
     private TextLayout() {}
 
     static void register(Registry registry) {
@@ -22,6 +25,14 @@ final class TextLayout {
         registry.define(
                 "in width(text, int4) text",
                 "CASE WHEN length({0}) >= abs({1}) THEN {0} WHEN {1} < 0 THEN rpad({0}, -{1}, ' ') ELSE lpad({0}, {1}, ' ') END");
+    }
+
+    static void registerNameCheck(Registry registry) {
+        registry.defineLenient(
+                "checked name(text) text",
+                call -> call.fill("CASE WHEN {0} IS NULL THEN "
+                        + Template.error("22004", "null values cannot be formatted as an SQL identifier")
+                        + " ELSE {0} END"));
     }
 
     private static Scalar format(Typing typing, List<Scalar> arguments) {
@@ -67,7 +78,10 @@ final class TextLayout {
     private static Scalar formatted(Typing typing, String conversion, Scalar text) {
         return switch (conversion) {
             case "s" -> text;
-            case "I" -> typing.call("quote_ident", text);
+            case "I" ->
+                typing.call(
+                        "quote_ident",
+                        typing.clusterVersion().isAtLeast(NAME_CHECK_SINCE) ? typing.call("checked name", text) : text);
             case "L" -> typing.call("quote_nullable", text);
             default -> throw Errors.unsupported("a format specifier other than %s, %I and %L");
         };

@@ -1,5 +1,7 @@
 package io.minitable.sql.generated;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
@@ -52,10 +54,12 @@ final class GeneratedColumn {
         Scalar bound = GenerationBinder.bind(schema, position);
         this.column = schema.columns().get(position);
         this.keyTypes = schema.keyTypes();
-        this.expression = bound;
+        boolean isFormer = requireNonNull(column.generation()).hasFormerMeanings();
+        this.expression = isFormer ? FormerMeanings.ofPatterns(bound) : bound;
         this.mayRefuse = (column.type().precision() > 0)
                 || Scalars.contains(bound, part -> mayFail(part) || (column.notNull() && mayMakeNull(part)));
-        this.function = ThreadLocal.withInitial(() -> KeyFunction.of(bound));
+        Scalar computed = isFormer ? FormerMeanings.ofCasts(expression) : expression;
+        this.function = ThreadLocal.withInitial(() -> KeyFunction.of(computed));
         var _ = function.get();
     }
 

@@ -128,7 +128,7 @@ final class Lexer {
         }
         return switch (word) {
             case "e" -> token(Kind.STRING, escapedString(), start);
-            case "n" -> token(Kind.STRING, quoted('\''), start);
+            case "n" -> token(Kind.WORD, "bpchar", start);
             case "b", "x" -> throw Errors.unsupported("a bit string");
             default -> token(Kind.WORD, Names.cut(word), start);
         };

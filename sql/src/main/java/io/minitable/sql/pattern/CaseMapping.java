@@ -60,6 +60,14 @@ public final class CaseMapping {
         return FOLD.sourcesOf(new OneOf(ImmutableRangeSet.copyOf(folded)));
     }
 
+    /** What it makes of the characters of a range, where that lies outside the range. */
+    public IntStream beyond(int first, int last) {
+        return Arrays.stream(changed.get())
+                .filter(letter -> first <= letter && letter <= last)
+                .map(mapping)
+                .filter(letter -> letter < first || last < letter);
+    }
+
     private static BitSet casedMembers(OneOf set) {
         var members = new BitSet();
         set.codePoints()

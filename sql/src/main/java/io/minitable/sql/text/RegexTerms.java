@@ -51,8 +51,8 @@ final class RegexTerms {
 
     static Term of(Terms terms, Call call) {
         String flags = constant(call, call.name().equals("regexp_replace") ? 3 : 2);
-        Regular pattern =
-                TREES.getUnchecked(new Source(constant(call, 1), flags)).orElseThrow(Declined::new);
+        Regular pattern = TREES.getUnchecked(new Source(constant(call, 1), Regex.optionsIn(call.name(), flags)))
+                .orElseThrow(Declined::new);
         boolean findsAll = flags.contains("g")
                 || call.name().equals("regexp_count")
                 || call.name().equals("regexp_split_to_array");

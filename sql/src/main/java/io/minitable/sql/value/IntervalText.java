@@ -17,7 +17,7 @@ final class IntervalText {
     private static final String NUMBER = "[+-]?(?:[0-9]+\\.?[0-9]*|\\.[0-9]+)";
     private static final Pattern PART =
             Pattern.compile("\\G[ ,]*(?:(?<sign>[+-]?)(?:(?<clock>[0-9]+:[0-5]?[0-9](?::[0-5]?[0-9])?(?:\\.[0-9]*)?)"
-                    + "|(?<years>[0-9]+)-(?<months>1[01]|0?[0-9])\\b)"
+                    + "|(?<years>[0-9]+)-(?<months>1[01]|0?[0-9])(?![-.\\w]))"
                     + "|(?<amount>"
                     + NUMBER
                     + ") *(?<unit>[a-z]*))");

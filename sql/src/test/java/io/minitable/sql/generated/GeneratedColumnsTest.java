@@ -2,6 +2,7 @@ package io.minitable.sql.generated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Generation;
@@ -11,6 +12,7 @@ import io.minitable.sql.bind.Binder;
 import io.minitable.sql.parse.Parser;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,18 +32,39 @@ class GeneratedColumnsTest {
             date      | (at AT TIME ZONE 'Europe/Berlin')::date   | 2024-04-01       | -8651462679750253372
             """)
     void aKeyKeepsItsValueAndThatItsHash(String type, String sql, String value, long hash) {
+        Object part = valueOf(type, new Generation(sql, KEY_NAMES), KEY);
+
+        assertThat(part).hasToString(value);
+        assertThat(Key.of(part).hash()).isEqualTo(hash);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            integer | split_part(url, '/', 1)::int       | "2\032/" | 2    |
+            text    | substring(url from '^\\w+')        | दिन      | द    | दिन
+            text    | substring(url from '[[:upper:]]+') | AⅡ      | A    | AⅡ
+            text    | substring(url from '(?i)s+')       | Sſ       | Sſ   | S
+            boolean | url ~* 'ΟΔΟΣ'                      | οδος     | true | false
+            boolean | url = N'a '                        | a        | false | true
+            """)
+    void aColumnKeepsTheMeaningsOfItsRelease(String type, String sql, String url, String former, String mended) {
+        Key key = Key.of(url, 1L, Instant.EPOCH);
+
+        assertThat(Objects.toString(valueOf(type, new Generation(sql, KEY_NAMES, ClusterVersion.FIRST), key), null))
+                .isEqualTo(former);
+        assertThat(Objects.toString(valueOf(type, new Generation(sql, KEY_NAMES, new ClusterVersion(5)), key), null))
+                .isEqualTo(mended);
+    }
+
+    private static Object valueOf(String type, Generation generation, Key key) {
         var schema = new TableSchema(
                 List.of(
                         Column.of("url", ColumnType.TEXT),
                         Column.of("id", ColumnType.BIGINT),
                         Column.of("at", ColumnType.TIMESTAMPTZ),
                         Column.of("part", Binder.columnType(Parser.parseType(type)))
-                                .generatedAs(new Generation(sql, KEY_NAMES))),
+                                .generatedAs(generation)),
                 List.of(0, 1, 2));
-
-        Object part = GeneratedColumns.of(schema).valueAt(3, KEY);
-
-        assertThat(part).hasToString(value);
-        assertThat(Key.of(part).hash()).isEqualTo(hash);
+        return GeneratedColumns.of(schema).valueAt(3, key);
     }
 }

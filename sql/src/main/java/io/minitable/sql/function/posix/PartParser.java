@@ -33,13 +33,12 @@ final class PartParser {
     private static final Pattern QUANTIFIER = Pattern.compile("(?:([*+?])|\\{([0-9]+)(,([0-9]*))?\\})(\\?)?");
 
     private final Deque<String> tokens;
-    private final boolean ignoreCase;
     private final boolean byLine;
     private final Set<Integer> closedGroups = new HashSet<>();
     private int groups;
     private int lookarounds;
 
-    PartParser(List<String> tokens, boolean ignoreCase, boolean byLine) {
+    PartParser(List<String> tokens, boolean byLine) {
         if (tokens.size() > MAX_TOKENS || Collections.frequency(tokens, ")") > MAX_GROUPS) {
             throw SqlState.LIMIT_EXCEEDED.error("regular expression is too complex");
         } else if (tokens.stream().filter(token -> token.startsWith("(")).count()
@@ -47,7 +46,6 @@ final class PartParser {
             throw unbalanced();
         }
         this.tokens = new ArrayDeque<>(tokens);
-        this.ignoreCase = ignoreCase;
         this.byLine = byLine;
     }
 
@@ -106,7 +104,7 @@ final class PartParser {
         }
         try {
             String set = token.equals("{") ? "\\{" : token;
-            return Part.of(new OneOf(RegexSets.of(set, ignoreCase).codePoints()));
+            return Part.of(new OneOf(RegexSets.of(set).codePoints()));
         } catch (JavaBody.Declined _) {
             throw token.contains("[:")
                     ? Errors.unsupported("this class of characters in this regular expression")

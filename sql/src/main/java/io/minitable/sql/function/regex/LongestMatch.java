@@ -22,7 +22,7 @@ public final class LongestMatch {
     private static final int MAX_TOKENS = 1000;
 
     private static final Pattern QUANTIFIER = Pattern.compile("(?:[*+?]|\\{[0-9,]+\\})\\??");
-    private static final Pattern LITERAL = Pattern.compile("[^.^$|()\\[*+?]|\\\\\\W", Pattern.DOTALL);
+    private static final Pattern LITERAL = Pattern.compile("[^.^$|()\\[*+?]|\\\\\\W|\\[\\pL{2}\\]", Pattern.DOTALL);
     private static final List<String> PROBES = IntStream.concat(IntStream.range(1, 128), "éÉ例\u2003€".codePoints())
             .mapToObj(Character::toString)
             .toList();
@@ -32,16 +32,16 @@ public final class LongestMatch {
     /** The checks take about a millisecond, and dashboards repeat their patterns. */
     private static final Map<Request, List<String>> ACCEPTED = new ConcurrentHashMap<>();
 
-    private record Request(List<String> tokens, boolean ignoreCase, boolean byLine) {}
+    private record Request(List<String> tokens, boolean byLine) {}
 
     private LongestMatch() {}
 
-    public static List<String> arranged(List<String> tokens, boolean ignoreCase, boolean byLine) {
-        Request request = new Request(List.copyOf(tokens), ignoreCase, byLine);
+    public static List<String> arranged(List<String> tokens, boolean byLine) {
+        Request request = new Request(List.copyOf(tokens), byLine);
         List<String> arranged = ACCEPTED.get(request);
         if (arranged == null) {
-            arranged = arrange(request.tokens(), ignoreCase);
-            verify(arranged, ignoreCase, byLine);
+            arranged = arrange(request.tokens());
+            verify(arranged, byLine);
             if (ACCEPTED.size() >= MAX_REMEMBERED) {
                 ACCEPTED.clear();
             }
@@ -50,20 +50,20 @@ public final class LongestMatch {
         return arranged;
     }
 
-    private static List<String> arrange(List<String> tokens, boolean ignoreCase) {
+    private static List<String> arrange(List<String> tokens) {
         if (tokens.size() > MAX_TOKENS) {
             throw refusal("has more than " + MAX_TOKENS + " parts", "Test with ~ instead, or shorten it.");
         }
         refuseMixedGreed(tokens);
-        refuseStolenStart(tokens, ignoreCase);
-        refuseUnclearRepeats(tokens, ignoreCase);
+        refuseStolenStart(tokens);
+        refuseUnclearRepeats(tokens);
         Deque<List<List<String>>> open = new ArrayDeque<>();
         open.push(newGroup());
         for (String token : tokens) {
             if (token.equals("|")) {
                 open.getFirst().add(new ArrayList<>());
             } else if (token.equals(")") && open.size() > 1) {
-                List<String> inside = ordered(open.pop(), ignoreCase);
+                List<String> inside = ordered(open.pop());
                 open.getFirst().getLast().addAll(inside);
                 open.getFirst().getLast().add(token);
             } else {
@@ -73,15 +73,15 @@ public final class LongestMatch {
                 }
             }
         }
-        return open.size() == 1 ? ordered(open.pop(), ignoreCase) : tokens;
+        return open.size() == 1 ? ordered(open.pop()) : tokens;
     }
 
     /** The rules in {@link #arrange} name the usual causes. This finds any other. */
-    private static void verify(List<String> tokens, boolean ignoreCase, boolean byLine) {
+    private static void verify(List<String> tokens, boolean byLine) {
         if (tokens.stream().filter(token -> token.startsWith("(")).count() > Nesting.MAX_DEPTH) {
             throw refusal("has more than " + Nesting.MAX_DEPTH + " groups", "Test with ~ instead, or shorten it.");
         }
-        Map<String, BitSet> classes = RegexAlphabet.classes(tokens, ignoreCase, byLine);
+        Map<String, BitSet> classes = RegexAlphabet.classes(tokens, byLine);
         MatchRace race = new MatchRace(token -> classes.getOrDefault(token, new BitSet()), byLine);
         if (!RegexShape.parse(tokens).map(race::agrees).orElse(true)) {
             throw refusal("has optional parts that compete for the same text", "Put fixed text between them.");
@@ -106,13 +106,13 @@ public final class LongestMatch {
     }
 
     /** Plain words go longest first. Other alternatives must be unable to start on the same text. */
-    private static List<String> ordered(List<List<String>> alternatives, boolean ignoreCase) {
+    private static List<String> ordered(List<List<String>> alternatives) {
         if (alternatives.stream().flatMap(List::stream).allMatch(LongestMatch::isLiteral)) {
             alternatives.sort(Comparator.<List<String>>comparingInt(List::size).reversed());
         } else {
             for (int later = 1; later < alternatives.size(); later++) {
                 for (List<String> earlier : alternatives.subList(0, later)) {
-                    if (!firstIsNeverShorter(ungrouped(earlier), ungrouped(alternatives.get(later)), ignoreCase)) {
+                    if (!firstIsNeverShorter(ungrouped(earlier), ungrouped(alternatives.get(later)))) {
                         throw refusal(
                                 "has alternatives that can match at the same place", "Make them start differently.");
                     }
@@ -126,7 +126,7 @@ public final class LongestMatch {
     }
 
     /** In {@code a*(ab)?} the repetition takes the start of the group, and RE2 then does without the group. */
-    private static void refuseStolenStart(List<String> tokens, boolean ignoreCase) {
+    private static void refuseStolenStart(List<String> tokens) {
         for (int open = 2; open + 1 < tokens.size() && !tokens.getLast().equals("$"); open++) {
             if (!tokens.get(open).startsWith("(") || !offersChoice(tokens, open)) {
                 continue;
@@ -135,7 +135,7 @@ public final class LongestMatch {
             boolean afterRepetition = QUANTIFIER.matcher(tokens.get(open - 1)).matches()
                     && isRequired(tokens.subList(0, open - 1), open - 2);
             boolean steals = afterRepetition
-                    ? starts(tokens, open).anyMatch(start -> overlap(repeated, start, ignoreCase))
+                    ? starts(tokens, open).anyMatch(start -> overlap(repeated, start))
                     : tokens.get(open - 1).equals(")")
                             && tokens.subList(0, open).contains("|");
             if (steals) {
@@ -147,7 +147,7 @@ public final class LongestMatch {
     }
 
     /** Rounds of a group of varying length are cut at the same places only if a delimiter starts or ends each. */
-    private static void refuseUnclearRepeats(List<String> tokens, boolean ignoreCase) {
+    private static void refuseUnclearRepeats(List<String> tokens) {
         Deque<Integer> opens = new ArrayDeque<>();
         for (int index = 0; index + 1 < tokens.size(); index++) {
             if (tokens.get(index).startsWith("(")) {
@@ -157,8 +157,8 @@ public final class LongestMatch {
                 boolean repeats = tokens.get(index + 1).matches("[*+].*|\\{[0-9].*");
                 if (repeats
                         && inside.stream().anyMatch(token -> token.matches("[|*+?].*|\\{[0-9].*"))
-                        && !isDelimiter(inside, 0, ignoreCase)
-                        && !isDelimiter(inside, inside.size() - 1, ignoreCase)) {
+                        && !isDelimiter(inside, 0)
+                        && !isDelimiter(inside, inside.size() - 1)) {
                     throw refusal(
                             "repeats a group of varying length",
                             "Start or end the group with a character that it has nowhere else.");
@@ -167,7 +167,7 @@ public final class LongestMatch {
         }
     }
 
-    private static boolean isDelimiter(List<String> group, int place, boolean ignoreCase) {
+    private static boolean isDelimiter(List<String> group, int place) {
         boolean once = place + 1 >= group.size()
                 || !QUANTIFIER.matcher(group.get(place + 1)).matches();
         return once
@@ -177,7 +177,7 @@ public final class LongestMatch {
                 && IntStream.range(0, group.size())
                         .noneMatch(other -> other != place
                                 && isRequired(List.of(group.get(other)), 0)
-                                && overlap(group.get(place), group.get(other), ignoreCase));
+                                && overlap(group.get(place), group.get(other)));
     }
 
     /** The first token of each alternative of a group. */
@@ -208,7 +208,7 @@ public final class LongestMatch {
         return LITERAL.matcher(token).matches();
     }
 
-    private static boolean firstIsNeverShorter(List<String> first, List<String> second, boolean ignoreCase) {
+    private static boolean firstIsNeverShorter(List<String> first, List<String> second) {
         if (second.isEmpty()
                 || isAnchor(first)
                 || isAnchor(second)
@@ -219,7 +219,7 @@ public final class LongestMatch {
         int left = anchored ? 1 : 0;
         int right = second.getFirst().equals("^") ? 1 : 0;
         for (; isRequired(first, left) && isRequired(second, right); left++, right++) {
-            if (!overlap(first.get(left), second.get(right), ignoreCase)) {
+            if (!overlap(first.get(left), second.get(right))) {
                 return true;
             }
         }
@@ -243,11 +243,10 @@ public final class LongestMatch {
         return index + 1 == tokens.size() || !tokens.get(index + 1).matches("[*?].*|\\{0.*");
     }
 
-    private static boolean overlap(String first, String second, boolean ignoreCase) {
+    private static boolean overlap(String first, String second) {
         try {
-            int flags = Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE : 0);
-            Pattern left = Pattern.compile(first, flags);
-            Pattern right = Pattern.compile(second, flags);
+            Pattern left = Pattern.compile(first, Pattern.DOTALL);
+            Pattern right = Pattern.compile(second, Pattern.DOTALL);
             return (first + second).contains("[:")
                     || Stream.concat(
                                     PROBES.stream(),

@@ -25,10 +25,9 @@ final class RegexAlphabet {
     private RegexAlphabet() {}
 
     /** For each token, the numbers of the classes that it takes. */
-    static Map<String, BitSet> classes(List<String> pattern, boolean ignoreCase, boolean byLine) {
+    static Map<String, BitSet> classes(List<String> pattern, boolean byLine) {
         List<String> tokens = pattern.stream().distinct().toList();
-        int flags = (byLine ? Pattern.UNIX_LINES : Pattern.DOTALL)
-                | (ignoreCase ? Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE : 0);
+        int flags = byLine ? Pattern.UNIX_LINES : Pattern.DOTALL;
         List<Predicate<String>> tests =
                 tokens.stream().map(token -> test(token, flags)).toList();
         Set<BitSet> kinds = new LinkedHashSet<>();

@@ -10,14 +10,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the tokens of RE2's syntax that take one character: a letter, an escape, a dot, or a set in brackets. */
 public final class RegexSets {
-    private static final Pattern MEMBER =
-            Pattern.compile("\\[:[a-z]+:\\]|\\\\[px]\\{\\w{1,6}\\}|\\\\p?.|.", Pattern.DOTALL);
+    private static final String CHARACTER = "(\\\\x\\{\\w{1,6}\\}|\\\\?+.)";
+
+    /** A class, which fills no group, or a character, or the two ends of a range. */
+    private static final Pattern MEMBER_OR_RANGE = Pattern.compile(
+            "\\[:[a-z]+:\\]|\\\\p(?:\\{\\w+\\}|.)|\\\\[dDSW]|" + CHARACTER + "(?:-" + CHARACTER + ")?", Pattern.DOTALL);
+
     private static final Map<String, String> ASCII_CLASSES = Map.of(
             "\\d", "[0-9]",
             "\\D", "[^0-9]",
@@ -32,40 +40,86 @@ public final class RegexSets {
     private RegexSets() {}
 
     /** The characters of a token. Throws {@link Declined} unless it is plainly valid. */
-    public static OneOf of(String token, boolean ignoreCase) {
+    public static OneOf of(String token) {
+        return of(token, UnaryOperator.identity());
+    }
+
+    /** As above, with the other cases that a function adds to its members. */
+    static OneOf of(String token, UnaryOperator<OneOf> withCases) {
         if (token.equals(".")) {
             return OneOf.ANY;
         }
         boolean isSet = token.startsWith("[") && token.length() > 2;
         Declined.unless(isSet || "*+?{[".indexOf(token.charAt(0)) < 0);
         boolean isNegated = isSet && token.charAt(1) == '^';
-        List<String> members = MEMBER.matcher(isSet ? token.substring(isNegated ? 2 : 1, token.length() - 1) : token)
+        List<MatchResult> members = MEMBER_OR_RANGE
+                .matcher(isSet ? token.substring(isNegated ? 2 : 1, token.length() - 1) : token)
                 .results()
-                .map(MatchResult::group)
                 .toList();
         Declined.unless(!members.isEmpty());
         RangeSet<Integer> all = TreeRangeSet.create();
-        for (int i = 0; i < members.size(); i++) {
-            String member = members.get(i);
-            String spelled = ASCII_CLASSES.get(member);
+        for (MatchResult member : members) {
+            String spelled = ASCII_CLASSES.get(member.group());
             if (spelled != null) {
-                all.addAll(of(spelled, ignoreCase).codePoints());
-            } else if (member.startsWith("\\p")) {
-                all.addAll(
-                        CATEGORIES.computeIfAbsent(member, RegexSets::category).codePoints());
+                all.addAll(of(spelled, withCases).codePoints());
+            } else if (member.group().startsWith("\\p")) {
+                all.addAll(CATEGORIES
+                        .computeIfAbsent(member.group(), RegexSets::category)
+                        .codePoints());
             } else {
-                int first = codePointOf(member);
-                if (i + 2 < members.size() && members.get(i + 1).equals("-")) {
-                    i += 2;
-                }
-                int last = codePointOf(members.get(i));
+                Declined.unless(member.group(1) != null);
+                int first = codePointOf(member.group(1));
+                int last = member.group(2) == null ? first : codePointOf(member.group(2));
                 Declined.unless(first <= last);
                 all.add(OneOf.range(first, last));
             }
         }
-        var set = new OneOf(OneOf.ANY.codePoints().intersection(all));
-        OneOf cased = ignoreCase ? CaseMapping.inAnyCase(set) : set;
-        return isNegated ? cased.others() : cased;
+        OneOf set = withCases.apply(new OneOf(OneOf.ANY.codePoints().intersection(all)));
+        return isNegated ? set.others() : set;
+    }
+
+    /**
+     * A token as PostgreSQL reads it when case is ignored: a letter stands for its lower and its upper case, and for no other.
+     * RE2's own option would also take ſ for s, and ς for Σ. Any other token stays as it is.
+     */
+    public static String inBothCases(String token) {
+        try {
+            if (token.startsWith("[") && token.length() > 2) {
+                int start = token.charAt(1) == '^' ? 2 : 1;
+                String members = MEMBER_OR_RANGE
+                        .matcher(token.substring(start, token.length() - 1))
+                        .replaceAll(member -> Matcher.quoteReplacement(inBothCases(member)));
+                return token.substring(0, start) + members + "]";
+            }
+            String cases = casesOf(token);
+            return cases.equals(token) ? token : "[" + cases + "]";
+        } catch (Declined malformed) {
+            return token;
+        }
+    }
+
+    private static String inBothCases(MatchResult member) {
+        if (member.group(2) == null) {
+            return casesOf(member.group());
+        }
+        int first = codePointOf(member.group(1));
+        int last = codePointOf(member.group(2));
+        return member.group()
+                + textOf(
+                        IntStream.concat(CaseMapping.LOWER.beyond(first, last), CaseMapping.UPPER.beyond(first, last)));
+    }
+
+    private static String casesOf(String member) {
+        if (!member.startsWith("\\x{") && member.codePointCount(0, member.length()) > 1) {
+            return member;
+        }
+        int lower = Character.toLowerCase(codePointOf(member));
+        int upper = Character.toUpperCase(codePointOf(member));
+        return lower == upper ? member : textOf(IntStream.of(lower, upper));
+    }
+
+    private static String textOf(IntStream letters) {
+        return letters.mapToObj(Character::toString).collect(Collectors.joining());
     }
 
     private static int codePointOf(String member) {
@@ -78,7 +132,7 @@ public final class RegexSets {
             Declined.unless(control >= 0 || !Character.isLetterOrDigit(member.charAt(1)));
             return control >= 0 ? "\007\f\n\r\t\013".charAt(control) : member.charAt(1);
         }
-        Declined.unless(member.codePointCount(0, member.length()) == 1 && !member.equals("\\") && !member.equals("["));
+        Declined.unless(member.codePointCount(0, member.length()) == 1 && !member.equals("\\"));
         return member.codePointAt(0);
     }
 

@@ -27,6 +27,11 @@ public record RegexShape(List<List<Piece>> alternatives) {
             return token.startsWith("(");
         }
 
+        /** Whether it is an anchor or a word boundary, which take no character. */
+        boolean isConstraint() {
+            return token.matches("[$^]|\\\\[AzymM]");
+        }
+
         boolean captures() {
             return token.equals("(") || group.pieces().anyMatch(Piece::captures);
         }
@@ -80,11 +85,11 @@ public record RegexShape(List<List<Piece>> alternatives) {
         return Splitter.on(' ').omitEmptyStrings().splitToList(spaced);
     }
 
-    private boolean canBeEmpty() {
+    public boolean canBeEmpty() {
         return alternatives.stream()
                 .anyMatch(sequence -> sequence.stream()
                         .allMatch(piece -> piece.least() == 0
-                                || piece.token().matches("[$^]")
+                                || piece.isConstraint()
                                 || piece.group().canBeEmpty()));
     }
 

@@ -16,29 +16,36 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Turns the tokens of a translated regular expression into a {@link Regular}. */
 public final class RegexTree {
     private static final int MAX_COUNT = 255;
     private static final int MAX_GROUPS = 50;
 
-    private final boolean ignoreCase;
+    private final OneOf word;
+    private final UnaryOperator<OneOf> withCases;
     private final Map<String, OneOf> sets = new HashMap<>();
     private int groups;
 
-    private RegexTree(boolean ignoreCase) {
-        this.ignoreCase = ignoreCase;
+    private RegexTree(OneOf word, UnaryOperator<OneOf> withCases) {
+        this.word = word;
+        this.withCases = withCases;
     }
 
     /** Empty if the pattern is large, or not plainly valid. */
-    public static Optional<Regular> of(List<String> tokens, boolean ignoreCase) {
+    public static Optional<Regular> of(List<String> tokens) {
+        return of(tokens, WordBoundaries.WORD, UnaryOperator.identity());
+    }
+
+    static Optional<Regular> of(List<String> tokens, OneOf word, UnaryOperator<OneOf> withCases) {
         long opened = tokens.stream().filter(token -> token.startsWith("(")).count();
         if (tokens.size() > Regular.MAX_SIZE || opened > MAX_GROUPS || opened != Collections.frequency(tokens, ")")) {
             return Optional.empty();
         }
         try {
             return RegexShape.parse(tokens)
-                    .map(shape -> new RegexTree(ignoreCase).choice(shape, true, true))
+                    .map(shape -> new RegexTree(word, withCases).choice(shape, true, true))
                     .filter(tree -> tree.size() <= Regular.MAX_SIZE);
         } catch (Declined unclear) {
             return Optional.empty();
@@ -76,7 +83,6 @@ public final class RegexTree {
     }
 
     private Regular boundary(Regular inner, Anchor side) {
-        OneOf word = RegexSets.of("[\\pL\\p{Nd}_]", false);
         Declined.unless(!inner.canBeEmpty() && hasOnlyAt(side, word, inner));
         return new Either(List.of(side, word.others()));
     }
@@ -117,7 +123,7 @@ public final class RegexTree {
             case "(?:" -> choice(piece.group(), isFirst, isLast);
             case "^", "\\A" -> Anchor.START;
             case "$", "\\z" -> Anchor.END;
-            default -> sets.computeIfAbsent(piece.token(), token -> RegexSets.of(token, ignoreCase));
+            default -> sets.computeIfAbsent(piece.token(), token -> RegexSets.of(token, withCases));
         };
     }
 }
