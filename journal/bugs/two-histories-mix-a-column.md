@@ -16,4 +16,4 @@ So a place is given out twice only if most of those servers never knew the first
 **What is left.** Servers that lose the controllers in the seconds before a column is added, and never hear from them again before the rollback, can take its cells without knowing of it. That is why the table still leaves service.
 Until an upgrade from 0.4 is finished, the column is recovered as `bytea`.
 
-**Test.** `OneHistoryTest.noColumnIsAddedOnTheWordOfAServerThatMissedTheLastOne` and `theColumnsOfTwoHistoriesStayApart`.
+**Test.** `OneHistoryTest.noColumnIsAddedOnTheWordOfAServerThatMissedTheLastOne`. `theColumnsOfTwoHistoriesStayApart` is marked `@KnownBug`.

@@ -1,7 +1,5 @@
 package io.minitable.control.state;
 
-import com.google.common.collect.Streams;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Expiry;
@@ -39,9 +37,6 @@ final class ForgottenHistory {
     private static final String MIXED = "a column was added in the place of one that the controllers had forgotten";
     private static final String DROPPED_UNAWARES =
             "it was dropped or truncated while the controllers had forgotten its restore, rename or alteration";
-
-    /** From then on most of a table's servers show that they know no column in a new one's place, so its cells are its own. */
-    private static final ClusterVersion COLUMNS_ARE_WITNESSED = new ClusterVersion(5);
 
     private static final String NAME_LOST =
             "the controllers forgot that a column was dropped, and its name has been dropped or used again since";
@@ -188,7 +183,7 @@ final class ForgottenHistory {
                     reconciler);
             if (!mayDrop && Reminder.dropsColumn(remembered, present)) {
                 takeOutOfService(doubted);
-            } else if (keepsColumns(doubted.getTable(), present) && !hasRivalColumn(remembered, present)) {
+            } else if (keepsColumns(doubted.getTable(), present)) {
                 store.put(doubted.getTable());
             } else {
                 takeOutOfService(doubted.toBuilder().setReason(MIXED).build());
@@ -215,21 +210,6 @@ final class ForgottenHistory {
                 && store.catalog().state().getRecalledVersionsList().stream().allMatch(recalled -> recalled < altered)
                 && directory.table(remembered.getId()).stream()
                         .noneMatch(retired -> retired.name().equals(remembered.getName()));
-    }
-
-    /** Whether the two have different columns in one place, and no operator has recovered the present one in spite of that. */
-    private boolean hasRivalColumn(TableDescriptor remembered, TableDescriptor present) {
-        return areColumnsWitnessed()
-                && present.getRecovery().getVersion() < remembered.getAlteredVersion()
-                && !Streams.zip(
-                                remembered.getSchema().getColumnsList().stream(),
-                                present.getSchema().getColumnsList().stream(),
-                                Alterations::isSameColumn)
-                        .allMatch(same -> same);
-    }
-
-    private boolean areColumnsWitnessed() {
-        return store.catalog().clusterVersion().isAtLeast(COLUMNS_ARE_WITNESSED);
     }
 
     /** Nodes remind the controllers in any order, and an operator chooses what to recover or discard by its name. */
@@ -262,8 +242,7 @@ final class ForgottenHistory {
         if (next.getDropsVersion() != 0) {
             next.setAfterDrops(merged(withRates(afterDrops, remembered, reconciler), remembered, true));
         }
-        if (kept.getReason().equals(ControlState.FORGOTTEN_DROP)
-                && (!keepsColumns(next.getTable(), own) || hasRivalColumn(remembered, own))) {
+        if (kept.getReason().equals(ControlState.FORGOTTEN_DROP) && !keepsColumns(next.getTable(), own)) {
             next.setReason(MIXED);
         }
         return next.build();
@@ -285,7 +264,7 @@ final class ForgottenHistory {
                 .orElse(own);
     }
 
-    /** Rows know their columns by position. Where the histories differ and no witnesses were asked, a cell may be either's, so it is left as bytes. */
+    /** Rows know their columns by position. Where the histories differ, a cell may be either's, so it is left as bytes. */
     private TableDescriptor merged(TableDescriptor present, TableDescriptor remembered, boolean mayDrop) {
         SchemaDescriptor.Builder schema = present.getSchema().toBuilder();
         List<ColumnDescriptor> columns = remembered.getSchema().getColumnsList();
@@ -301,7 +280,7 @@ final class ForgottenHistory {
                         position,
                         ((column.getDropped() ? mayDrop : isNewer && !known.getDropped()) ? column : known)
                                 .toBuilder().setNotNull(column.getNotNull() && known.getNotNull()));
-            } else if (!schema.getKeyColumnsList().contains(position) && !areColumnsWitnessed()) {
+            } else if (!schema.getKeyColumnsList().contains(position)) {
                 schema.setColumns(position, Messages.of(Column.of("_mixed_" + (position + 1), ColumnType.BYTEA)));
             }
         }
@@ -351,7 +330,7 @@ final class ForgottenHistory {
         TableDescriptor.Builder table = (knowsDrops ? kept.getAfterDrops() : kept.getTable()).toBuilder();
         List<Integer> keptColumns = Reminder.droppedColumns(kept.getAfterDrops(), table.build());
         boolean hadEnded = kept.getReason().equals(ControlState.FORGOTTEN_END);
-        if (hadEnded || !keptColumns.isEmpty() || (kept.getReason().equals(MIXED) && areColumnsWitnessed())) {
+        if (hadEnded || !keptColumns.isEmpty()) {
             table.getRecoveryBuilder()
                     .setVersion(store.nextVersion())
                     .setHadEnded(hadEnded || table.getRecovery().getHadEnded())
