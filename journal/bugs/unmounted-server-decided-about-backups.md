@@ -1,15 +1,19 @@
-# A server without its mount decided about backups
+# Servers without their mount decided about backups
 
 **Found by** an independent tester (a model), on real processes.
 
-**How it showed.** One tablet server had an empty folder in place of the share. A backup succeeded on its own disk, a drop succeeded and deleted nothing, and a verification marked an intact backup damaged.
+**How it showed.** A tablet server had an empty folder in place of the share. A backup succeeded on its own disk, a drop succeeded and deleted nothing, and a verification marked an intact backup damaged.
 
 **Cause.** A job kept to one server for all its short tasks, and took its word.
 
-**Fix.** A backup is finished only if a second server sees it, or none says that it does not. A file counts as missing or damaged only once three servers have been asked.
+**What failed.** The first fix asked for a second server that sees a backup, and for three misses of a file. Another tester ran two servers on the machine without the share, and the backup was acknowledged again.
+The three misses could all be one server's. No fixed number is enough, and nor is a majority: one machine may run most of the servers.
 
-**Cost.** Two more reads of the plan for each backup. A damaged tablet is read up to three times.
+**Fix.** One rule for both (`Agreement`): every server that answers must say the same, and most must answer. A server that misses the plan, or cannot read it, fails the backup. The gateway's log names the silent ones.
 
-**What is left.** If no server that answers has the share, nothing tells its folder from the real one.
+**Cost.** Every tablet server reads the plan once for each backup, and one that is unreachable adds up to 10 s. One server without the share fails all backups, even if it holds no tablet. A damaged tablet is read by every server before a verification fails.
+With half of the servers silent, a backup or a missing file gives "unavailable" after two minutes. None of it is timed.
 
-**Test.** `FaultyStoresTest`.
+**What is left.** If every server that has the share is silent, and most servers share one other disk, nothing tells that disk from the real one. Only that warning shows it.
+
+**Test.** `FaultyStoresTest` and `AgreementTest`.

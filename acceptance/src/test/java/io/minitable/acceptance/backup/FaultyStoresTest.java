@@ -1,6 +1,7 @@
 package io.minitable.acceptance.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.acceptance.TestCluster;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -22,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A share that one server has not mounted, and a bucket that never answers. */
+/** A share that some servers have not mounted, and a bucket that never answers. */
 @EnabledOnOs(OS.LINUX)
 class FaultyStoresTest {
     /** Each server finds a link of its own there, which stands for its mount. */
@@ -85,6 +87,26 @@ class FaultyStoresTest {
             assertThat(share.resolve("new/manifest")).exists();
         } catch (SQLException refusal) {
             assertThat(refusal.getSQLState()).isEqualTo("58P01");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void twoServersOnOneDiskFinishNoBackup(int mounted) throws Exception {
+        Path ownDisk = folder.resolve("one-machine-" + mounted);
+        Path share = folder.resolve("lone-share-" + mounted);
+        for (int server = 1; server <= SERVERS; server++) {
+            mount(server, server == mounted ? share : ownDisk);
+        }
+
+        assertThatThrownBy(() -> cluster.execute("CALL minitable.backup('" + SHARE + "/new')"))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        refusal -> assertThat(refusal.getSQLState()).isEqualTo("58P01"));
+
+        try (Stream<Path> own = Files.walk(ownDisk);
+                Stream<Path> shared = Files.walk(share)) {
+            assertThat(Stream.concat(own, shared)).noneMatch(Files::isRegularFile);
         }
     }
 

@@ -34,7 +34,7 @@ record RowCounter(QueryRunner queries) {
                 boolean mayPass = TabletServers.mayPass(failure)
                         || failure.is(SqlState.SERIALIZATION_FAILURE)
                         || failure.is(SqlState.OUT_OF_MEMORY);
-                if (!mayPass || System.nanoTime() - firstFailureNanos > TabletServers.RETRY_LIMIT.toNanos()) {
+                if (!mayPass || System.nanoTime() - firstFailureNanos > Retries.LIMIT.toNanos()) {
                     throw failure;
                 }
                 cancellation.pause(RETRY_PAUSE);

@@ -18,25 +18,28 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Has tablet servers run the tasks of one job. Any thread may use it. */
 final class TabletServers {
+    private static final Logger LOG = LoggerFactory.getLogger(TabletServers.class);
     private static final RandomGenerator RANDOM = new SecureRandom();
-    static final Duration RETRY_LIMIT = Duration.ofMinutes(2);
-    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final int PLANS_AT_ONCE = 16;
     private static final Duration LISTED_FOR = Duration.ofSeconds(20);
 
     /** Otherwise each of the tasks that queue for a silent server would wait for it in turn. */
     private static final Duration SHUNNED_FOR = Duration.ofSeconds(2);
-
-    /** A server whose share is not mounted finds no file, so this many must miss one before it counts as missing. */
-    private static final int WITNESSES = 3;
 
     private final Rpc rpc;
     private final ControlClient controllers;
@@ -48,6 +51,7 @@ final class TabletServers {
             Suppliers.memoizeWithExpiration(this::list, LISTED_FOR);
 
     private volatile List<String> addresses = List.of();
+    private volatile Set<String> down = Set.of();
     private volatile String lastToAnswer = "";
 
     private record Silence(MinitableException failure, long noticedNanos) {}
@@ -85,6 +89,10 @@ final class TabletServers {
             if (listed.isEmpty()) {
                 throw SqlState.UNAVAILABLE.error("no tablet server is up");
             }
+            down = nodes.stream()
+                    .filter(node -> node.getState().equals("down"))
+                    .map(node -> node.getNode().getNode().getAddress())
+                    .collect(Collectors.toSet());
             addresses = listed;
             return listed;
         });
@@ -127,52 +135,90 @@ final class TabletServers {
         }
     }
 
-    /** Tries one server after another, from the one with this number, for as long as the failures may pass. */
+    /**
+     * Tries one server after another, from the one with this number, for as long as the failures may pass. A file counts as missing
+     * or damaged only once the servers agree on that.
+     */
     BackupTaskResult runFrom(
             int first, BackupTask.Builder task, Cancellation cancellation, Consumer<BackupTaskResult> progress) {
-        long firstFailureNanos = 0;
-        int misses = 0;
-        for (int attempt = 0; ; attempt++) {
+        var missing = new Agreement();
+        var retries = new Retries(cancellation);
+        MinitableException miss = null;
+        for (int turn = first; ; turn++) {
+            List<String> known = retries.get(() -> addresses(cancellation));
+            if (miss != null && missing.isReachedAmong(known, down)) {
+                throw miss;
+            }
+            String address = known.get(turn % known.size());
             try {
-                List<String> known = addresses(cancellation);
-                return runOn(
-                        known.get((first + attempt) % known.size()),
-                        task.setTaskId(randomId()),
-                        cancellation,
-                        progress);
-            } catch (MinitableException failure) {
-                firstFailureNanos = attempt == 0 ? System.nanoTime() : firstFailureNanos;
-                boolean isInDoubt =
-                        StoredBackup.isUnusable(failure) && ++misses < Math.min(WITNESSES, addresses.size());
-                if (!(mayPass(failure) || isInDoubt) || System.nanoTime() - firstFailureNanos > RETRY_LIMIT.toNanos()) {
-                    throw failure;
+                if (!missing.includes(address)) {
+                    return runOn(address, task.setTaskId(randomId()), cancellation, progress);
                 }
-                cancellation.pause(RETRY_PAUSE);
+            } catch (MinitableException failure) {
+                if (StoredBackup.isUnusable(failure)) {
+                    missing.add(address);
+                    miss = failure;
+                } else {
+                    missing.noteFailure(address, failure);
+                    retries.pauseAfter(failure);
+                }
             }
         }
     }
 
-    /** Fails with 58P01 if no second server sees the plan of a backup, and some server does not. It is then on one machine's own disk. */
+    /** Returns once the servers agree that they see the plan of a backup. Fails with 58P01 if any does not. */
     void requireShared(long backupId, Cancellation cancellation) {
-        BackupTask.Builder task = BackupTask.newBuilder().setBackupId(backupId).setReadPlan(Empty.getDefaultInstance());
-        int seeing = 0;
-        boolean isMissed = false;
-        for (String address : addresses(cancellation)) {
-            try {
-                if (!runOn(address, task.setTaskId(randomId()), cancellation, _ -> {})
-                        .hasPlan()) {
-                    isMissed = true;
-                } else if (++seeing > 1) {
-                    return;
+        var seeing = new Agreement();
+        String writer = lastToAnswer;
+        try {
+            List<String> silent = new Retries(cancellation).get(() -> {
+                List<String> known = addresses(cancellation);
+                List<MinitableException> failures = known.stream()
+                        .filter(address -> !seeing.includes(address))
+                        .gather(Gatherers.mapConcurrent(
+                                PLANS_AT_ONCE, address -> askForPlan(address, backupId, seeing, cancellation)))
+                        .flatMap(Optional::stream)
+                        .toList();
+                if (!seeing.isReachedAmong(known, down)) {
+                    throw failures.getFirst();
                 }
-            } catch (MinitableException silent) {
-                cancellation.check();
+                return known.stream()
+                        .filter(address -> !seeing.includes(address))
+                        .toList();
+            });
+            if (!silent.isEmpty()) {
+                LOG.warn(
+                        "The tablet servers at {} are silent, and have not confirmed that they see {}",
+                        silent,
+                        location);
             }
+        } finally {
+            // Only a server that sees the files can clean up.
+            lastToAnswer = writer;
         }
-        if (isMissed) {
-            throw SqlState.UNDEFINED_FILE.error(
-                    "only one tablet server sees the backup at \"" + location + "\"",
-                    "All tablet servers must share the location. Check that each has it mounted.");
+    }
+
+    /** Gives the failure, if it may pass. */
+    private Optional<MinitableException> askForPlan(
+            String address, long backupId, Agreement seeing, Cancellation cancellation) {
+        BackupTask.Builder task = BackupTask.newBuilder()
+                .setTaskId(randomId())
+                .setBackupId(backupId)
+                .setReadPlan(Empty.getDefaultInstance());
+        try {
+            if (!runOn(address, task, cancellation, _ -> {}).hasPlan()) {
+                throw SqlState.UNDEFINED_FILE.error(
+                        "the tablet server at " + address + " does not see the backup at \"" + location + "\"",
+                        "All tablet servers must share the location. Check that each has it mounted.");
+            }
+            seeing.add(address);
+            return Optional.empty();
+        } catch (MinitableException failure) {
+            if (!mayPass(failure)) {
+                throw failure;
+            }
+            seeing.noteFailure(address, failure);
+            return Optional.of(failure);
         }
     }
 
