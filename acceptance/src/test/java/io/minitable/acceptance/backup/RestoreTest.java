@@ -37,6 +37,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A restore brings back all of a table or nothing. Each test has a cluster with no tables, and its own copy of one backup. */
 class RestoreTest {
@@ -419,6 +421,20 @@ class RestoreTest {
         }
         cluster.execute("CALL minitable.restore('" + kept.getLast() + "', 'docs', 'other')");
         assertThat(cluster.query(ROWS.replace("docs", "other"))).isEqualTo(rows);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1 month, 31", "1 year, 366", "1 year 2 months 3 days, 431", "100 years, 36600"})
+    void backupsAreKeptForTheLongestThatTheirMonthsCanLast(String keep, int days) throws Exception {
+        Path shelf = backup.resolveSibling("yearly");
+        cluster.execute("CALL minitable.schedule_backup('%s', '30 days', keep => '%s', starting => '2900-01-01')"
+                .formatted(shelf, keep));
+        try {
+            assertThat(cluster.value("SELECT keep = interval '" + days + " days' FROM minitable.backup_schedules"))
+                    .isEqualTo("t");
+        } finally {
+            cluster.execute("CALL minitable.unschedule_backup('" + shelf + "')");
+        }
     }
 
     @Test

@@ -19,7 +19,7 @@ final class Schedules {
     static final int MAX_REMEMBERED = 2 * MAX_KEPT;
 
     /** Sums of times and periods must not overflow. */
-    private static final long MAX_PERIOD_MICROS = TimeUnit.DAYS.toMicros(36_500);
+    private static final long MAX_PERIOD_MICROS = TimeUnit.DAYS.toMicros(36_600);
 
     private Schedules() {}
 
@@ -102,7 +102,7 @@ final class Schedules {
                 || schedule.getStartingAt() < 0
                 || schedule.getStartingAt() > 10 * MAX_PERIOD_MICROS) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(
-                    "a schedule's periods must be under 100 years, and its start between 1970 and 2969");
+                    "a schedule's periods must be at most 100 years, and its start between 1970 and 2971");
         }
         long kept = (schedule.getKeepMicros() + schedule.getFullEveryMicros()) / schedule.getEveryMicros();
         if (kept > MAX_KEPT) {

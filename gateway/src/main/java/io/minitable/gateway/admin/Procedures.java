@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -252,7 +253,12 @@ public final class Procedures {
     }
 
     private Result scheduleBackup() {
-        return backups().schedule(duration(1).orElseThrow(), duration(2), duration(3), optional(4, Instant.class));
+        return backups()
+                .schedule(
+                        duration(1).orElseThrow(),
+                        duration(2, BackupCalls::mostDaysIn),
+                        duration(3),
+                        optional(4, Instant.class));
     }
 
     private CompletableFuture<String> createSample() {
@@ -314,8 +320,12 @@ public final class Procedures {
     }
 
     private Optional<Duration> duration(int index) {
+        return duration(index, months -> 30L * months);
+    }
+
+    private Optional<Duration> duration(int index, IntToLongFunction daysInMonths) {
         Optional<Duration> length = optional(index, Interval.class)
-                .map(interval -> Duration.ofDays(30L * interval.months() + interval.days())
+                .map(interval -> Duration.ofDays(daysInMonths.applyAsLong(interval.months()) + interval.days())
                         .plus(interval.micros(), ChronoUnit.MICROS));
         if (length.isPresent() && !length.get().isPositive()) {
             throw SqlState.INVALID_PARAMETER_VALUE.error(

@@ -32,7 +32,13 @@ record BackupFiles(Archive archive, String location, long id) {
             throw taken();
         }
         archive.createFolder(folder());
-        boolean _ = archive.create(marker(), ByteString.copyFromUtf8("The parts of one Minitable backup.\n"));
+        ByteString text = ByteString.copyFromUtf8("The parts of one Minitable backup.\n");
+        boolean _ = archive.create(marker(), text);
+        if (archive.create(marker(), text)) {
+            throw SqlState.CONFIGURATION_ERROR.error(
+                    "the store of \"" + location + "\" ignores If-None-Match, so one backup could overwrite another",
+                    "Use a store that has conditional writes, or a folder.");
+        }
     }
 
     void write(BackupPart part, ByteString file) {

@@ -34,20 +34,26 @@ public final class BackupService {
     private final Locations locations;
     private final Pace pace;
     private final PartLoader loader;
-    private final Worker pacedWorker;
 
-    /** Neither restores nor the short tasks wait behind those that go at a pace. */
-    private final Worker restoreWorker;
+    /** A bucket that hangs takes no thread from a folder, nor a folder from a bucket. */
+    private final Workers forFolders;
 
-    /** For the short tasks. A bucket that hangs holds up no folder, nor a folder any bucket. */
-    private final Worker folderWorker;
-
-    private final Worker bucketWorker;
+    private final Workers forBuckets;
 
     /** Spelling a location asks its bucket nothing, and a cancel begins with that. */
     private final Worker locatingWorker;
 
     private final Map<Long, Running> tasks = new HashMap<>();
+
+    /** Neither restores nor the short tasks wait behind those that go at a pace. */
+    private record Workers(Worker brief, Worker paced, Worker restoring) {
+        Workers(Environment environment, String stores) {
+            this(
+                    environment.newWorker("backup-" + stores, THREADS),
+                    environment.newBackgroundWorker("backup-parts-" + stores, THREADS),
+                    environment.newBackgroundWorker("restore-parts-" + stores, THREADS));
+        }
+    }
 
     private final class Running {
         private final Cancellation cancellation = new Cancellation();
@@ -66,11 +72,11 @@ public final class BackupService {
             if (task.hasWriteRange()) {
                 result = writeRange(task.getWriteRange());
             } else if (task.hasReadRange()) {
-                result = run(restores ? restoreWorker : pacedWorker, this::readRange);
+                result = run(restores ? workers().restoring() : workers().paced(), this::readRange);
             } else if (task.hasLocate() && isInBucket()) {
                 result = run(locatingWorker, chain -> runShort(task, chain));
             } else {
-                result = run(shortWorker(), chain -> runShort(task, chain));
+                result = run(workers().brief(), chain -> runShort(task, chain));
             }
         }
 
@@ -78,13 +84,13 @@ public final class BackupService {
             return S3Path.parse(task.getLocation()).isPresent();
         }
 
-        private Worker shortWorker() {
-            return isInBucket() ? bucketWorker : folderWorker;
+        private Workers workers() {
+            return isInBucket() ? forBuckets : forFolders;
         }
 
         /** A range that is written already, as for a gateway that has died since, needs no pin. */
         private CompletableFuture<BackupTaskResult.Builder> writeRange(BackupTask.WriteRange request) {
-            return run(shortWorker(), chain -> chain.own().findIndex(request.getRange()))
+            return run(workers().brief(), chain -> chain.own().findIndex(request.getRange()))
                     .thenCompose(index -> {
                         if (index.isPresent()) {
                             return CompletableFuture.completedFuture(RangeWriter.resultOf(index.get()));
@@ -92,7 +98,7 @@ public final class BackupService {
                         KeyRange keys = Messages.range(request.getRange().getKeys());
                         TabletView view = tablets.pinnedView(request.getPin());
                         return run(
-                                        pacedWorker,
+                                        workers().paced(),
                                         chain -> new RangeWriter(
                                                         chain, request, () -> view.rows(keys, HashBand.ALL), tally)
                                                 .write())
@@ -133,10 +139,8 @@ public final class BackupService {
         this.locations = new Locations(environment.settings());
         this.pace = new Pace(environment.settings(), environment.meters());
         this.loader = new PartLoader(environment, cluster);
-        this.pacedWorker = environment.newBackgroundWorker("backup-parts", THREADS);
-        this.restoreWorker = environment.newBackgroundWorker("restore-parts", THREADS);
-        this.folderWorker = environment.newWorker("backup-folders", THREADS);
-        this.bucketWorker = environment.newWorker("backup-buckets", THREADS);
+        this.forFolders = new Workers(environment, "folders");
+        this.forBuckets = new Workers(environment, "buckets");
         this.locatingWorker = environment.newWorker("backup-locations", 1);
     }
 

@@ -28,7 +28,11 @@ final class CheckedRows implements Closeable {
         this.location = chain.own().location();
         List<BackupPart> parts = LayeredRows.within(
                 Messages.range(request.getKeys()), chain.own().partsOf(request.getRange()));
-        tally.memory().obtain(LayeredRows.bytesToRead(parts) + (request.hasTable() ? PartLoader.MAX_HELD_BYTES : 0));
+        long bytesToRead = LayeredRows.bytesToRead(parts);
+        long bytesToRestore = bytesToRead + PartLoader.MAX_HELD_BYTES;
+        // A verification vouches for a restore.
+        tally.memory().requireRoomFor(bytesToRestore);
+        tally.memory().obtain(request.hasTable() ? bytesToRestore : bytesToRead);
         this.versions = new LayeredRows(parts, part -> {
             tally.countFile(part.getFileBytes());
             return chain.backup(part.getBackupId()).read(part);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** What some parts say of each key, in key order: the row or tombstone of the highest layer. It holds one file of each layer. */
 final class LayeredRows implements Closeable {
     /** A decompressor's window and buffers. */
-    private static final long LAYER_OVERHEAD_BYTES = 2 << 20;
+    static final long LAYER_OVERHEAD_BYTES = 2 << 20;
 
     private final Function<BackupPart, ByteString> files;
     private final List<Layer> layers;

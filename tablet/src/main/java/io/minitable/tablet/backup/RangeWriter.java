@@ -75,7 +75,9 @@ final class RangeWriter {
             parts.addAll(
                     LayeredRows.within(keys, chain.backup(request.getBaseId()).partsOf(range)));
         }
-        long maxBytes = Math.min(MAX_BYTES_TO_READ, tally.memory().maxBytes() - bytesToWrite());
+        // A restore holds the new layer too, and the rows that it is sending.
+        long furtherBytes = bytesToWrite() + LayeredRows.LAYER_OVERHEAD_BYTES + PartLoader.MAX_HELD_BYTES;
+        long maxBytes = Math.min(MAX_BYTES_TO_READ, tally.memory().maxBytes() - furtherBytes);
         return LayeredRows.bytesToRead(parts) > maxBytes ? List.of() : parts;
     }
 

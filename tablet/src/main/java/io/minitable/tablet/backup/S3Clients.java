@@ -14,6 +14,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -54,8 +55,13 @@ final class S3Clients {
                 // Many compatible servers refuse the newer checksums, so uploads carry Content-MD5.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .overrideConfiguration(options -> options.retryStrategy(
-                        retries -> retries.maxAttempts(MAX_ATTEMPTS).retryOnException(S3Clients::mayPass)))
+                // The breaker would let one storm of errors take the retries from every job's later requests.
+                .overrideConfiguration(
+                        options -> options.retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .circuitBreakerEnabled(false)
+                                .maxAttempts(MAX_ATTEMPTS)
+                                .retryOnException(S3Clients::mayPass)
+                                .build()))
                 // The JDK's URL connection cannot be aborted while it writes, so its attempts would never time out.
                 .httpClientBuilder(Apache5HttpClient.builder())
                 .build();

@@ -31,15 +31,20 @@ final class TaskMemory implements AutoCloseable {
         return USES.stream().mapToLong(account::limitBytes).sum();
     }
 
-    /** Blocks until it holds so many bytes in place of those that it had. Fails with 53200 if it never could. */
-    void obtain(long bytes) {
-        close();
+    /** Fails with 53200 if no task could ever obtain so many bytes. */
+    void requireRoomFor(long bytes) {
         if (bytes > maxBytes()) {
             throw SqlState.OUT_OF_MEMORY.error(
                     "a tablet server needs %d MB for the files of a backup, and may take %d"
                             .formatted(bytes >> 20, maxBytes() >> 20),
                     "Give the tablet servers a larger heap with -Xmx.");
         }
+    }
+
+    /** Blocks until it holds so many bytes in place of those that it had. Fails with 53200 if it never could. */
+    void obtain(long bytes) {
+        close();
+        requireRoomFor(bytes);
         List<Use> needed = bytes > account.limitBytes(use) ? USES : List.of(use);
         for (Use each : needed) {
             claims.add(account.claim(each));

@@ -246,11 +246,27 @@ class ChainTest {
             put(step);
             backUp("/" + step, "/" + (step - 1));
         }
-        memory = memoryOfHeap(32 << 20);
+        memory = memoryOfHeap((32 << 20) + 2 * PartLoader.MAX_HELD_BYTES);
 
         assertFails(SqlState.OUT_OF_MEMORY, () -> assertHolds("/10", table));
         backUp("/11", "/10");
         assertHolds("/11", table);
+    }
+
+    @Test
+    void noChainGrowsDeeperThanItsServersCanRestore() throws IOException {
+        memory = memoryOfHeap(64 << 20);
+        fill(KEYS);
+        backUp("/0", null);
+        for (int step = 1; step <= 20; step++) {
+            put(step);
+            backUp("/" + step, "/" + (step - 1));
+
+            BackupFiles files = chainAt("/" + step, List.of()).own();
+            long bytesToRead = LayeredRows.bytesToRead(
+                    files.partsOf(files.readManifest().getTables(0).getRanges(0)));
+            assertThat(bytesToRead + PartLoader.MAX_HELD_BYTES).isLessThanOrEqualTo(memory.maxBytes());
+        }
     }
 
     @Test

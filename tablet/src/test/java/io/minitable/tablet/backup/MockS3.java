@@ -2,6 +2,8 @@ package io.minitable.tablet.backup;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.sun.net.httpserver.HttpExchange;
@@ -36,6 +38,11 @@ final class MockS3 implements AutoCloseable {
     final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
     volatile String lastAuthorization = "";
     volatile boolean hangsUpOnNextDelete;
+    volatile boolean overwrites;
+
+    /** For some paths, how many more requests fail. */
+    final Multiset<String> errorsToCome = ConcurrentHashMultiset.create();
+
     private final HttpServer server;
 
     MockS3() throws IOException {
@@ -53,7 +60,9 @@ final class MockS3 implements AutoCloseable {
         String path = exchange.getRequestURI().getPath();
         byte[] stored = objects.get(path);
         lastAuthorization = exchange.getRequestHeaders().getFirst("Authorization");
-        if (exchange.getRequestMethod().equals("PUT")) {
+        if (errorsToCome.remove(path)) {
+            refuse(exchange, 500, "InternalError");
+        } else if (exchange.getRequestMethod().equals("PUT")) {
             put(exchange, path, faults.isEmpty() ? Fault.NONE : faults.remove());
         } else if (exchange.getRequestMethod().equals("DELETE") && hangsUpOnNextDelete) {
             hangsUpOnNextDelete = false;
@@ -85,9 +94,10 @@ final class MockS3 implements AutoCloseable {
                 && claimed != null
                 && !claimed.equals(Base64.getEncoder().encodeToString(md5.asBytes()))) {
             refuse(exchange, 400, "BadDigest");
-        } else if (objects.putIfAbsent(path, content) != null) {
+        } else if (objects.putIfAbsent(path, content) != null && !overwrites) {
             refuse(exchange, 412, "PreconditionFailed");
         } else {
+            objects.put(path, content);
             exchange.getResponseHeaders().set("ETag", "\"" + (fault == Fault.OPAQUE_TAG ? "0" : md5) + "\"");
             answer(exchange, 200, new byte[0]);
         }

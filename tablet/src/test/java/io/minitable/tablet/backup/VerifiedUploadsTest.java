@@ -13,7 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,5 +143,22 @@ class VerifiedUploadsTest {
         assertThat(files.isBegun()).isTrue();
 
         assertThat(store.lastAuthorization).contains("Credential=next/");
+    }
+
+    @Test
+    void noBackupBeginsInAStoreThatIgnoresIfNoneMatch() {
+        store.overwrites = true;
+
+        assertThatThrownBy(files::begin).hasMessageContaining("ignores If-None-Match");
+    }
+
+    @Test
+    void eachRequestKeepsItsRetriesInAStormOfErrors() {
+        List<String> names = IntStream.range(0, 300).mapToObj(Integer::toString).toList();
+        names.forEach(name -> store.errorsToCome.add("/bucket/nightly/" + name, 3));
+
+        assertThat(names.stream().gather(Gatherers.mapConcurrent(names.size(), files.archive()::exists)))
+                .containsOnly(false);
+        assertThat(store.errorsToCome).isEmpty();
     }
 }
