@@ -7,13 +7,15 @@
 **Cause.** A cell is stored under the position of its column. One server of the table was witness enough for a new column, even one that had missed the last.
 
 **Fix.** A column is added only while half of the table's servers are up, and waits for them to save it. After a break of the controllers, over half must have [confirmed their history](old-restore-job-drops-the-live-table.md).
-So a place is given out twice only if most of those servers never knew the first column, as when their disks went back too. The table then still leaves service, but is recovered with the later column.
+So a place is given out twice only if most of those servers never knew the first column, as when their disks went back too. The table then still leaves service, and is recovered with a `bytea` column.
+
+**Taken back.** For a while such a table was recovered with the later column. Review found that this is just the case in which its cells may be either's, so it could show wrong values.
 
 **Rejected.** Column ids that are never reused, which would change every stored row. Asking all servers, which would refuse `ADD COLUMN` after the loss of one machine.
 
 **Cost.** `ADD COLUMN` gives `55000` while too few of the table's servers are up.
 
 **What is left.** Servers that lose the controllers in the seconds before a column is added, and never hear from them again before the rollback, can take its cells without knowing of it. That is why the table still leaves service.
-Until an upgrade from 0.4 is finished, the column is recovered as `bytea`.
+Not yet tried: having a tablet take a cell only once its log has that column.
 
 **Test.** `OneHistoryTest.noColumnIsAddedOnTheWordOfAServerThatMissedTheLastOne`. `theColumnsOfTwoHistoriesStayApart` is marked `@KnownBug`.
