@@ -49,6 +49,9 @@ final class Functions {
     }
 
     private void requireSameDefaults(Catalog catalog, ViewDescriptor function) {
+        // To supply a default's function is to set that default.
+        CallingDefault.awaiting(function.getFunction().getName(), catalog, context.namespace())
+                .forEach(each -> rights.requireOwned(each.table().name()));
         for (CallingDefault each : CallingDefault.all(catalog, context.namespace())) {
             if (each.isChangedBy(function, context.namespace())) {
                 throw Errors.unsupported(

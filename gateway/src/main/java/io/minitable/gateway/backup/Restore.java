@@ -115,14 +115,19 @@ final class Restore implements Work {
             // Its rows may be encoded in ways that this cluster's nodes cannot read.
             throw catalog.clusterVersion().refusalOf("the backup", needed);
         }
-        CatalogState definitions = job.hasTable()
+        CatalogState saved = job.hasTable()
                 ? CatalogState.newBuilder()
                         .addTables(sources.getFirst().saved())
+                        .addAllViews(manifest.getCatalog().getViewsList())
                         .build()
                 : withoutRolesOf(catalog, job.getKeptRolesList(), manifest.getCatalog());
-        FinishRestore.Builder finish = FinishRestore.newBuilder()
-                .setDefinitions(withPresentOwners(definitions, catalog, manifest.getCatalog()))
-                .setWhole(!job.hasTable());
+        CatalogState.Builder definitions = withPresentOwners(saved, catalog, manifest.getCatalog()).toBuilder();
+        var functions = new FunctionsOfDefaults(definitions.build());
+        if (job.hasTable()) {
+            definitions.clearViews().addAllViews(functions.missingFrom(catalog));
+        }
+        FinishRestore.Builder finish =
+                FinishRestore.newBuilder().setDefinitions(definitions).setWhole(!job.hasTable());
         Restores.requireRoom(catalog, finish);
         if (job.getRuns() == 1) {
             dropLeftovers(catalog, finish.getWhole(), sources);
@@ -131,6 +136,8 @@ final class Restore implements Work {
             List<Long> ids = create(sources, manifest.getTimestamp());
             run.save(next -> next.addAllStagedTableIds(ids));
         }
+        // From here on the staged tables' defaults keep others from taking these names.
+        functions.compareWith(run.cancellation().await(cluster.refreshCatalog()), run::notice);
         finish.addAllTableIds(run.job().getStagedTableIdsList());
         while (true) {
             if (!run.job().getCommitting()) {
@@ -139,6 +146,12 @@ final class Restore implements Work {
             }
             try {
                 finish(sources, finish);
+                if (job.hasTable()) {
+                    definitions
+                            .getViewsList()
+                            .forEach(function ->
+                                    run.notice("function " + function.getName() + " was restored too, for a default"));
+                }
                 return;
             } catch (MinitableException failure) {
                 if (!failure.is(SqlState.SERIALIZATION_FAILURE) || run.job().getFreshStarts() == MAX_FRESH_STARTS) {

@@ -21,10 +21,12 @@ import io.minitable.sql.syntax.Statement.Show;
 import io.minitable.sql.syntax.Statement.Unlisten;
 import io.minitable.sql.syntax.TypeName;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -116,6 +118,18 @@ public final class Parser {
                 text,
                 (token, next) -> Optional.ofNullable(replacements.get(token.text()))
                         .filter(_ -> (token.kind() == Kind.WORD || token.kind() == Kind.QUOTED_NAME) && !next.is("(")));
+    }
+
+    /** The names that stand before a parenthesis, among which are those of all the functions that the text calls. */
+    public static Set<String> calledNames(String text) {
+        Set<String> names = new HashSet<>();
+        var _ = replace(text, (token, next) -> {
+            if ((token.kind() == Kind.WORD || token.kind() == Kind.QUOTED_NAME) && next.is("(")) {
+                names.add(token.text());
+            }
+            return Optional.empty();
+        });
+        return names;
     }
 
     /** The replacer is given each token and the one after it. */

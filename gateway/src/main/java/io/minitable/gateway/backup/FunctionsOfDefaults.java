@@ -1,0 +1,144 @@
+package io.minitable.gateway.backup;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
+import com.google.common.graph.Traverser;
+import io.minitable.control.state.Restores;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.ViewDescriptor;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.sql.parse.Parser;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The users' functions that restored defaults may call. A default is stored as text, and calls whatever has that name in its cluster. So
+ * the restore brings those that are missing, and lets no stranger's stand in. With no session to bind in, it goes by names, with all their overloads.
+ */
+final class FunctionsOfDefaults {
+    private final Map<String, ViewDescriptor> saved;
+    private final List<TableDescriptor> tables;
+    private final Set<String> calledNames;
+
+    /** @param definitions the tables to restore and all the backup's views and functions, with their owners in this cluster */
+    FunctionsOfDefaults(CatalogState definitions) {
+        saved = Maps.uniqueIndex(definitions.getViewsList(), ViewDescriptor::getName);
+        tables = definitions.getTablesList();
+        calledNames =
+                tables.stream().flatMap(FunctionsOfDefaults::namesCalledBy).collect(toSet());
+    }
+
+    private static Stream<String> namesCalledBy(TableDescriptor table) {
+        return Messages.schema(table.getSchema()).columns().stream()
+                .filter(column -> !column.dropped())
+                .flatMap(column -> Stream.ofNullable(column.defaultSql()))
+                .flatMap(sql -> Parser.calledNames(sql).stream());
+    }
+
+    private boolean isCalled(ViewDescriptor function) {
+        return calledNames.contains(function.getFunction().getName());
+    }
+
+    /** What the defaults reach in the backup. A function that the cluster has is not followed, as it has all that it needs. */
+    private Set<String> neededIn(Catalog catalog) {
+        Traverser<String> calls = Traverser.forGraph(name -> Stream.ofNullable(saved.get(name))
+                .filter(_ -> catalog.views().named(name).isEmpty())
+                .flatMap(function -> function.getSourcesList().stream())
+                .map(ViewDescriptor.Source::getName)
+                .toList());
+        return ImmutableSet.copyOf(calls.breadthFirst(saved.values().stream()
+                .filter(this::isCalled)
+                .map(ViewDescriptor::getName)
+                .toList()));
+    }
+
+    /** Those that a table has to bring if it is restored alone. */
+    List<ViewDescriptor> missingFrom(Catalog catalog) {
+        Set<String> needed = neededIn(catalog);
+        List<ViewDescriptor> missing = saved.values().stream()
+                .filter(each -> each.hasFunction()
+                        && needed.contains(each.getName())
+                        && catalog.views().named(each.getName()).isEmpty())
+                .toList();
+        for (ViewDescriptor function : missing) {
+            requireNoRelation(function);
+            requireTakesNoCall(function, catalog);
+        }
+        return missing;
+    }
+
+    private void requireNoRelation(ViewDescriptor function) {
+        for (ViewDescriptor.Source source : function.getSourcesList()) {
+            if (!saved.getOrDefault(source.getName(), ViewDescriptor.getDefaultInstance())
+                    .hasFunction()) {
+                throw SqlState.UNDEFINED_FUNCTION.error(
+                        "a default needs function %s, which cannot be restored alone, as it names \"%s\""
+                                .formatted(function.getName(), source.getName()),
+                        "Create that function first, or restore the whole backup.");
+            }
+        }
+    }
+
+    private static void requireTakesNoCall(ViewDescriptor function, Catalog catalog) {
+        String name = function.getFunction().getName();
+        if (catalog.views().functionsNamed(name).stream().noneMatch(present -> areRivals(present, function))) {
+            return;
+        }
+        for (Catalog.Table table : catalog.tables()) {
+            if (!Restores.isUnfinished(table)
+                    && namesCalledBy(table.descriptor()).anyMatch(name::equals)) {
+                throw SqlState.UNDEFINED_FUNCTION.error(
+                        "a default needs function %s, which could take a call in a default of table \"%s\""
+                                .formatted(function.getName(), table.name()),
+                        "Create that function first, or drop that default.");
+            }
+        }
+    }
+
+    private static boolean areRivals(ViewDescriptor one, ViewDescriptor other) {
+        return one.getFunction().getName().equals(other.getFunction().getName())
+                && one.getFunction().getParametersCount() == other.getFunction().getParametersCount();
+    }
+
+    /** Fails with 42723 if a stranger's function could take a call. Tells of any other that differs from the backup's. */
+    void compareWith(Catalog catalog, Consumer<String> notices) {
+        Set<String> needed = neededIn(catalog);
+        for (ViewDescriptor present : catalog.views().all()) {
+            if (!present.hasFunction() || !(isCalled(present) || needed.contains(present.getName()))) {
+                continue;
+            }
+            if (isStrangers(present)) {
+                throw new SqlState("42723")
+                        .error(
+                                "function %s of role \"%s\" could take a call in a restored default"
+                                        .formatted(
+                                                present.getName(),
+                                                present.getOwner().getName()),
+                                "Drop that function first.");
+            }
+            ViewDescriptor former = saved.getOrDefault(present.getName(), ViewDescriptor.getDefaultInstance());
+            if (!former.getSql().equals(present.getSql())
+                    || !former.getFunction().equals(present.getFunction())) {
+                notices.accept("a restored default may call function " + present.getName()
+                        + ", which is not as in the backup");
+            }
+        }
+    }
+
+    /** Whether its owner had no say in the defaults. An admin's function has no owner. */
+    private boolean isStrangers(ViewDescriptor present) {
+        return present.hasOwner()
+                && !tables.stream().allMatch(table -> table.getOwner().equals(present.getOwner()))
+                && saved.values().stream()
+                        .noneMatch(former ->
+                                areRivals(former, present) && former.getOwner().equals(present.getOwner()));
+    }
+}
