@@ -11,6 +11,9 @@ A node that also had a gateway so left its load balancer at each move or split.
 
 **Fix.** Health leaves out lingering replicas, a tablet's replica that is no voter, and a shard's that was assigned later and has yet to catch up once. After a start the node still waits for [the controllers' count](../what-healthy-means.md).
 
+**Afterwards** the second load ran twice, on a machine with several times more work than cores. At a fifth of its Java clients' rate, each of six faults was over in 21 to 39 s, much of which a node took to start.
+At the full rate a wait passed 75 s again: one table's watermark fell 49 s behind, while the tablet servers' loops were held up 114 times. That looks like overload, but it was not run on a quiet machine.
+
 **Cost.** `/health` no longer shows that a move is under way. `minitable.tablets` and `minitable.shards` do.
 
 **Test.** `HealthDuringCopiesTest`.
