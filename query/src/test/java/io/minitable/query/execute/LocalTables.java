@@ -262,15 +262,17 @@ final class LocalTables implements AutoCloseable {
         if (testsAddends) {
             return surveyed(sql, rate, 2);
         }
+        return surveyed(prepare(plans, sql, rate), 2);
+    }
+
+    PreparedQuery prepare(PlanCache plans, String sql, String rate) {
         BoundQuery bound = bind(sql);
-        return surveyed(
-                plans.prepare(
-                        bound,
-                        QueryShape.of(bound.relation()),
-                        ReadSettings.DEFAULTS.withSample(Rate.parse(rate)),
-                        new Catalog(catalog.build()),
-                        dimensions),
-                2);
+        return plans.prepare(
+                bound,
+                QueryShape.of(bound.relation()),
+                ReadSettings.DEFAULTS.withSample(Rate.parse(rate)),
+                new Catalog(catalog.build()),
+                dimensions);
     }
 
     /** With the tails and surveys that its bounds ask for. */

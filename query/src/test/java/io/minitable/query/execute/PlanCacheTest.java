@@ -97,9 +97,8 @@ class PlanCacheTest {
         }
     }
 
-    private PreparedQuery fourthRefresh(String panel, String rate) {
+    private PreparedQuery thirdRefresh(String panel, String rate) {
         tables.surveyed(plans, at(panel, 0), rate);
-        tables.surveyed(plans, at(panel, 30), rate);
         tables.surveyed(plans, at(panel, 60), rate);
         return tables.surveyed(plans, at(panel, 120), rate);
     }
@@ -125,7 +124,12 @@ class PlanCacheTest {
     void ordinaryPanelsAreNotPlannedAgain() {
         for (String panel : PANELS.subList(0, 9)) {
             for (String filter : FILTERS.subList(0, 4)) {
-                assertThat(fourthRefresh(panel.replace("#", filter), "50%").reused())
+                String sql = panel.replace("#", filter);
+                if (panel.matches(".*(DISTINCT|code =) lang.*") && filter.contains("lang =")) {
+                    // Its plan uses the filter's value. One refresh goes to finding that other filters cannot share it.
+                    tables.surveyed(plans, at(sql, 30), "50%");
+                }
+                assertThat(thirdRefresh(sql, "50%").reused())
                         .as("%s with %s", panel, filter)
                         .matches(use -> use != null && use.hasPlan());
             }
@@ -134,8 +138,8 @@ class PlanCacheTest {
 
     @Test
     void aPlanThatReadsItsTimesOrItsWatermarkIsMadeAgain() {
-        assertThat(fourthRefresh(PANELS.getLast(), "50%").reused().hasPlan()).isFalse();
-        assertThat(fourthRefresh("SELECT minitable_watermark(), count(*) FROM docs", "50%")
+        assertThat(thirdRefresh(PANELS.getLast(), "50%").reused().hasPlan()).isFalse();
+        assertThat(thirdRefresh("SELECT minitable_watermark(), count(*) FROM docs", "50%")
                         .reused()
                         .hasPlan())
                 .isFalse();
@@ -144,7 +148,7 @@ class PlanCacheTest {
     @Test
     void anotherRateLiteralOrDimensionIsAnotherPlan() {
         String join = "SELECT count(*) FROM docs JOIN ranks USING (url) WHERE 0 > rank - 500";
-        assertThat(fourthRefresh(join, "50%").reused()).isNotNull();
+        assertThat(thirdRefresh(join, "50%").reused()).isNotNull();
 
         assertThat(tables.surveyed(plans, join, "25%").reused()).isNull();
         assertThat(tables.surveyed(plans, join + "0", "50%").reused()).isNull();
@@ -153,19 +157,20 @@ class PlanCacheTest {
     }
 
     @Test
-    void everyPanelOfTheRehearsalIsPlanned() {
-        assertThat(PanelRehearsal.panelsOf(0))
-                .hasSize(7)
-                .allSatisfy(panel -> assertThat(tables.prepare(panel.replace("FROM t)", "FROM docs)"), "10%")
-                                .plan(0L)
-                                .reads())
-                        .isNotEmpty());
+    void everyPanelOfTheRehearsalIsPlannedAndAllButOneAreKept() {
+        assertThat(PanelRehearsal.panelsOf(0)).hasSize(7).allSatisfy(panel -> {
+            String sql = panel.replace("FROM t)", "FROM docs)");
+            assertThat(tables.prepare(plans, sql, "10%").reused()).isNull();
+            PreparedQuery query = tables.prepare(plans, sql, "10%");
+            assertThat(query.plan(0L).reads()).isNotEmpty();
+            assertThat(query.reused() == null).as("it is planned anew").isEqualTo(panel.contains("count(DISTINCT"));
+        });
     }
 
     @Test
     void plansThatAreNotAskedForMakeRoom() {
         for (int i = 0; i < 1_000; i++) {
-            assertThat(fourthRefresh("SELECT count(*) FROM docs WHERE 0 < bytes - " + i, "50%")
+            assertThat(thirdRefresh("SELECT count(*) FROM docs WHERE 0 < bytes - " + i, "50%")
                             .reused())
                     .isNotNull();
         }

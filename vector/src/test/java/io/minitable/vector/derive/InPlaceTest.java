@@ -317,16 +317,35 @@ class InPlaceTest {
                         assertThat(compare(sql, Pages.expression(sql))).as(sql).isFalse());
     }
 
+    @Test
+    void everyCharacterThatDuckDbLowersToAsciiMatchesJustThat() {
+        List<Object[]> characters = twins.plain.queryAll("""
+                SELECT letter, lower(letter)
+                FROM (SELECT chr(code::INTEGER) AS letter FROM range(1, 1114112) codes(code) WHERE code NOT BETWEEN 55296 AND 57343)
+                WHERE regexp_matches(lower(letter), '[[:ascii:]]')""");
+        fillWithFirstColumn(characters);
+
+        assertThat(characters).hasSize(129);
+        characters.stream()
+                .map(pair -> "lower(url) LIKE " + Sql.text("\\" + pair[1]))
+                .distinct()
+                .forEach(InPlaceTest::assertAgreeInPlace);
+    }
+
+    private void fillWithFirstColumn(List<Object[]> urls) {
+        twins.reset(Twins.ROOMY);
+        List<List<Object>> rows = random.rows(0, urls.size(), () -> "");
+        IntStream.range(0, rows.size()).forEach(i -> rows.get(i).set(Pages.URL, urls.get(i)[0]));
+        twins.put(rows);
+    }
+
     /** Java knows a later Unicode than DuckDB, so the few letters that only it has cases for are left out. */
     @Test
     void everyLetterChangesItsCaseAsInDuckDb() {
         List<Object[]> letters = twins.plain.queryAll("""
                 FROM (SELECT chr(if(code BETWEEN 55296 AND 57343, 1, code)::INTEGER) AS letter FROM range(1, 131072) codes(code))
                 WHERE lower(letter) <> upper(letter)""");
-        twins.reset(Twins.ROOMY);
-        List<List<Object>> rows = random.rows(0, letters.size(), () -> "");
-        IntStream.range(0, rows.size()).forEach(i -> rows.get(i).set(Pages.URL, letters.get(i)[0]));
-        twins.put(rows);
+        fillWithFirstColumn(letters);
 
         assertThat(letters).hasSizeGreaterThan(2500);
         Stream.of(

@@ -14,7 +14,6 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,14 +55,15 @@ class CountedValuesTest {
     }
 
     /** One scope's ids come in order and thin out, another's come shuffled, and some ids occur hundreds of times. */
-    @Test
-    void idsThatLieCloseTogetherTakeLittleMemoryAndAreCountedAlike() {
+    @ParameterizedTest
+    @ValueSource(ints = {40_000, 140_000})
+    void idsThatLieCloseTogetherTakeLittleMemoryAndAreCountedAlike(int rowCount) {
         var random = new Random(1);
         var distinct = new DistinctCounts(false, 0, new int[] {1}, 2);
         var state = new CountedValues.Distinct(distinct);
         distinct.makeRoom(SCOPES);
         List<Row> rows = new ArrayList<>();
-        random.longs(140_000, -30_000, 90_000).sorted().forEach(id -> rows.add(new Row(0, 0, id, 0)));
+        random.longs(rowCount, -30_000, 90_000).sorted().forEach(id -> rows.add(new Row(0, 0, id, 0)));
         state.add(pairsOf(rows, 1, false, 0), () -> {});
         assertThat(distinct.sizeBytes()).isLessThan(4L * rows.size());
         for (int step = 0; step < 12; step++) {
