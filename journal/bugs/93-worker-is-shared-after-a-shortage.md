@@ -16,7 +16,7 @@ Retries now take places: 16 at once, then 4, then 2. All 300 were then answered,
 
 **Another**, found by an independent tester (a model): an idle cursor over `generate_series` failed with `53000` after a neighbour's shortage, since a series, which may have no end, was never spooled. One that had taken the spare also kept it.
 Such a query now runs again up to the page where it was (`ResultPages`), and a digest shows that the pages were the same. That costs a hash of each page, and the work again after each shortage. A series that calls `random()` is spooled instead.
-A result that outgrows its share of the spool still keeps its worker, which may be the spare. Ending it would fail a fair query for the sake of one that has already run out of memory. `IdleResultsTest` shows all this, the last as expected to fail.
+A result that outgrows its share of the spool stays in its worker, but lets the next query into the spare beside it. Only if that one runs out is the idle result lost, as any neighbour is, and the query runs once more alone. Ending the result at once would fail it needlessly. `IdleResultsTest` shows all this.
 
 **Tried.** Retiring the worker, so that it took no new queries and ended with its last. Its queries still answered from it, and only one could be retired at a time, to keep memory bounded.
 

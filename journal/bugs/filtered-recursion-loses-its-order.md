@@ -26,6 +26,6 @@ second stamp counts the rows of the earlier rounds, and the step reads nothing o
 sorted whole, and refused if it reaches 100,000 rows, as an endless one would never be sorted. A finite one of that size is refused needlessly. Such rounds now pay for their stamps under a limit too.
 
 **Left.** The order within a round that PostgreSQL's planner chooses, as that of a join with a table, is not kept. Nor is that of an uncorrelated recursion whose rows are streamed to the client with no limit, where a cursor must be able to end it.
-A further tester found that a `LIMIT` still does not end such a `UNION` below `UNION ALL`, below a `random()` filter or on a join's right side. Trials do not pass those, and no fix was tried (`aLimitEndsItBelowAUnionAll`).
+Limits above a union, `random()` or a join [came later](limit-does-not-end-its-source.md).
 
 **Tests.** `CorrelatedRecursionTest`, `EndlessSourcesTest`.

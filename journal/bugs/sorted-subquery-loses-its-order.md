@@ -34,7 +34,6 @@ queries for each trial, and a few times the work if the limit is never filled. I
 A condition with `random()` stopped the trials. If each row draws for itself, they now look for four times the wanted rows and 300 more, after which the real run has too few with a chance below 10⁻⁴⁰.
 
 **Left.** The order that PostgreSQL's planner chooses is not kept: that of groups, of partitions, and of a join that is not lateral. Such a join of series gets no numbers, so that a limit still ends it.
-A trial proves nothing if rows share a random number, as through a subquery, or if too few pass, so such a query reads its source to the end (`EndlessSourcesTest`, expected to fail). So does a cursor that has no limit.
-A limit in a correlated subquery never ended its source, in any release: DuckDB makes a window of it, and a trial has no outer row to try (`EndlessSourcesTest`, expected to fail).
+A cursor that has no limit reads its source to the end. Where a trial proves nothing, [the length is guessed](limit-does-not-end-its-source.md).
 
 **Tests.** `EndlessSourcesTest`. `OuterRowsTest` and `CarriedOrderTest` combine sources, steps and consumers by a seed, beside PostgreSQL. `OuterRowsTest`'s test of windows over an uncorrelated sort, and `CarriedOrderTest`'s of an endless join, passed before the fixes too.

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -22,6 +23,9 @@ public final class EngineWorkers implements AutoCloseable {
     final WorkerSlot shared;
     final WorkerSlot spare;
     final Semaphore spareIsFree = new Semaphore(1);
+
+    /** Whether an idle result may still take memory in the spare. */
+    final AtomicBoolean spareIsShared = new AtomicBoolean();
 
     /** A crowd that has filled the shared worker would only fill the next one too, if it all came back at once. */
     final Semaphore placesForRetries = new Semaphore(PLACES_FOR_RETRIES);

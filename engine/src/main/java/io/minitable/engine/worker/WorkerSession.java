@@ -88,6 +88,10 @@ public final class WorkerSession implements QuerySession {
             } finally {
                 workers.placesForRetries.release(places);
             }
+            if (loss != null && hasSpare && workers.spareIsShared.getAndSet(false)) {
+                leave();
+                continue;
+            }
             shortages += loss == Loss.OWN_SHORTAGE ? 1 : 0;
             if (loss == null || hasSpare || retries == MAX_RETRIES || shortages > MAX_SHARED_SHORTAGES) {
                 throw failure;
@@ -112,6 +116,14 @@ public final class WorkerSession implements QuerySession {
     /** Whether it keeps the spare worker from the other sessions. */
     public boolean hasSpare() {
         return hasSpare;
+    }
+
+    /** Lets another session take the spare, if this has it. Its query stays there, until the other needs that memory. */
+    public void shareSpare() {
+        if (hasSpare) {
+            workers.spareIsShared.set(true);
+            freeSpare();
+        }
     }
 
     /** Whether it has got the other room, or else the spare, in time. */
@@ -303,6 +315,10 @@ public final class WorkerSession implements QuerySession {
     @Override
     public void close() {
         leave();
+        freeSpare();
+    }
+
+    private void freeSpare() {
         if (hasSpare) {
             hasSpare = false;
             workers.spareIsFree.release();

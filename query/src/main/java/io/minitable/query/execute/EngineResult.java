@@ -158,6 +158,8 @@ final class EngineResult implements Rows, AutoCloseable {
             if (hasMore && spool.mayGrowAhead()) {
                 keep(pages.next());
                 return true;
+            } else if (hasMore) {
+                session.shareSpare();
             }
         } catch (MinitableException later) {
             failure = later;

@@ -338,13 +338,17 @@ final class Execution implements AutoCloseable {
 
     private Rows inEngine(Relation query) {
         useEngine();
+        Relation merged = panel == null ? query : MergeProjections.apply(query);
+        return GuessedLengths.search(guesses -> inEngine(merged, guesses));
+    }
+
+    private Rows inEngine(Relation query, GuessedLengths guesses) {
         closeResult();
-        String sql = DuckDbSql.query(
-                ShortenSources.apply(panel == null ? query : MergeProjections.apply(query), this::count));
+        String sql = DuckDbSql.query(ShortenSources.apply(query, this::count, guesses));
         EngineResult started = new EngineResult(session, query, sql, spools.new Spool(cancellation));
         result = started;
         interruptibly(started::start);
-        if (Trees.containsScalar(query, Refusal::mayBeRaisedBy)) {
+        if (guesses.areUsed() || Trees.containsScalar(query, Refusal::mayBeRaisedBy)) {
             interruptibly(started::finish);
         }
         return () -> this.<@Nullable Object @Nullable []>interruptibly(started::next);

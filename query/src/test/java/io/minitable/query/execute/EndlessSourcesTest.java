@@ -40,6 +40,10 @@ class EndlessSourcesTest extends OnCrawlTables {
             SELECT string_agg(n::text, ' ') FROM (SELECT n FROM r WHERE n % 2 = 0 LIMIT 3) q     | 2 4 6
             SELECT row_number() OVER () FROM (SELECT n FROM r LIMIT 2) q                         | 1 2
             SELECT (SELECT n FROM r WHERE n NOT IN (SELECT hits FROM events) LIMIT 1)            | 7
+            SELECT (SELECT n FROM r WHERE n > a LIMIT 1) FROM (VALUES (1), (1200), (5)) v (a)    | 2 1201 6
+            SELECT n FROM generate_series(3, 4) a, LATERAL (SELECT n FROM r WHERE n % a = 0 LIMIT 2 OFFSET 1) q | 6 9 8 12
+            SELECT (SELECT n + a FROM r LIMIT 1 OFFSET 2) FROM generate_series(1, 2) a           | 4 5
+            SELECT n FROM (SELECT 0 n UNION ALL SELECT n FROM r UNION ALL SELECT -1) q WHERE NOT EXISTS (SELECT FROM events WHERE hits = n % 100) LIMIT 2 | 7 8
             , h AS MATERIALIZED (SELECT DISTINCT hits FROM events) SELECT n FROM r WHERE n NOT IN (TABLE h) AND n - 2 NOT IN (TABLE h) LIMIT 1 | 9
             """)
     void aLimitEndsTheSourceAndTakesItsFirstRows(String query, String expected) {
@@ -89,7 +93,6 @@ class EndlessSourcesTest extends OnCrawlTables {
     }
 
     @Test
-    @KnownBug(value = "a limit above UNION ALL does not end a recursion with jsonb", failsWith = "division by zero")
     void aLimitEndsItBelowAUnionAll() {
         assertThat(firstColumn(
                         "WITH RECURSIVE r (n, doc) AS (SELECT 1, '1'::jsonb UNION SELECT n + 1 + 0 / (2000 - n), doc FROM r)"
@@ -97,12 +100,39 @@ class EndlessSourcesTest extends OnCrawlTables {
                 .isEqualTo("1 2 3");
     }
 
-    @Test
-    void aLimitThatCannotEndRoundsWithAnOrderIsRefused() {
-        assertThatThrownBy(() -> firstColumn(
-                        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT m FROM r, unnest(ARRAY[n + 1, n]) m)"
-                                + " SELECT n FROM r UNION ALL SELECT 0 LIMIT 4"))
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "r (n) AS (SELECT 1 UNION ALL SELECT m FROM r, unnest(ARRAY[n + 1, n]) m)",
+                "r (n, doc) AS (SELECT DISTINCT g, '1'::jsonb FROM generate_series(1, 999) g UNION SELECT n + 999, doc FROM r)"
+            })
+    void aLimitThatCannotEndARecursionInItsOrderIsRefused(String recursion) {
+        assertThatThrownBy(() ->
+                        firstColumn("WITH RECURSIVE " + recursion + " SELECT n FROM (VALUES (0), (1)) v, r LIMIT 4"))
                 .hasMessageContaining("cannot end a recursion");
+    }
+
+    @Test
+    void aLimitAboveAUnionKeepsTheOrderWithinRounds() {
+        assertThat(firstColumn("WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT m FROM r, unnest(ARRAY[n + 1, n]) m)"
+                        + " SELECT n FROM r UNION ALL SELECT 0 LIMIT 4"))
+                .isEqualTo("1 2 1 3");
+    }
+
+    @Test
+    void aLimitThatSomeOuterRowCannotFillReadsItsSourceToTheEndOrTheError() {
+        String query = "SELECT (SELECT n FROM generate_series(1, 200000) n WHERE n + 0 / (%d - n) > a LIMIT 1)"
+                + " FROM (VALUES (1), (199999), (200000)) v (a)";
+
+        assertThat(firstColumn(query.formatted(0))).isEqualTo("2 200000 null");
+        assertThatThrownBy(() -> firstColumn(query.formatted(1500))).hasMessageContaining("division by zero");
+    }
+
+    @Test
+    void aRandomLimitThatItsGuessDoesNotFillIsRefused() {
+        assertThatThrownBy(() -> firstColumn(
+                        "SELECT n FROM generate_series(1, 1000000000000) n WHERE n < (SELECT random()) LIMIT 1"))
+                .hasMessageContaining("must be filled from the first 10000000 rows");
     }
 
     @Test
@@ -135,7 +165,6 @@ class EndlessSourcesTest extends OnCrawlTables {
     }
 
     @Test
-    @KnownBug(value = "a limit does not end a source whose condition uses an outer row", failsWith = "division by zero")
     void aLimitEndsASourceThatIsFilteredByAnOuterRow() {
         assertThat(firstColumn(
                         "SELECT (SELECT n FROM generate_series(1, 3000000) n WHERE n + 0 / (3000000 - n) > a LIMIT 1)"
@@ -143,10 +172,16 @@ class EndlessSourcesTest extends OnCrawlTables {
                 .isEqualTo("2 3");
     }
 
+    @Test
+    @KnownBug(value = "a limit does not end a recursion that starts from an outer row", failsWith = "division by zero")
+    void aLimitEndsARecursionThatStartsFromAnOuterRow() {
+        assertThat(firstColumn(
+                        "SELECT (WITH RECURSIVE r (n) AS (SELECT a UNION ALL SELECT n + 1 + 0 / (500 - n) FROM r)"
+                                + " SELECT n FROM r WHERE n % 5 = 0 LIMIT 1) FROM generate_series(5, 6) a"))
+                .isEqualTo("5 10");
+    }
+
     @ParameterizedTest
-    @KnownBug(
-            value = "a trial proves nothing if rows share a random number, or few pass",
-            failsWith = "division by zero")
     @ValueSource(
             strings = {
                 "(SELECT (random() > 2)::int) NOT IN (SELECT hits FROM events)",

@@ -16,7 +16,6 @@ import io.minitable.query.fetch.Rows;
 import io.minitable.query.fetch.Spools;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.sql.tree.Relation;
-import io.minitable.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -90,12 +89,14 @@ class IdleResultsTest extends OnCrawlTables {
     }
 
     @Test
-    @KnownBug(value = "a result that does not fit in the spool keeps its worker", failsWith = "keeps the spare")
     void anIdleResultThatIsTooLargeForTheSpoolGivesTheSpareBack() {
         WorkerSession session = workers.session();
         try (var execution = new Execution(session, spools, Dataflows.none(), new Cancellation())) {
-            Rows _ = startInTheSpare(session, execution, ENDLESS + " WHERE random() < 2");
+            Rows rows = startInTheSpare(session, execution, ENDLESS + " WHERE random() < 2");
             await("it keeps the spare").atMost(Duration.ofSeconds(3)).until(() -> !session.hasSpare());
+            for (long first = 1; first < 4 * ROWS; first += ROWS) {
+                assertCountsFrom(first, rows);
+            }
         }
     }
 

@@ -92,7 +92,7 @@ final class RelationPrinter {
                 Select input = select(filter.input()).open(false);
                 yield new Select("*", input.from, " WHERE " + scalars.print(filter.condition()), "", "", "");
             }
-            case Project project -> project(select(project.input()), project.bindings());
+            case Project project -> project(inputOf(project), project.bindings());
             case Aggregation aggregation -> aggregation(aggregation);
             case Windowing windowing -> windowing(windowing);
             case Unnest unnest -> unnest(unnest);
@@ -173,6 +173,16 @@ final class RelationPrinter {
                         .map(row -> "(" + (row.isEmpty() ? "NULL" : scalars.list(row)) + ")")
                         .collect(joining(", ", "(VALUES ", ")")),
                 values.columns());
+    }
+
+    /** In a {@code SELECT} that uses an outer row, DuckDB makes a window of the limit, which ends no source. */
+    private Select inputOf(Project project) {
+        Select input = select(project.input());
+        return !input.limit.isEmpty()
+                        && input.orderBy.isEmpty()
+                        && !Trees.outerVariables(project).isEmpty()
+                ? input.nested()
+                : input;
     }
 
     /** A projection shares the select of a sort and a limit, as SQL promises no order for the rows of a subquery. */

@@ -19,7 +19,7 @@ public final class UnionGroups {
         return operator instanceof Aggregation groups && needsGroups(groups.input());
     }
 
-    private static boolean needsGroups(Relation rows) {
+    public static boolean needsGroups(Relation rows) {
         return switch (rows) {
             case Project _, Limit _, Relation.Sort _ ->
                 needsGroups(rows.inputs().getFirst());

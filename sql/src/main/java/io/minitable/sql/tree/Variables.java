@@ -17,6 +17,13 @@ public final class Variables {
         return variables;
     }
 
+    /** For a rewrite that comes between a finished plan and the emitter. */
+    public static Variables forExecution() {
+        var variables = new Variables();
+        variables.nextId = FIRST_FOR_EMITTER / 4 * 3;
+        return variables;
+    }
+
     /** One whose variables differ from all that this one and its copies will give. */
     public Variables apart() {
         var variables = new Variables();
