@@ -6,7 +6,7 @@
 
 **Cause.** The column's type was chosen before any row was seen, and values were rounded to fit it.
 
-**Fix.** Numerics of no fixed scale wait in the spool as text. The column then gets 20 decimals, or the nearest number that holds every value whole. If 38 digits cannot, the statement fails with `22003` before it makes the table. Padding is taken off.
+**Fix.** Numerics of no fixed scale wait in the spool as text. The column then gets 20 decimals, or the nearest number that holds every value whole. If 38 digits cannot, the statement fails with `22003` before it makes the table. Padding is taken off. An array shows its padding in its text, and no column holds arrays of `char(n)`, so one with a padded element is refused, with the cast that saves it.
 
 **Rejected.** Refusing whatever does not fit 20 decimals. A share as ordinary as `1 / 30000.0` has 24.
 

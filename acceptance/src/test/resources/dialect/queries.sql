@@ -376,3 +376,26 @@ select regexp_match(t, '^(a?b?(?:ac)?)(.*)') from mixed
 select regexp_match(t, '(.??c*)?$') from mixed
 select * from jsonb_to_record('{"a": 1}') r(a int)
 select regexp_match(t, '.((c+.+))??c??$') from mixed
+-- Names and clauses that are easily misread.
+select lower(t) as t from mixed order by t collate "C", id
+select count(*), upper(min(t)) as t, 'a' collate "C", min(v)::text collate "POSIX" from mixed group by t collate "C"
+select count(*) from langs, regexp_matches(name, null)
+select count(*) from (select regexp_matches(null, 'a'), json_object_keys(null), jsonb_array_elements(null), jsonb_path_query(null, '$'), regexp_split_to_table(null, 'a')) q
+select count(*), count(key) from langs left join jsonb_each_text(null) with ordinality e on true
+select json_agg(x), jsonb_agg(x.*), sum(x), max(to_json(x)::text) from unnest(array[1, 2]) x (a)
+select to_jsonb(e) from jsonb_array_elements('[3, 4]') with ordinality e order by e.ordinality
+select (select name from jsonb_array_elements_text('["inner"]') name) from langs
+select (select public.langs.code from (select 'inner' as code) langs) from langs
+select x::date, x::timestamp, x::timestamptz from unnest(array['2024-02-29 24:00:00', '2024-02-29 24:00+02', '2024-12-31 23:59:60']) x
+select to_date(x, 'YYYY-DDD') from unnest(array['2024-366', '2366-001', '2023-365']) x
+select nullif(d, now()), nullif(ts, tz), nullif(d, ts) from mixed order by id
+with recursive a as (select count(*) from langs), langs as (select 1) table a
+(select code from langs limit 1) order by code desc
+(select code from langs order by code offset 1) limit 2
+(select code from langs order by code limit 2) offset 1
+-- Under "C", only ASCII has letters.
+select x, lower(x collate "C"), upper(x || 'é' collate "POSIX"), initcap(trim(x collate ucs_basic)), lower(x) collate "C", x ilike 'é%' collate "C", x collate "C" not ilike any (array['%K']) from unnest(array['ÉA bé1x éb', chr(8490), 'ak', '']) x order by x
+select x, x collate "C" ~ '^\w+$', x collate "C" ~* '^[à-ÿ]|É$', x collate "C" ~ '\mb\M', regexp_replace(x collate "C", '[^[:alpha:]]|\y', '_', 'g'), substring(x collate "C" from '\W+'), regexp_split_to_array(x collate "C", '\s'), 'é' collate "C" ~* x from unnest(array['É', 'é', 'aB', 'éb', 'a' || chr(8195) || 'b']) x order by x
+select lower(c), lower(c collate "default"), lower(c::json #>> '{}'), lower(case c when c then 'É' end), lower((select c)) from (select * from (select distinct '"É"' collate "C" as c) a) b
+select lower(u), lower(v), lower(w) from (select 'É' union all select 'Ä' collate "C") a (u), (values ('Ö' collate "C")) b (v), unnest(array['Ü' collate "C"]) w
+select lower(string_agg(x, '' order by x collate "C")), lower(max(x collate "C")), lower(max(max(x)) over (order by max(x) collate "C")) from unnest(array['É']) x

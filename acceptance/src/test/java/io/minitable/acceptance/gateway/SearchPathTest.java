@@ -41,6 +41,9 @@ class SearchPathTest {
             sql.refuses("0A000", "DELETE FROM staging.public.only_here");
             sql.refuses("0A000", "DROP TABLE IF EXISTS staging.public.only_here");
             sql.refuses("0A000", "CREATE VIEW from_afar AS SELECT * FROM staging.public.only_here");
+            sql.refuses("0A000", "DELETE FROM only_here WHERE staging.public.only_here.n = 1");
+            sql.refuses("0A000", "SELECT staging.public.only_here.* FROM only_here");
+            sql.refuses("42P01", "SELECT staging.only_here.n FROM only_here");
 
             assertThat(sql.rows("SELECT * FROM minitable.public.only_here")).isEqualTo("1");
         }

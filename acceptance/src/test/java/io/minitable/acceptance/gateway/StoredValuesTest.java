@@ -44,6 +44,8 @@ class StoredValuesTest {
                     .isEqualTo("0.0000000002333333333333333333|2.33333333333333330000|en");
             sql.refuses(
                     "22003", "CREATE TABLE never_saved AS SELECT n / d FROM to_save, (VALUES (3e10), (3e-12)) v (d)");
+            sql.refuses("0A000", "CREATE TABLE never_saved AS SELECT array_agg(b) FROM to_save");
+            sql.run("CREATE TABLE saved_codes AS SELECT array_agg(b)::text[] FROM to_save");
         }
     }
 }

@@ -57,10 +57,17 @@ final class SavedColumn {
         if (waitsAsText()) {
             return mapElements(value, number -> measured(TextValues.format(PgType.NUMERIC, number, ZoneOffset.UTC)));
         }
-        // A char of no fixed length is stored as text, where padding would count.
-        return element.is(PgType.BPCHAR)
-                ? mapElements(value, text -> CharMatcher.is(' ').trimTrailingFrom((String) text))
-                : value;
+        return element.is(PgType.BPCHAR) ? mapElements(value, text -> unpadded((String) text)) : value;
+    }
+
+    /** A char of no fixed length is stored as text, where padding would count. An array's text shows the padding, so it can neither go nor stay. */
+    private String unpadded(String text) {
+        if (isArray && text.endsWith(" ")) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                    "column \"" + name + "\" cannot hold an array of padded char(n)",
+                    "Cast it to text[], which drops the padding.");
+        }
+        return CharMatcher.is(' ').trimTrailingFrom(text);
     }
 
     private String measured(String text) {

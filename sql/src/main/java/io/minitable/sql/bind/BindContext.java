@@ -35,6 +35,7 @@ final class BindContext implements Typing.Session {
     private final Typing typing = new Typing(this);
     private final Budget budget = new Budget(parts -> namespace().noteTreeSize(parts));
     private final Effects effects = new Effects();
+    private final Collations collations = new Collations();
     private final Relations relations = new Relations(this);
     private final Map<Variable, List<Variable>> primaryKeys = new HashMap<>();
     private final List<Object> spelling = new ArrayList<>();
@@ -63,6 +64,20 @@ final class BindContext implements Typing.Session {
 
     Relations relations() {
         return relations;
+    }
+
+    Collations collations() {
+        return collations;
+    }
+
+    @Override
+    public boolean knowsOnlyAsciiLetters() {
+        return collations.ofOperands().isAscii();
+    }
+
+    @Override
+    public boolean refusesAmbiguity() {
+        return !relations.isInStoredText() && !(namespace instanceof LoneTable);
     }
 
     Effects effects() {
@@ -112,6 +127,29 @@ final class BindContext implements Typing.Session {
     public void infer(int parameter, PgType kind) {
         if (parameterTypes.get(parameter - 1) == PgType.UNKNOWN) {
             parameterTypes.set(parameter - 1, kind);
+        }
+    }
+
+    boolean lacksTypeOf(int parameter) {
+        return describing()
+                && (parameter > parameterTypes.size()
+                        || (parameter > 0 && parameterTypes.get(parameter - 1) == PgType.UNKNOWN));
+    }
+
+    /** Fails if a value is an untyped parameter that another use has typed since, and that type would read its text otherwise. */
+    void requireOneType(Scalar value, PgType kind) {
+        if (value instanceof Scalar.Parameter(int number, SqlType type)
+                && type.is(PgType.UNKNOWN)
+                && !lacksTypeOf(number)) {
+            List<PgType> both = List.of(parameterTypes.get(number - 1), kind);
+            if (both.getFirst() != kind
+                    && !both.stream().allMatch(each -> each == PgType.TEXT || each == PgType.VARCHAR)
+                    && !both.stream().allMatch(each -> SqlType.of(each).isInteger())) {
+                throw new SqlState("42P08")
+                        .error(
+                                "inconsistent types deduced for parameter $" + number,
+                                "It is both " + both.getFirst().sqlName() + " and " + kind.sqlName() + ". Cast it.");
+            }
         }
     }
 

@@ -63,6 +63,13 @@ final class Budget {
         }
     }
 
+    /** For a binding whose tree is thrown away. */
+    void forgettingSources(Runnable binding) {
+        int before = sources;
+        binding.run();
+        sources = before;
+    }
+
     static void checkColumns(int count) {
         if (count > MAX_COLUMNS) {
             throw new SqlState("54011").error("target lists can have at most " + MAX_COLUMNS + " entries");

@@ -107,7 +107,13 @@ final class CallBinder {
                 }
                 yield new Constant((long) argument.type().kind().oid(), SqlType.of(PgType.REGTYPE));
             }
-            case "date", "text", "bool", "int2", "int4", "int8", "float4", "float8", "timestamptz", "inet", "cidr" ->
+            case "date" ->
+                typing.convert(
+                        argument instanceof Scalar.Parameter && argument.type().is(PgType.UNKNOWN)
+                                ? typing.convert(argument, PgType.TIMESTAMPTZ)
+                                : argument,
+                        PgType.DATE);
+            case "text", "bool", "int2", "int4", "int8", "float4", "float8", "timestamptz", "inet", "cidr" ->
                 typing.convert(argument, PgType.ofCatalogName(name.name()).orElseThrow());
             default -> scalar(name, List.of(argument));
         };
@@ -154,6 +160,17 @@ final class CallBinder {
         List<Scalar> compared = Comparisons.unify(typing, "=", arguments);
         Scalar first = arguments.getFirst();
         SqlType result = compared.getFirst().type();
+        if (Coercions.category(first.type().kind()) == Coercions.Category.DATETIME
+                && !first.type().equals(result)) {
+            // A local time that the clocks skip does not come back from an instant.
+            return Scalars.using(
+                    first,
+                    once -> typing.call(
+                            "case",
+                            Comparisons.compare(typing, "=", List.of(once, arguments.getLast())),
+                            new Constant(null, once.type()),
+                            once));
+        }
         boolean keeps = first.type().is(result.kind())
                 || first.type().is(PgType.FLOAT4)
                 || (first.type().isInteger() && result.isInteger());
@@ -183,7 +200,9 @@ final class CallBinder {
             expressions.noteAggregate();
         }
         List<Scalar> arguments = new ArrayList<>(aggregateArguments(call));
-        List<SortKey> order = sortKeys(call.order());
+        List<SortKey> order = call.withinGroup()
+                ? sortKeys(call.order())
+                : context.collations().apart(() -> sortKeys(call.order()));
         if (call.name().name().equals("mode")
                 && order.stream().anyMatch(key -> Scalars.contains(key.value(), Scalar.Subquery.class::isInstance))) {
             throw Errors.unsupported("a subquery inside mode()");
@@ -193,7 +212,8 @@ final class CallBinder {
         }
         BiFunction<String, List<Scalar>, Scalar> fold = (name, operands) -> {
             Aggregate function = aggregate(call, name, operands, order);
-            return call.over() == null ? function : window(function, call.over());
+            Window over = call.over();
+            return over == null ? function : context.collations().apart(() -> window(function, over));
         };
         String name = call.name().name();
         if (JsonFunctions.isAggregate(name, arguments)) {
@@ -288,7 +308,9 @@ final class CallBinder {
         boolean takesRows =
                 call.name().name().matches("(row_)?to_jsonb?|jsonb?_(agg|object_agg|build_array|build_object)");
         return call.arguments().stream()
-                .map(takesRows ? expressions::valueOrJsonOfRow : expressions::bind)
+                .map(each -> takesRows
+                        ? expressions.valueOrJsonOfRow(each, !call.name().name().startsWith("row_"))
+                        : expressions.bind(each))
                 .toList();
     }
 

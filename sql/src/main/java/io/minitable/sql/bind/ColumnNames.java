@@ -24,6 +24,8 @@ final class ColumnNames {
         return strong(expression).orElseGet(() -> switch (expression) {
             case Cast cast -> cast.type().name();
             case Case _ -> "case";
+            case Operator operator
+            when operator.isCollate() -> of(operator.operands().getFirst());
             default -> "?column?";
         });
     }
@@ -38,7 +40,8 @@ final class ColumnNames {
             case Cast cast -> strong(cast.value());
             case Case choice -> strong(choice.otherwise());
             case Operator operator
-            when operator.name().startsWith("[") -> strong(operator.operands().getFirst());
+            when operator.name().startsWith("[") || operator.isCollate() ->
+                strong(operator.operands().getFirst());
             case Operator operator when operator.name().equals("overlaps") -> Optional.of("overlaps");
             case Subquery subquery ->
                 Optional.of(

@@ -23,6 +23,7 @@ final class CommonTableBinder implements CommonTableUse {
     private final int number;
 
     private int recursiveUses;
+    private boolean isBeingBound;
 
     CommonTableBinder(BindContext context, CommonTable definition, Scope scope) {
         this.context = context;
@@ -33,7 +34,18 @@ final class CommonTableBinder implements CommonTableUse {
 
     @Override
     public Output use() {
+        if (isBeingBound) {
+            throw Errors.unsupported("mutual recursion between WITH items");
+        }
+        isBeingBound = true;
+        try {
+            return bind();
+        } finally {
+            isBeingBound = false;
+        }
+    }
 
+    private Output bind() {
         Output output = definition.recursive()
                         && definition.query().body() instanceof SetOperation union
                         && union.operator() == SetOperator.UNION
@@ -98,9 +110,11 @@ final class CommonTableBinder implements CommonTableUse {
     }
 
     private List<Variable> variablesLike(Output output) {
-        return output.columns().stream()
+        List<Variable> variables = output.columns().stream()
                 .map(column ->
                         context.variables().create(column.name(), column.value().type()))
                 .toList();
+        output.passCollationsTo(variables, context);
+        return variables;
     }
 }

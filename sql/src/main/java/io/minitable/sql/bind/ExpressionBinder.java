@@ -48,6 +48,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionBinder {
     private final BindContext context;
     private final Typing typing;
+    private final Collations collations;
     private final Scope scope;
     private final Map<String, Window> windows;
     private final @Nullable TwinExpressions twins;
@@ -73,14 +75,15 @@ final class ExpressionBinder {
         this.twins = twins;
         this.context = context;
         this.typing = context.typing();
+        this.collations = context.collations();
         this.scope = scope;
         this.windows = windows;
     }
 
     Scalar bind(Expression expression) {
+        Supplier<Scalar> operand = () -> collations.operand(() -> dispatch(expression));
         return context.budget()
-                .enter(() -> context.budget()
-                        .measured(twins == null ? dispatch(expression) : twins.operand(() -> dispatch(expression))));
+                .enter(() -> context.budget().measured(twins == null ? operand.get() : twins.operand(operand)));
     }
 
     /** An item of the select list or a key. */
@@ -151,11 +154,13 @@ final class ExpressionBinder {
             List<Named> columns = scope.expandStar(star.table());
             context.budget().spend(columns.size());
             columns.forEach(column -> context.relations().noteRead(column.value()));
-            return columns;
+            return columns.stream()
+                    .map(column -> column.withCollation(collations.of(column.value())))
+                    .toList();
         }
         Scalar value = whole(item.value());
-        return List.of(
-                new Named(Objects.requireNonNullElseGet(item.alias(), () -> ColumnNames.of(item.value())), value));
+        return List.of(new Named(Objects.requireNonNullElseGet(item.alias(), () -> ColumnNames.of(item.value())), value)
+                .withCollation(collations.ofLatest()));
     }
 
     /** A column that is NULL only where an outer join found no row of the table, for {@code count(table.*)}. */
@@ -167,8 +172,8 @@ final class ExpressionBinder {
         throw Errors.unsupported("counting the whole rows of a subquery", "Count one of its columns.");
     }
 
-    /** The expression's value, or if it names a table, the table's row as {@code json}. */
-    Scalar valueOrJsonOfRow(Expression expression) {
+    /** The expression's value, or if it names a table, the table's row as {@code json}. A function's lone value is a row only if it must be. */
+    Scalar valueOrJsonOfRow(Expression expression, boolean takesValues) {
         String table = switch (expression) {
             case Star star -> star.table();
             case ColumnName(List<String> parts)
@@ -179,6 +184,9 @@ final class ExpressionBinder {
             return bind(expression);
         }
         List<Named> columns = context.relations().wholeRow(item(new Query.Item(new Star(table), null)));
+        if (takesValues && scope.loneValueOf(table).isPresent()) {
+            return columns.getFirst().value();
+        }
         return JsonFunctions.row(
                 typing,
                 columns.stream()
@@ -195,8 +203,8 @@ final class ExpressionBinder {
             case Parameter parameter ->
                 scope.arguments() == null
                         ? context.parameter(parameter.number())
-                        : scope.arguments().get(parameter.number() - 1);
-            case ColumnName name -> context.relations().noteRead(scope.resolve(name.parts()));
+                        : collations.noteRead(scope.arguments().get(parameter.number() - 1));
+            case ColumnName name -> collations.noteRead(context.relations().noteRead(scope.resolve(name.parts())));
             case Operator operator -> operator(operator);
             case Call call ->
                 noted(
@@ -251,7 +259,10 @@ final class ExpressionBinder {
             return comparisons().overlaps(operands.getFirst(), operands.getLast());
         }
         List<Scalar> values = bindAll(operands);
-        if (name.equals("[]") && values.getFirst().type().is(PgType.JSONB)) {
+        if (operator.isCollate()) {
+            collations.noteWritten(operator);
+            return values.getFirst();
+        } else if (name.equals("[]") && values.getFirst().type().is(PgType.JSONB)) {
             return typing.call("jsonb_extract_path", values.getFirst(), typing.convert(values.getLast(), SqlType.TEXT));
         }
         return switch (name) {
@@ -333,22 +344,27 @@ final class ExpressionBinder {
     }
 
     private Scalar choice(Case choice) {
-        Scalar operand = choice.operand() == null ? null : typing.resolved(bind(choice.operand()));
+        Expression subject = choice.operand();
+        Scalar operand = subject == null ? null : typing.resolved(collations.apart(() -> bind(subject)));
         if (operand != null && Scalars.isVolatile(operand)) {
             throw Errors.unsupported("random() as the operand of CASE", "Compute it in a subquery.");
         }
-        // PostgreSQL chooses the type from the ELSE first.
-        List<Scalar> results = new ArrayList<>(
-                List.of(choice.otherwise() == null ? new Constant(null, SqlType.UNKNOWN) : bind(choice.otherwise())));
-        choice.branches().forEach(branch -> results.add(bind(branch.result())));
-        List<Scalar> unified = typing.unify("CASE", results);
-        List<Scalar> arguments = new ArrayList<>();
-        for (int index = 0; index < choice.branches().size(); index++) {
-            Scalar test = bind(choice.branches().get(index).condition());
-            arguments.add(
+        List<Scalar> tests = new ArrayList<>();
+        List<Scalar> results = new ArrayList<>();
+        for (var branch : choice.branches()) {
+            Scalar test = collations.apart(() -> bind(branch.condition()));
+            tests.add(
                     operand == null
                             ? typing.require("argument of CASE/WHEN", test, PgType.BOOL)
                             : Comparisons.compare(typing, "=", List.of(operand, test)));
+            results.add(bind(branch.result()));
+        }
+        // PostgreSQL chooses the type from the ELSE first.
+        results.addFirst(choice.otherwise() == null ? new Constant(null, SqlType.UNKNOWN) : bind(choice.otherwise()));
+        List<Scalar> unified = typing.unify("CASE", results);
+        List<Scalar> arguments = new ArrayList<>();
+        for (int index = 0; index < tests.size(); index++) {
+            arguments.add(tests.get(index));
             arguments.add(unified.get(index + 1));
         }
         arguments.add(unified.getFirst());
@@ -371,7 +387,7 @@ final class ExpressionBinder {
                     Scalar.SubqueryKind.EXISTS, List.of(), "", new Relation.Project(rows, List.of()), SqlType.BOOLEAN);
         }
         Relation relation = subqueryOutput(subquery.query(), 1).project(context);
-        SqlType type = relation.columns().getFirst().type();
+        SqlType type = collations.noteRead(relation.columns().getFirst()).type();
         return subquery.kind() == SubqueryKind.SCALAR
                 ? new Scalar.Subquery(Scalar.SubqueryKind.SCALAR, List.of(), "", relation, type)
                 : new Scalar.Subquery(Scalar.SubqueryKind.ARRAY, List.of(), "", relation, type.array());

@@ -38,6 +38,11 @@ final class FromBinder {
             return new Source(output, Map.of(name, output.columns()));
         }
 
+        /** A table or view under its own name. */
+        static Source stored(String name, Output output) {
+            return new Source(output, Map.of(name, output.columns(), Scope.qualified(name), output.columns()));
+        }
+
         Scope enter(Scope outer) {
             return outer.enter(tables, output.columns());
         }
@@ -68,18 +73,17 @@ final class FromBinder {
     private Source item(FromItem item, Scope lateral) {
         context.budget().countSource();
         return context.budget().enter(() -> switch (item) {
-            case TableName table -> Source.named(table.name().name(), table(table));
+            case TableName table -> table(table);
             case Derived derived -> new Source(derived(derived.query(), derived.lateral() ? lateral : outer), Map.of());
             case FunctionRows function ->
+                function(function, function.call().name().name(), List.of(), lateral);
+            case Aliased aliased
+            when aliased.item() instanceof FunctionRows function ->
+                function(function, aliased.alias(), aliased.columns(), lateral);
+            case Aliased aliased ->
                 Source.named(
-                        function.call().name().name(),
-                        function(function, function.call().name().name(), lateral));
-            case Aliased aliased -> {
-                Output output = aliased.item() instanceof FunctionRows function
-                        ? function(function, aliased.alias(), lateral)
-                        : item(aliased.item(), lateral).output;
-                yield Source.named(aliased.alias(), output.renamed(aliased.alias(), aliased.columns()));
-            }
+                        aliased.alias(),
+                        item(aliased.item(), lateral).output.renamed(aliased.alias(), aliased.columns()));
             case Join join -> join(join, lateral);
         });
     }
@@ -88,16 +92,21 @@ final class FromBinder {
         return Output.of(new QueryBinder(context).bind(query, scope).project(context));
     }
 
-    private Output table(TableName item) {
+    private Source table(TableName item) {
         Name name = item.name();
         CommonTableUse common = name.schema() == null ? outer.commonTables().get(name.name()) : null;
         if (common == null) {
-            return context.relations()
-                    .open(name, item.samplePercent() == null ? null : percent(item.samplePercent()), item.sampleBy());
+            return Source.stored(
+                    name.name(),
+                    context.relations()
+                            .open(
+                                    name,
+                                    item.samplePercent() == null ? null : percent(item.samplePercent()),
+                                    item.sampleBy()));
         } else if (item.samplePercent() != null) {
             throw Errors.unsupported("TABLESAMPLE of anything but a table");
         }
-        return common.use();
+        return Source.named(name.name(), common.use());
     }
 
     private BigDecimal percent(Expression argument) {
@@ -110,7 +119,16 @@ final class FromBinder {
                 .orElseThrow(() -> new SqlState("2202H").error("sample percentage must be between 0 and 100"));
     }
 
-    private Output function(FunctionRows item, String columnName, Scope lateral) {
+    /** The name of a function with one column means that column's value, and not a row. */
+    private Source function(FunctionRows item, String alias, List<String> columnAliases, Scope lateral) {
+        Output output = rowsOf(item, alias, lateral).renamed(alias, columnAliases);
+        Output qualified = output.columns().size() == 1
+                ? output.withHidden(Scope.LONE_VALUE, output.values().getFirst())
+                : output;
+        return new Source(output, Map.of(alias, qualified.columns()));
+    }
+
+    private Output rowsOf(FunctionRows item, String columnName, Scope lateral) {
         Expression.Call call = item.call();
         ExpressionBinder expressions = new ExpressionBinder(context, lateral.enterEmpty());
         RoutineBinder routines = new RoutineBinder(context);
@@ -143,7 +161,9 @@ final class FromBinder {
                                 : new Relation.Unnest(Relation.Values.ONE_ROW, arrays),
                         columns)
                 .project(context));
-        return hasOwnName ? output.withHidden(columnName, output.values().getFirst()) : output;
+        return hasOwnName && context.relations().isLenient()
+                ? output.withHidden(columnName, output.values().getFirst())
+                : output;
     }
 
     /** The column is named by the alias, unless the function has names of its own. */
@@ -151,7 +171,8 @@ final class FromBinder {
         String name = call.name().name();
         if (name.equals("unnest") && call.arguments().size() > 1) {
             return call.arguments().stream()
-                    .map(array -> new Named(name, expressions.bind(Expression.Call.of(name, array))))
+                    .map(array -> new Named(name, expressions.bind(Expression.Call.of(name, array)))
+                            .withCollation(context.collations().ofLatest()))
                     .toList();
         } else if (name.matches("jsonb?_each(_text)?")) {
             List<Scalar> object = expressions.bindAll(call.arguments());
@@ -160,7 +181,8 @@ final class FromBinder {
                     new Named("value", context.typing().call(name + " value", object)));
         }
         return List.of(
-                new Named(name.matches("jsonb?_array_elements(_text)?") ? "value" : alias, expressions.bind(call)));
+                new Named(name.matches("jsonb?_array_elements(_text)?") ? "value" : alias, expressions.bind(call))
+                        .withCollation(context.collations().ofLatest()));
     }
 
     private Binding positions(List<Binding> arrays) {
@@ -179,7 +201,7 @@ final class FromBinder {
     private Source crossed(Source left, Source right) {
         Map<String, List<Named>> tables = new HashMap<>(left.tables);
         right.tables.forEach((name, columns) -> {
-            if (tables.put(name, columns) != null) {
+            if (tables.put(name, columns) != null && !name.startsWith(Scope.qualified(""))) {
                 throw new SqlState("42712").error("table name \"" + name + "\" specified more than once");
             }
         });

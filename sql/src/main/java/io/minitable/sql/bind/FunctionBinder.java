@@ -108,10 +108,14 @@ public final class FunctionBinder {
                         routine.parameters().stream(),
                         (argument, type) -> context.typing().convert(argument, type.kind()))
                 .toList();
+        boolean isQuoted = routine.definition().getTimeZone().isEmpty();
         Scalar value = Scalars.usingAll(
                 arguments,
                 once -> context.relations()
-                        .within(routine.definition(), () -> expand(context, routine.definition(), once)));
+                        .within(
+                                routine.definition(),
+                                () -> context.collations()
+                                        .inFunction(isQuoted, () -> expand(context, routine.definition(), once))));
         // Functions that each use a parameter twice double the expression at every level.
         context.budget().spend(Trees.size(value));
         return value;

@@ -19,6 +19,7 @@ import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.TimeZones;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,7 @@ public final class GenerationBinder {
 
     /** The value of the generated column at a position, in its type. A variable's id is its column's place in the key. */
     public static Scalar bind(TableSchema schema, int position) {
-        return bind(new LoneTable(schema, Instant.EPOCH), schema.columns().get(position));
+        return bind(schema, schema.columns().get(position), ZoneOffset.UTC, Instant.EPOCH);
     }
 
     /** Fails unless a new column's value depends on the key and on nothing else. */
@@ -60,16 +61,17 @@ public final class GenerationBinder {
             }
         }
         if (Scalars.isVolatile(value)
-                || !bind(schema, position)
-                        .equals(bind(new LoneTable(schema, TimeZones.parse(OTHER_ZONE), OTHER_TIME), column))) {
+                || !bind(schema, position).equals(bind(schema, column, TimeZones.parse(OTHER_ZONE), OTHER_TIME))) {
             throw invalid(
                     "generation expression is not immutable",
                     "It must not depend on chance, the time, or the session's time zone. Name a zone with AT TIME ZONE.");
         }
     }
 
-    private static Scalar bind(LoneTable table, Column column) {
-        List<String> names = requireNonNull(column.generation()).keyNames();
+    private static Scalar bind(TableSchema schema, Column column, ZoneId zone, Instant now) {
+        Generation generation = requireNonNull(column.generation());
+        var table = new LoneTable(schema, zone, now, generation.version());
+        List<String> names = generation.keyNames();
         List<Named> key = IntStream.range(0, names.size())
                 .mapToObj(i -> new Named(
                         names.get(i),

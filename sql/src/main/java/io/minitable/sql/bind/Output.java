@@ -1,5 +1,6 @@
 package io.minitable.sql.bind;
 
+import io.minitable.sql.bind.Collations.Collation;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
@@ -17,13 +18,21 @@ import java.util.stream.IntStream;
  */
 record Output(Relation relation, List<Named> columns) {
     /** A hidden column can be named, but {@code *} leaves it out. */
-    record Named(String name, Scalar value, boolean hidden) {
+    record Named(String name, Scalar value, boolean hidden, Collation collation) {
         Named(String name, Scalar value) {
             this(name, value, false);
         }
 
+        Named(String name, Scalar value, boolean hidden) {
+            this(name, value, hidden, Collation.DEFAULT);
+        }
+
         Named withValue(Scalar replacement) {
-            return new Named(name, replacement, hidden);
+            return new Named(name, replacement, hidden, collation);
+        }
+
+        Named withCollation(Collation derived) {
+            return new Named(name, value, hidden, derived);
         }
     }
 
@@ -81,17 +90,33 @@ record Output(Relation relation, List<Named> columns) {
                 relation,
                 IntStream.range(0, columns.size())
                         .mapToObj(index -> index < names.size()
-                                ? new Named(names.get(index), columns.get(index).value)
+                                ? new Named(
+                                        names.get(index), columns.get(index).value, false, columns.get(index).collation)
                                 : columns.get(index))
                         .toList());
     }
 
     Relation project(BindContext context) {
-        return new Relation.Project(
+        Relation projected = new Relation.Project(
                 relation,
                 columns.stream()
                         .map(column -> context.variables()
                                 .bind(column.name, context.typing().resolved(column.value)))
                         .toList());
+        passCollationsTo(projected.columns(), context);
+        return projected;
+    }
+
+    /** For the variables that hold these values. A value that is a variable has the collation of that column too. */
+    void passCollationsTo(List<Variable> holders, BindContext context) {
+        Collations collations = context.collations();
+        for (int index = 0; index < columns.size(); index++) {
+            Named column = columns.get(index);
+            collations.passTo(
+                    holders.get(index),
+                    column.value instanceof Variable
+                            ? column.collation.and(collations.of(column.value))
+                            : column.collation);
+        }
     }
 }

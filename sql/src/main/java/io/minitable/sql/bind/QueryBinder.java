@@ -1,6 +1,11 @@
 package io.minitable.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.collect.Streams;
 import io.minitable.core.SqlState;
+import io.minitable.sql.bind.Collations.Collation;
 import io.minitable.sql.bind.SelectBinder.Ordered;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.syntax.Errors;
@@ -19,11 +24,12 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +45,29 @@ final class QueryBinder {
         this.context = context;
     }
 
-    Output bind(Query query, Scope outer) {
+    /** Parentheses make no subquery in PostgreSQL, so {@code (… LIMIT 1) ORDER BY k} sorts first. It refuses a clause that both have. */
+    private static Query withoutParentheses(Query outer) {
+        if (!(outer.body() instanceof Nested nested)) {
+            return outer;
+        }
+        Query inner = withoutParentheses(nested.query());
+        if ((!inner.with().isEmpty() && !outer.with().isEmpty())
+                || (!inner.order().isEmpty() && !outer.order().isEmpty())
+                || (inner.limit() != null && outer.limit() != null)
+                || (inner.offset() != null && outer.offset() != null)) {
+            return outer;
+        }
+        return new Query(
+                inner.with().isEmpty() ? outer.with() : inner.with(),
+                inner.body(),
+                inner.order().isEmpty() ? outer.order() : inner.order(),
+                inner.limit() == null ? outer.limit() : inner.limit(),
+                inner.offset() == null ? outer.offset() : inner.offset(),
+                inner.withTies() || outer.withTies());
+    }
+
+    Output bind(Query written, Scope outer) {
+        Query query = context.relations().isLenient() ? written : withoutParentheses(written);
         return context.budget().enter(() -> {
             Scope scope = withCommonTables(query.with(), outer);
             Ordered rows = switch (query.body()) {
@@ -58,13 +86,30 @@ final class QueryBinder {
 
     private Scope withCommonTables(List<CommonTable> tables, Scope outer) {
         Scope scope = outer;
-        Set<String> names = new HashSet<>();
+        Map<String, CommonTableBinder> binders = new HashMap<>();
         for (CommonTable table : tables) {
             context.budget().countSource();
-            if (!names.add(table.name())) {
+            if (binders.containsKey(table.name())) {
                 throw new SqlState("42712").error("WITH query name \"" + table.name() + "\" specified more than once");
             }
-            scope = scope.with(table.name(), new CommonTableBinder(context, table, scope));
+            Scope visible = scope;
+            if (table.recursive() && !context.relations().isLenient()) {
+                visible = scope.with(tables.subList(binders.size() + 1, tables.size()).stream()
+                        .collect(toMap(
+                                CommonTable::name,
+                                later -> () -> requireNonNull(binders.get(later.name()))
+                                        .use(),
+                                (first, _) -> first)));
+            }
+            var binder = new CommonTableBinder(context, table, visible);
+            binders.put(table.name(), binder);
+            scope = scope.with(table.name(), binder);
+        }
+        for (CommonTable table : tables) {
+            // A parameter gets its type where it is first written, and not where that table is first used.
+            if (table.parameters().stream().anyMatch(context::lacksTypeOf)) {
+                context.budget().forgettingSources(requireNonNull(binders.get(table.name()))::use);
+            }
         }
         return scope;
     }
@@ -117,12 +162,18 @@ final class QueryBinder {
 
     private Relation values(Values values, Scope scope) {
         ExpressionBinder expressions = new ExpressionBinder(context, scope.enterEmpty());
-        List<List<Scalar>> rows = values.rows().stream()
-                .map(row -> row.stream()
-                        .map(value -> expressions.plain("VALUES", value))
-                        .toList())
-                .toList();
         int width = rowWidth(values);
+        List<Collation> collations = new ArrayList<>(Collections.nCopies(width, Collation.DEFAULT));
+        List<List<Scalar>> rows = new ArrayList<>();
+        for (List<Expression> written : values.rows()) {
+            List<Scalar> row = new ArrayList<>();
+            for (int column = 0; column < width; column++) {
+                row.add(expressions.plain("VALUES", written.get(column)));
+                collations.set(
+                        column, collations.get(column).and(context.collations().ofLatest()));
+            }
+            rows.add(row);
+        }
         List<Variable> columns = IntStream.range(0, width)
                 .mapToObj(column -> context.variables()
                         .create(
@@ -134,6 +185,7 @@ final class QueryBinder {
                                                         .map(row -> row.get(column))
                                                         .toList())))
                 .toList();
+        Streams.forEachPair(columns.stream(), collations.stream(), context.collations()::passTo);
         return new Relation.Values(
                 columns,
                 rows.stream()
@@ -163,6 +215,8 @@ final class QueryBinder {
                 .mapToObj(index ->
                         context.variables().create(left.columns().get(index).name(), types.get(index)))
                 .toList();
+        left.passCollationsTo(columns, context);
+        right.passCollationsTo(columns, context);
         return new Relation.SetOperation(
                 set.operator(),
                 set.all(),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import io.minitable.core.Column;
 import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
 import io.minitable.core.Sampling;
 import io.minitable.engine.function.Regions;
 import io.minitable.protocol.ViewDescriptor;
@@ -47,6 +48,7 @@ final class Relations {
     private final Map<List<Named>, List<Named>> wholeRows = new HashMap<>();
 
     private boolean recording;
+    private boolean isLenient;
 
     /** The view or function whose text is being bound. */
     private @Nullable ViewDescriptor inside;
@@ -129,7 +131,33 @@ final class Relations {
         return wholeRows.getOrDefault(columns, columns);
     }
 
+    boolean isInStoredText() {
+        return inside != null || isInDefault;
+    }
+
+    /** Whether the text that is being bound may have the mistakes that release 0.4 accepted. */
+    boolean isLenient() {
+        return isLenient;
+    }
+
+    /** A view that today's rules reject is from an earlier release, and is read as that read it. */
     private Output expand(ViewDescriptor view) {
+        try {
+            return bindText(view);
+        } catch (MinitableException rejection) {
+            if (isLenient || !rejection.state().code().matches("42.*|0A000")) {
+                throw rejection;
+            }
+            isLenient = true;
+            try {
+                return bindText(view);
+            } finally {
+                isLenient = false;
+            }
+        }
+    }
+
+    private Output bindText(ViewDescriptor view) {
         context.budget().expectText(view.getSql().length());
         return within(
                 view,
@@ -179,8 +207,7 @@ final class Relations {
     /** What a call may mean here. Stored text finds users' functions whatever the session's search path is. */
     List<Routine> routines(Name name) {
         List<Routine> onPath = context.namespace().routines(name);
-        if ((inside == null && !isInDefault)
-                || (name.schema() != null && !name.schema().equals(USER_SCHEMA))) {
+        if (!isInStoredText() || (name.schema() != null && !name.schema().equals(USER_SCHEMA))) {
             return onPath;
         }
         return Streams.concat(

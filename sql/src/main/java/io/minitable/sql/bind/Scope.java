@@ -28,6 +28,14 @@ record Scope(
         @Nullable List<Scalar> arguments) {
     static final Scope EMPTY = new Scope(null, Map.of(), List.of(), Map.of(), null);
 
+    /** The hidden column that a table's own name means, if it is a function with one column. No name that is written is empty. */
+    static final String LONE_VALUE = "";
+
+    /** The second key of a table or view that has no alias, and so may be named with its schema. */
+    static String qualified(String table) {
+        return "\0" + table;
+    }
+
     static Scope ofRoutine(List<Scalar> arguments) {
         return new Scope(null, Map.of(), List.of(), Map.of(), arguments);
     }
@@ -42,8 +50,12 @@ record Scope(
     }
 
     Scope with(String name, CommonTableUse table) {
+        return with(Map.of(name, table));
+    }
+
+    Scope with(Map<String, CommonTableUse> more) {
         Map<String, CommonTableUse> extended = new HashMap<>(commonTables);
-        extended.put(name, table);
+        extended.putAll(more);
         return new Scope(parent, tables, columns, extended, arguments);
     }
 
@@ -51,7 +63,9 @@ record Scope(
         String name = parts.getLast();
         if (parts.size() > 1) {
             String table = parts.get(parts.size() - 2);
-            return find(table(table), name).orElseThrow(() -> Failures.noColumn(table + "." + name));
+            List<Named> found =
+                    findTable(parts.size() > 2 ? qualified(table) : table).orElseGet(() -> table(table));
+            return find(found, name).orElseThrow(() -> Failures.noColumn(table + "." + name));
         }
         for (Scope scope = this; scope != null; scope = scope.parent) {
             Optional<Scalar> found = find(scope.columns, name);
@@ -59,7 +73,14 @@ record Scope(
                 return found.get();
             }
         }
-        throw isWholeRow(name) ? Errors.unsupported("a whole row as a value") : Failures.noColumn(name);
+        if (!isWholeRow(name)) {
+            throw Failures.noColumn(name);
+        }
+        return loneValueOf(name).orElseThrow(() -> Errors.unsupported("a whole row as a value"));
+    }
+
+    Optional<Scalar> loneValueOf(String table) {
+        return find(table(table), LONE_VALUE);
     }
 
     /** Whether the value uses columns, and only those of the queries around this one. */
@@ -74,14 +95,11 @@ record Scope(
 
     /** Whether the name is that of a table and of no column. */
     boolean isWholeRow(String name) {
-        boolean isTable = false;
-        for (Scope scope = this; scope != null; scope = scope.parent) {
-            if (find(scope.columns, name).isPresent()) {
-                return false;
-            }
-            isTable |= scope.tables.containsKey(name);
-        }
-        return isTable;
+        return !hasColumn(name) && findTable(name).isPresent();
+    }
+
+    boolean hasColumn(String name) {
+        return find(columns, name).isPresent() || (parent != null && parent.hasColumn(name));
     }
 
     List<Named> expandStar(@Nullable String table) {
@@ -93,13 +111,14 @@ record Scope(
     }
 
     private List<Named> table(String name) {
-        for (Scope scope = this; scope != null; scope = scope.parent) {
-            List<Named> found = scope.tables.get(name);
-            if (found != null) {
-                return found;
-            }
-        }
-        throw SqlState.UNDEFINED_TABLE.error("missing FROM-clause entry for table \"" + name + "\"");
+        return findTable(name)
+                .orElseThrow(
+                        () -> SqlState.UNDEFINED_TABLE.error("missing FROM-clause entry for table \"" + name + "\""));
+    }
+
+    private Optional<List<Named>> findTable(String name) {
+        return Optional.ofNullable(tables.get(name))
+                .or(() -> parent == null ? Optional.empty() : parent.findTable(name));
     }
 
     static Optional<Scalar> find(List<Named> columns, String name) {

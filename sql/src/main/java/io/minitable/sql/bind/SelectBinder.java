@@ -9,6 +9,7 @@ import io.minitable.sql.syntax.Expression.ColumnName;
 import io.minitable.sql.syntax.Expression.Grouping;
 import io.minitable.sql.syntax.Expression.Literal;
 import io.minitable.sql.syntax.Expression.LiteralKind;
+import io.minitable.sql.syntax.Expression.Operator;
 import io.minitable.sql.syntax.Expression.Ordering;
 import io.minitable.sql.syntax.Expression.Row;
 import io.minitable.sql.syntax.Expression.Star;
@@ -139,6 +140,8 @@ final class SelectBinder {
     /** The index of the item that a key of {@code GROUP BY} names, or -1. */
     private int placeOf(Expression key) {
         return switch (key) {
+            case Operator collate
+            when collate.isCollate() -> placeOf(collate.operands().getFirst());
             case Literal literal -> index("GROUP BY", literal);
             case ColumnName(List<String> parts)
             when parts.size() == 1
@@ -157,6 +160,9 @@ final class SelectBinder {
         return context.typing()
                 .resolved(
                         switch (expression) {
+                            case Operator collate
+                            when collate.isCollate() && !namesInput(collate) ->
+                                reference(clause, collate.operands().getFirst());
                             case Literal literal ->
                                 items.get(index(clause, literal)).value();
                             case ColumnName(List<String> parts)
@@ -175,12 +181,26 @@ final class SelectBinder {
                             default -> {
                                 Scalar bound = expressions.whole(expression);
                                 yield written.stream()
-                                        .filter(item -> item.getKey().equals(expression))
+                                        .filter(item ->
+                                                withoutCollate(item.getKey()).equals(expression))
                                         .map(Map.Entry::getValue)
                                         .findFirst()
                                         .orElse(bound);
                             }
                         });
+    }
+
+    /** {@code COLLATE} makes a name an expression, in which it means an input column and not a result of that name. */
+    private boolean namesInput(Operator collate) {
+        return withoutCollate(collate) instanceof ColumnName(List<String> parts)
+                && scope.hasColumn(parts.getLast())
+                && !context.relations().isLenient();
+    }
+
+    private static Expression withoutCollate(Expression expression) {
+        return expression instanceof Operator collate && collate.isCollate()
+                ? withoutCollate(collate.operands().getFirst())
+                : expression;
     }
 
     private int index(String clause, Literal literal) {

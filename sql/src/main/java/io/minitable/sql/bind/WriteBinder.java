@@ -61,11 +61,13 @@ final class WriteBinder {
 
     BoundWrite bind() {
         ExpressionBinder row = new ExpressionBinder(
-                context, FromBinder.Source.named(alias, Output.of(target)).enter(Scope.EMPTY));
+                context, FromBinder.Source.stored(alias, Output.of(target)).enter(Scope.EMPTY));
         Action action = switch (write) {
             case Statement.Insert insert -> insert(insert);
-            case Statement.Update update ->
-                new Update(assignments(update.assignments(), row, List.of()), row.condition("WHERE", update.where()));
+            case Statement.Update update -> {
+                var condition = row.condition("WHERE", update.where());
+                yield new Update(assignments(update.assignments(), row, List.of()), condition);
+            }
             case Statement.Delete delete -> new Delete(row.condition("WHERE", delete.where()));
         };
         List<Binding> returning = write.returning().stream()
@@ -98,8 +100,7 @@ final class WriteBinder {
             Relation source = new Relation.Values(
                     proposedRow(),
                     values.rows().stream()
-                            .map(row -> wholeRow(
-                                    positions, index -> value(positions.get(index), row.get(index), expressions)))
+                            .map(row -> wholeRow(positions, values(positions, row, expressions)))
                             .toList());
             return insert(insert, source, positions);
         }
@@ -155,10 +156,17 @@ final class WriteBinder {
         return defaults.computeIfAbsent(position, _ -> Defaults.bind(context, columns.get(position)));
     }
 
-    private Scalar value(int position, Expression written, ExpressionBinder expressions) {
-        return written instanceof Expression.Default
-                ? defaultOf(position)
-                : assigned(position, expressions.plain("a write", written));
+    /** All are bound before any takes its column's type, so that parameters get the types that PostgreSQL gives them. */
+    private IntFunction<Scalar> values(
+            List<Integer> positions, List<Expression> written, ExpressionBinder expressions) {
+        List<Optional<Scalar>> bound = written.stream()
+                .map(each -> each instanceof Expression.Default
+                        ? Optional.<Scalar>empty()
+                        : Optional.of(expressions.plain("a write", each)))
+                .toList();
+        return index -> bound.get(index)
+                .map(value -> assigned(positions.get(index), value))
+                .orElseGet(() -> defaultOf(positions.get(index)));
     }
 
     private Scalar assigned(int position, Scalar value) {
@@ -170,6 +178,7 @@ final class WriteBinder {
 
     static Scalar assigned(BindContext context, Column column, Scalar value) {
         SqlType type = SqlType.of(column.type());
+        context.requireOneType(value, type.kind());
         Scalar converted =
                 context.typing().require("the value of column \"" + column.name() + "\"", value, type.kind());
         return context.typing().convert(converted, type);
@@ -204,10 +213,12 @@ final class WriteBinder {
             List<Statement.Assignment> written, ExpressionBinder expressions, List<Variable> excluded) {
         List<Integer> positions =
                 positions(written.stream().map(Statement.Assignment::column).toList());
+        IntFunction<Scalar> values = values(
+                positions, written.stream().map(Statement.Assignment::value).toList(), expressions);
         List<Assignment> assignments = new ArrayList<>();
         for (int index = 0; index < written.size(); index++) {
             int position = positions.get(index);
-            Scalar value = value(position, written.get(index).value(), expressions);
+            Scalar value = values.apply(index);
             if (columns.get(position).isGenerated()) {
                 continue;
             }

@@ -56,6 +56,8 @@ public final class Builtins {
         Bodies.register(REGISTRY);
         REGISTRY.since(TextLayout.NAME_CHECK_SINCE);
         TextLayout.registerNameCheck(REGISTRY);
+        REGISTRY.since(AsciiLetters.SINCE);
+        AsciiLetters.register(REGISTRY);
     }
 
     private Builtins() {}
@@ -100,6 +102,13 @@ public final class Builtins {
         return function;
     }
 
+    /** See {@link Overload#rivalTypesAt}. */
+    static List<PgType> rivalTypesAt(int index, String name, Builtin chosen, List<Scalar> arguments) {
+        List<Overload> all =
+                REGISTRY.named(name).stream().map(Builtin::overload).toList();
+        return chosen.overload().rivalTypesAt(index, all, Typing.kinds(arguments), isOperator(name));
+    }
+
     private static @Nullable Builtin choose(String name, List<Scalar> arguments) {
         List<Builtin> overloads = REGISTRY.named(name);
         if (overloads.isEmpty()) {
@@ -134,14 +143,17 @@ public final class Builtins {
     /** A number is cast to its type, since DuckDB's functions return wider or narrower ones than PostgreSQL's. */
     public static String sql(Invocation call) {
         Builtin function = find(call.name(), call.arguments());
+        boolean isSet = ArrayFunctions.returnsSet(new Scalar.Call(function, call.arguments(), call.type()));
         String sql = switch (function.body()) {
+            case Emitted emitted
+            when emitted.strict() && isSet && call.arguments().stream().anyMatch(Scalars::isNull) -> "[]";
             case Emitted emitted -> emitted.sql().apply(call);
             case Builtin.Marker _ -> throw undefined(call.name(), Typing.kinds(call.arguments()));
             default -> throw new IllegalStateException(call.name() + " is not a bound scalar function");
         };
         if (function.needsGateway()) {
             return "(" + sql + ")";
-        } else if (ArrayFunctions.returnsSet(new Scalar.Call(function, call.arguments(), call.type()))) {
+        } else if (isSet) {
             return "CAST(" + sql + " AS " + Literals.type(call.type()) + "[])";
         }
         return call.type().isInteger() || call.type().is(PgType.NUMERIC) ? Literals.cast(sql, call.type()) : sql;

@@ -24,8 +24,12 @@ public final class Casts {
 
     private static final String UUID_DIGITS = "([[:xdigit:]]{4}-?){7}[[:xdigit:]]{4}";
     private static final String ISO_DATE = "\\s*" + YEAR + "(-\\d\\d?-\\d\\d?|/\\d\\d?/\\d\\d?)";
-    static final String ISO_TIMESTAMP = ISO_DATE + "([ T]\\d\\d?:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?)?";
-    static final String ISO_OFFSET = "(Z|[-+]\\d\\d(:?\\d\\d)?)";
+    private static final String ISO_TIME = "([01]?\\d|2[0-3]):\\d\\d(:[0-5]\\d(\\.\\d{1,6})?)?";
+
+    /** The forms that DuckDB reads as PostgreSQL does. Hour 24, second 60 and odd offsets are left to the reader of literals. */
+    static final String ISO_TIMESTAMP = ISO_DATE + "([ T]" + ISO_TIME + ")?";
+
+    static final String ISO_OFFSET = "(Z|[-+](0\\d|1[0-5])(:?[0-5]\\d)?)";
 
     private Casts() {}
 
@@ -154,8 +158,7 @@ public final class Casts {
                         + Literals.cast(
                                 "CAST(regexp_extract({0}, " + Template.text(ISO_TIMESTAMP) + ") AS TIMESTAMP)", to)
                         + " ELSE " + inAnyLayout(to, "'Z'") + " END";
-            case TIME ->
-                castOr("\\s*([01]?\\d|2[0-3]):\\d\\d(:[0-5]\\d(\\.\\d{1,6})?)?\\s*", to, inAnyLayout(to, "'Z'"));
+            case TIME -> castOr("\\s*" + ISO_TIME + "\\s*", to, inAnyLayout(to, "'Z'"));
             case INTERVAL ->
                 castOr(
                         "(?i)\\s*(-?\\d+ ?(years?|months?|mons?|weeks?|days?|hours?|minutes?|mins?|seconds?|secs?|milliseconds?|ms)\\s*)+"

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** One signature of a function, as overload resolution sees it. */
@@ -64,22 +65,54 @@ public record Overload(List<Parameter> parameters, boolean variadic) {
      */
     public static <T> Optional<T> choose(
             List<T> candidates, Function<T, Overload> overloadOf, List<PgType> arguments, boolean operator) {
-        List<PgType> known =
-                arguments.stream().filter(kind -> kind != PgType.UNKNOWN).toList();
-        List<PgType> assumed = operator && arguments.size() == 2 && known.size() == 1
-                ? List.of(known.getFirst(), known.getFirst())
-                : arguments;
-        Comparator<Overload> fit = Comparator.<Overload, Boolean>comparing(
-                        each -> each.count(assumed, Overload::exact) == assumed.size())
+        return candidates.stream()
+                .filter(candidate -> overloadOf.apply(candidate).accepts(arguments))
+                .max(Comparator.comparing(
+                        overloadOf,
+                        fit(arguments, operator)
+                                .thenComparingLong(each -> each.count(
+                                        arguments,
+                                        (given, wanted) ->
+                                                given == PgType.UNKNOWN && Coercions.isPreferred(wanted.kind)))));
+    }
+
+    /** The rules that PostgreSQL applies across categories of types. */
+    private static Comparator<Overload> fit(List<PgType> arguments, boolean operator) {
+        List<PgType> assumed = assumed(arguments, operator);
+        return Comparator.<Overload, Boolean>comparing(each -> each.count(assumed, Overload::exact) == assumed.size())
                 .thenComparingLong(each -> each.count(arguments, Overload::exact))
                 .thenComparingLong(each -> each.count(arguments, Overload::preferred))
                 .thenComparingLong(each -> each.count(
-                        arguments, (given, wanted) -> given == PgType.UNKNOWN && Coercions.isString(wanted.kind)))
-                .thenComparingLong(each -> each.count(
-                        arguments, (given, wanted) -> given == PgType.UNKNOWN && Coercions.isPreferred(wanted.kind)));
+                        arguments, (given, wanted) -> given == PgType.UNKNOWN && Coercions.isString(wanted.kind)));
+    }
+
+    private static List<PgType> assumed(List<PgType> arguments, boolean operator) {
+        List<PgType> known =
+                arguments.stream().filter(kind -> kind != PgType.UNKNOWN).toList();
+        return operator && arguments.size() == 2 && known.size() == 1
+                ? List.of(known.getFirst(), known.getFirst())
+                : arguments;
+    }
+
+    /** The types of other categories that an untyped argument has in overloads that fit as well as this one. */
+    List<PgType> rivalTypesAt(int index, List<Overload> candidates, List<PgType> arguments, boolean operator) {
+        Parameter own = parameter(index);
+        List<PgType> known = arguments.stream()
+                .filter(kind -> kind != PgType.UNKNOWN)
+                .distinct()
+                .toList();
+        // PostgreSQL's last resort is to suppose that untyped arguments have the one type of the others.
+        Predicate<PgType> fitsOthers =
+                kind -> known.size() == 1 && Coercions.allows(Coercions.Context.ASSIGNMENT, known.getFirst(), kind);
         return candidates.stream()
-                .filter(candidate -> overloadOf.apply(candidate).accepts(arguments))
-                .max(Comparator.comparing(overloadOf, fit));
+                .filter(other ->
+                        other.accepts(arguments) && fit(arguments, operator).compare(this, other) == 0)
+                .map(other -> other.parameter(index))
+                .filter(other -> own.shape == Shape.EXACT && other.shape == Shape.EXACT)
+                .map(Parameter::kind)
+                .filter(kind -> Coercions.category(kind) != Coercions.category(own.kind))
+                .filter(kind -> fitsOthers.test(kind) || !fitsOthers.test(own.kind))
+                .toList();
     }
 
     private long count(List<PgType> arguments, BiPredicate<PgType, Parameter> test) {

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.posix.PosixPattern;
+import io.minitable.sql.function.regex.AsciiPatterns;
 import io.minitable.sql.function.regex.FormerPatterns;
 import io.minitable.sql.function.regex.LongestMatch;
 import io.minitable.sql.function.regex.NamedClass;
@@ -50,6 +51,7 @@ public final class Regex {
 
     private final String source;
     private final boolean isFormer;
+    private final boolean isAscii;
     private final List<String> tokens = new ArrayList<>();
     private boolean ignoreCase;
     /** Whether the anchors match at each line. */
@@ -59,7 +61,8 @@ public final class Regex {
 
     private int groups;
 
-    private Regex(String source, boolean isFormer) {
+    private Regex(String source, boolean isFormer, boolean isAscii) {
+        this.isAscii = isAscii;
         this.isFormer = isFormer;
         this.source = source;
     }
@@ -80,26 +83,35 @@ public final class Regex {
     static PosixPattern posix(String pattern, String flags) {
         Regex regex = read(pattern, flags);
         regex.tokens.replaceAll(token -> regex.stopsAtLines && token.equals(".") ? "[^\\n]" : token);
+        if (regex.isAscii && regex.ignoreCase && regex.tokens.stream().anyMatch(token -> token.matches("\\\\[1-9]"))) {
+            throw Errors.unsupported("a back reference that ignores case under the collation \"C\"");
+        }
         return new PosixPattern(regex.tokens, regex.ignoreCase, regex.byLine);
     }
 
     private static Regex read(String marked, String flags) {
         boolean isFormer = marked.startsWith(FormerPatterns.MARK);
-        String pattern = isFormer ? marked.substring(1) : marked;
+        boolean isAscii = marked.startsWith(AsciiPatterns.MARK);
+        String pattern = marked.substring(isFormer ? 1 : isAscii ? AsciiPatterns.MARK.length() : 0);
         if (pattern.length() > MAX_PATTERN_CHARACTERS) {
             throw SqlState.LIMIT_EXCEEDED.error(
                     "regular expression is longer than " + MAX_PATTERN_CHARACTERS + " characters");
         }
         Matcher options = OPTIONS.matcher(pattern);
         boolean embedded = options.lookingAt();
-        Regex regex = new Regex(embedded ? pattern.substring(options.end()) : pattern, isFormer);
+        Regex regex = new Regex(embedded ? pattern.substring(options.end()) : pattern, isFormer, isAscii);
         (flags + (embedded ? options.group(1) : ""))
                 .chars()
                 .filter(flag -> !isFormer || flag != 'g')
                 .forEach(regex::setFlag);
         regex.translate();
         if (regex.ignoreCase && !isFormer) {
-            regex.tokens.replaceAll(RegexSets::inBothCases);
+            regex.tokens.replaceAll(isAscii ? AsciiPatterns::inBothCases : RegexSets::inBothCases);
+        }
+        if (isAscii) {
+            List<String> written = List.copyOf(regex.tokens);
+            regex.tokens.clear();
+            written.forEach(token -> regex.tokens.addAll(AsciiPatterns.withoutBoundary(token)));
         }
         return regex;
     }
@@ -173,7 +185,7 @@ public final class Regex {
     }
 
     private String membersOf(NamedClass named) {
-        return isFormer ? FormerPatterns.membersOf(named) : named.members();
+        return isFormer ? FormerPatterns.membersOf(named) : isAscii ? AsciiPatterns.membersOf(named) : named.members();
     }
 
     private String escape(String text, boolean inSet) {

@@ -22,6 +22,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -319,11 +320,23 @@ final class TimeLayout {
         String codes = readingCodes(call.text(1));
         if (codes.contains("%I") && !codes.contains("%p")) {
             // With no AM or PM, PostgreSQL's hour 12 is midnight, and DuckDB's is noon.
-            return call.fill("strptime({0} || ' AM', " + Template.text(codes + " %p") + ")");
+            return call.fill(parsed("{0} || ' AM'", codes + " %p"));
         }
         String text =
                 codes.matches("%[Ymd]([-/.]%[Ymd])+") ? "regexp_replace({0}, '^([-/.0-9]+[0-9])[ T].*', '\\1')" : "{0}";
-        return call.fill("strptime(" + text + ", " + Template.text(codes) + ")");
+        return call.fill(parsed(text, codes));
+    }
+
+    /** DuckDB takes day 366 of a common year for the first of the next, which shows if 365 in its place is the last of a year. */
+    private static String parsed(String text, String codes) {
+        UnaryOperator<String> parse = sql -> "strptime(" + sql + ", " + Template.text(codes) + ")";
+        return codes.contains("%j")
+                ? "CASE WHEN dayofyear(%s) = 1 AND dayofyear(%s) = 365 THEN %s ELSE %1$s END"
+                        .formatted(
+                                parse.apply(text),
+                                parse.apply("replace(" + text + ", '366', '365')"),
+                                Template.error("22008", "date/time field value out of range: that year has no day 366"))
+                : parse.apply(text);
     }
 
     /** DuckDB is stricter than PostgreSQL about separators, so it fails on some text that PostgreSQL reads. */
@@ -335,6 +348,15 @@ final class TimeLayout {
         String fields = codes.toString().replaceAll("%%|(%.)|.", "$1");
         if (!fields.equals("%G%V") && (!fields.contains("%Y") || fields.contains("%G") || fields.contains("%V"))) {
             throw Errors.unsupported("reading a time with a layout that has neither YYYY nor just IYYY and IW");
+        }
+        if (fields.replaceAll("[bB]", "m")
+                .replace("j", "md")
+                .replace('I', 'H')
+                .replace('g', 'f')
+                .matches(".*(\\w).*\\1.*")) {
+            throw Errors.unsupported(
+                    "reading a time with a layout that gives a field twice",
+                    "MM is the month in any case. Minutes are MI, and hours HH24.");
         }
         return codes.toString();
     }

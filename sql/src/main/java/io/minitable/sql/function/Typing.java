@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.minitable.core.Build;
 import io.minitable.core.ClusterVersion;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.Builtin.Emitted;
 import io.minitable.sql.function.Builtin.Expanded;
@@ -53,6 +54,16 @@ public final class Typing {
 
         default ClusterVersion clusterVersion() {
             return Build.NEWEST;
+        }
+
+        /** Whether the call that is being bound has a collation such as "C". */
+        default boolean knowsOnlyAsciiLetters() {
+            return false;
+        }
+
+        /** False for text that was accepted once, perhaps by an earlier release. */
+        default boolean refusesAmbiguity() {
+            return false;
         }
 
         /** Is told the value that a quoted literal was given. */
@@ -110,7 +121,7 @@ public final class Typing {
     }
 
     public Scalar call(String name, List<Scalar> arguments) {
-        Builtin builtin = Builtins.resolve(name, arguments).requireAllowed(session.clusterVersion());
+        Builtin builtin = resolve(name, arguments);
         List<Scalar> coerced = coerceArguments(name, builtin.overload(), arguments);
         if (builtin.body() instanceof Expanded expanded) {
             return expanded.expression().apply(this, coerced);
@@ -118,15 +129,19 @@ public final class Typing {
         Scalar.Call call = new Scalar.Call(name, coerced, builtin.result().apply(coerced));
         if (builtin.body() instanceof Emitted emitted
                 && emitted.strict()
+                && !ArrayFunctions.returnsSet(call)
                 && coerced.stream().anyMatch(Scalars::isNull)) {
             return new Constant(null, call.type());
         }
-        return Folding.call(call);
+        return Folding.call(
+                session.knowsOnlyAsciiLetters() && clusterVersion().isAtLeast(AsciiLetters.SINCE)
+                        ? AsciiLetters.meaningOf(call)
+                        : call);
     }
 
     /** An aggregate or window function with its arguments coerced, and no clauses yet. */
     public Scalar.Aggregate aggregate(String name, List<Scalar> arguments) {
-        Builtin builtin = Builtins.resolve(name, arguments).requireAllowed(session.clusterVersion());
+        Builtin builtin = resolve(name, arguments);
         List<Scalar> coerced = coerceArguments(name, builtin.overload(), arguments);
         return new Scalar.Aggregate(
                 name,
@@ -136,6 +151,34 @@ public final class Typing {
                 List.of(),
                 Scalar.Side.ESTIMATE,
                 builtin.result().apply(coerced));
+    }
+
+    /** As in PostgreSQL, {@code day + $1} is refused, since it could add days or an interval. A literal that is only one of them passes. */
+    private Builtin resolve(String name, List<Scalar> arguments) {
+        Builtin builtin = Builtins.resolve(name, arguments).requireAllowed(session.clusterVersion());
+        for (int index = 0; index < arguments.size() && session.refusesAmbiguity(); index++) {
+            Scalar argument = arguments.get(index);
+            if (argument.type().is(PgType.UNKNOWN)
+                    && Builtins.rivalTypesAt(index, name, builtin, arguments).stream()
+                            .anyMatch(rival -> mayBe(argument, rival))) {
+                throw new SqlState("42725")
+                        .error(
+                                "\"" + name + "\" is not unique, since its argument " + (index + 1) + " has no type",
+                                "Add an explicit cast.");
+            }
+        }
+        return builtin;
+    }
+
+    private boolean mayBe(Scalar untyped, PgType kind) {
+        try {
+            return !(untyped instanceof Constant literal)
+                    || (literal.value() != null
+                            && Folding.cast(literal, SqlType.of(kind), true, session.literalClock())
+                                    .isPresent());
+        } catch (MinitableException _) {
+            return false;
+        }
     }
 
     private List<Scalar> coerceArguments(String name, Overload overload, List<Scalar> arguments) {

@@ -38,8 +38,8 @@ final class ExpressionParser {
     }
 
     private static final Set<String> PATTERN_WORDS = Keywords.words("between in like ilike similar");
-    private static final Set<String> BYTEWISE_COLLATIONS =
-            Keywords.words("default C POSIX ucs_basic pg_c_utf8 C.utf8 C.UTF-8");
+    private static final Set<String> ASCII_COLLATIONS = Keywords.words("C POSIX ucs_basic");
+    private static final Set<String> UNICODE_COLLATIONS = Keywords.words("default pg_c_utf8 C.utf8 C.UTF-8");
 
     private final Tokens tokens;
     private final OperandParser operands;
@@ -248,10 +248,12 @@ final class ExpressionParser {
     private Expression collate(Expression value) {
         tokens.expect("collate");
         String collation = tokens.dottedAfter(tokens.label()).getLast();
-        if (!BYTEWISE_COLLATIONS.contains(collation)) {
+        if (ASCII_COLLATIONS.contains(collation)) {
+            return Operator.of(Operator.COLLATE_ASCII, value);
+        } else if (!UNICODE_COLLATIONS.contains(collation)) {
             throw Errors.unsupported("collation \"" + collation + "\"", "Text always sorts by code point.");
         }
-        return value;
+        return Operator.of(Operator.COLLATE_UNICODE, value);
     }
 
     private static Expression negateIf(boolean negated, Expression condition) {

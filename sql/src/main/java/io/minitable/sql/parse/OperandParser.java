@@ -162,9 +162,13 @@ final class OperandParser {
                 tokens.peek(1).is("(") && Keywords.canNameFunction(tokens.peek().text());
         List<String> parts = tokens.dottedAfter(function ? tokens.label() : tokens.identifier());
         if (tokens.accept(".", "*")) {
+            tokens.checkQualifier(parts);
             return new Star(parts.getLast());
+        } else if (tokens.at("(")) {
+            return calls.call(parts);
         }
-        return tokens.at("(") ? calls.call(parts) : new ColumnName(parts);
+        tokens.checkQualifier(parts.subList(0, parts.size() - 1));
+        return new ColumnName(parts);
     }
 
     private Expression cast() {

@@ -23,6 +23,7 @@ import io.minitable.sql.syntax.Query.Values;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Parses {@code SELECT}, {@code VALUES} and {@code TABLE}, with {@code WITH}, set operations, order and limits. */
@@ -71,7 +72,11 @@ final class QueryParser {
         if (!tokens.accept("materialized")) {
             tokens.accept("not", "materialized");
         }
-        return new CommonTable(name, columns, tokens.parenthesized(this::query), recursive);
+        int earlier = tokens.parameters().size();
+        Query query = tokens.parenthesized(this::query);
+        List<Integer> parameters = tokens.parameters();
+        return new CommonTable(
+                name, columns, query, recursive, Set.copyOf(parameters.subList(earlier, parameters.size())));
     }
 
     private Query finish(List<CommonTable> with, Query first) {

@@ -1,6 +1,7 @@
 package io.minitable.sql.parse;
 
 import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.sql.parse.Token.Kind;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Name;
@@ -20,6 +21,7 @@ final class Tokens {
     private final boolean isStored;
     private final List<Token> ahead = new ArrayList<>();
     private final Nesting nesting = new Nesting();
+    private final List<Integer> parameters = new ArrayList<>();
     private int takenUntil;
 
     Tokens(String text, boolean isStored) {
@@ -43,8 +45,16 @@ final class Tokens {
         if (at(Kind.END)) {
             throw unexpected();
         }
+        if (at(Kind.PARAMETER)) {
+            parameters.add(Integer.parseInt(peek().text()));
+        }
         takenUntil = peek().end();
         return ahead.removeFirst();
+    }
+
+    /** The numbers of those that have been taken, in order. */
+    List<Integer> parameters() {
+        return parameters;
     }
 
     boolean at(Kind kind) {
@@ -163,6 +173,15 @@ final class Tokens {
             throw Errors.unsupported("a name in another database, \"" + String.join(".", parts) + "\",");
         }
         return new Name(parts.size() == 1 ? null : parts.get(parts.size() - 2), parts.getLast());
+    }
+
+    /** Takes what stands before a column's name or a star. */
+    void checkQualifier(List<String> parts) {
+        String schema = parts.isEmpty() || isStored ? null : name(parts).schema();
+        if (schema != null && !schema.matches("public|minitable|information_schema|pg_.*")) {
+            throw SqlState.UNDEFINED_TABLE.error(
+                    "missing FROM-clause entry for table \"" + String.join(".", parts) + "\"");
+        }
     }
 
     long integer() {

@@ -44,8 +44,17 @@ public sealed interface Expression {
         /** What a symbol is made of. */
         public static final String CHARACTERS = "+-*/<>=~!@#%^&|`?";
 
+        /** {@code COLLATE} with a collation that has no letters beyond ASCII, such as "C". */
+        public static final String COLLATE_ASCII = "collate ascii";
+
+        public static final String COLLATE_UNICODE = "collate unicode";
+
         public static Operator of(String name, Expression... operands) {
             return new Operator(name, List.of(operands));
+        }
+
+        public boolean isCollate() {
+            return name.equals(COLLATE_ASCII) || name.equals(COLLATE_UNICODE);
         }
     }
 

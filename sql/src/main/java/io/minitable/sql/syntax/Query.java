@@ -4,6 +4,7 @@ import io.minitable.sql.syntax.Expression.Ordering;
 import io.minitable.sql.syntax.Expression.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that returns rows and writes nothing. */
@@ -26,7 +27,8 @@ public record Query(
     }
 
     /** One entry of {@code WITH}; {@code recursive} says only that it may name itself. */
-    public record CommonTable(String name, List<String> columns, Query query, boolean recursive) {}
+    public record CommonTable(
+            String name, List<String> columns, Query query, boolean recursive, Set<Integer> parameters) {}
 
     /** One entry of a select list or of {@code RETURNING}. */
     public record Item(Expression value, @Nullable String alias) {}

@@ -21,6 +21,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ public final class BinaryValues {
     private static final LocalDate EPOCH_DAY = LocalDate.of(2000, 1, 1);
     private static final long EPOCH_MICROS = EPOCH_DAY.toEpochDay() * IntervalText.MICROS_PER_DAY;
     private static final Instant EPOCH = Micros.toInstant(EPOCH_MICROS);
+    private static final Set<Interval> INFINITE_INTERVALS = Set.of(
+            new Interval(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE),
+            new Interval(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE));
     private static final String JSONB_VERSION = "\1";
     private static final SqlState INVALID_BINARY_REPRESENTATION = new SqlState("22P03");
 
@@ -141,7 +145,11 @@ public final class BinaryValues {
             case INTERVAL -> {
                 long micros = in.getLong();
                 int days = in.getInt();
-                yield new Interval(in.getInt(), days, micros);
+                var interval = new Interval(in.getInt(), days, micros);
+                if (INFINITE_INTERVALS.contains(interval)) {
+                    throw BadInput.notFinite("interval");
+                }
+                yield interval;
             }
             case UUID -> new UUID(in.getLong(), in.getLong());
             default -> readArray(type, in);

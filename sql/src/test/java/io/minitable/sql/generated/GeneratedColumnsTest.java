@@ -45,6 +45,8 @@ class GeneratedColumnsTest {
             text    | substring(url from '[[:upper:]]+') | AⅡ      | A    | AⅡ
             text    | substring(url from '(?i)s+')       | Sſ       | Sſ   | S
             boolean | url ~* 'ΟΔΟΣ'                      | οδος     | true | false
+            text    | lower(url collate ucs_basic)       | AÉ       | aé   | aÉ
+            text    | substring(url collate ucs_basic from '\\w') | Éa | É  | a
             boolean | url = N'a '                        | a        | false | true
             """)
     void aColumnKeepsTheMeaningsOfItsRelease(String type, String sql, String url, String former, String mended) {

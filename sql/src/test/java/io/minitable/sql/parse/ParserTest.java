@@ -27,7 +27,7 @@ class ParserTest {
       a = b like c;                        a = (b like c)
       a between b and c and d;             (a between b and c) and d
       a + b at time zone c;                a + (b at time zone c)
-      a OPERATOR(pg_catalog.~) b COLLATE pg_catalog.default; a ~ b
+      a OPERATOR(pg_catalog.~) b COLLATE pg_catalog.default; a ~ (b COLLATE "default")
       a<-1;                                a < (-1)
       a != b;                              a <> b
       E'it\\'s \\x41\\303\\251';           'it''s Aé'
@@ -61,7 +61,7 @@ class ParserTest {
                 .containsExactly(
                         new SetSetting("minitable.sample", "1%", true),
                         new SetSetting("timezone", null, false),
-                        new SetSetting("search_path", "a, B", false),
+                        new SetSetting("search_path", "a, \"B\"", false),
                         new Show("transaction_isolation"),
                         new Begin(new TransactionModes("repeatable read", true), "BEGIN"),
                         new Fetch("c", 7, false),

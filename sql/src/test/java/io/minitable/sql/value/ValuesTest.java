@@ -76,6 +76,15 @@ class ValuesTest {
     }
 
     @Test
+    void anInfiniteIntervalIsRefusedInBinaryToo() {
+        for (String bytes : List.of("7fffffffffffffff7fffffff7fffffff", "80000000000000008000000080000000")) {
+            assertThatThrownBy(() ->
+                            BinaryValues.decode(PgType.INTERVAL, HexFormat.of().parseHex(bytes)))
+                    .hasMessageEndingWith("must be finite");
+        }
+    }
+
+    @Test
     void malformedUtf8IsRefusedAndARealReplacementCharacterIsNot() {
         assertThatThrownBy(() -> Utf8.decode(new byte[] {'a', (byte) 0xc3})).hasMessageEndingWith("0xc3");
         assertThat(Utf8.decode(HexFormat.of().parseHex("efbfbd"))).hasSize(1);

@@ -83,39 +83,44 @@ public final class RegexSets {
      * RE2's own option would also take ſ for s, and ς for Σ. Any other token stays as it is.
      */
     public static String inBothCases(String token) {
+        return inBothCases(token, Character.MAX_CODE_POINT);
+    }
+
+    /** As above, where no character above {@code lastCased} has cases. */
+    static String inBothCases(String token, int lastCased) {
         try {
             if (token.startsWith("[") && token.length() > 2) {
                 int start = token.charAt(1) == '^' ? 2 : 1;
                 String members = MEMBER_OR_RANGE
                         .matcher(token.substring(start, token.length() - 1))
-                        .replaceAll(member -> Matcher.quoteReplacement(inBothCases(member)));
+                        .replaceAll(member -> Matcher.quoteReplacement(inBothCases(member, lastCased)));
                 return token.substring(0, start) + members + "]";
             }
-            String cases = casesOf(token);
+            String cases = casesOf(token, lastCased);
             return cases.equals(token) ? token : "[" + cases + "]";
         } catch (Declined malformed) {
             return token;
         }
     }
 
-    private static String inBothCases(MatchResult member) {
+    private static String inBothCases(MatchResult member, int lastCased) {
         if (member.group(2) == null) {
-            return casesOf(member.group());
+            return casesOf(member.group(), lastCased);
         }
         int first = codePointOf(member.group(1));
-        int last = codePointOf(member.group(2));
+        int last = Math.min(codePointOf(member.group(2)), lastCased);
         return member.group()
                 + textOf(
                         IntStream.concat(CaseMapping.LOWER.beyond(first, last), CaseMapping.UPPER.beyond(first, last)));
     }
 
-    private static String casesOf(String member) {
+    private static String casesOf(String member, int lastCased) {
         if (!member.startsWith("\\x{") && member.codePointCount(0, member.length()) > 1) {
             return member;
         }
         int lower = Character.toLowerCase(codePointOf(member));
         int upper = Character.toUpperCase(codePointOf(member));
-        return lower == upper ? member : textOf(IntStream.of(lower, upper));
+        return lower == upper || codePointOf(member) > lastCased ? member : textOf(IntStream.of(lower, upper));
     }
 
     private static String textOf(IntStream letters) {
