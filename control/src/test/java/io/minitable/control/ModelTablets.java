@@ -136,6 +136,7 @@ final class ModelTablets {
             serve(
                     TabletAdminMethods.SEAL,
                     request -> change(led(request.getTabletId()), tablet -> tablet.setSealed(true)));
+            serve(TabletAdminMethods.CONFIRM, request -> led(request.getTabletId()));
             serve(TabletAdminMethods.FENCE, request -> led(request.getTabletId()));
             serve(TabletAdminMethods.TRANSFER_LEADER, this::transfer);
             serve(TabletAdminMethods.DELETE_REPLICA, this::delete);

@@ -7,6 +7,7 @@ import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.FenceIds;
 import io.minitable.protocol.FenceTabletRequest;
+import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.rpc.cluster.Catalog;
@@ -163,18 +164,24 @@ final class Fences {
         int proposals;
 
         /**
-         * It first waits until every tablet has a leader, so that a command which cannot succeed stops no writes, and until its servers
+         * It first waits until every tablet's majority has answered, so that a command which cannot succeed stops no writes, and until its servers
          * have confirmed what the table is.
          */
         Fence(TableTablets table) {
             tableId = table.id();
             abandonedTablets = table.abandonedIds().size();
-            sweep = new TableSweep(
-                    term,
-                    tableId,
-                    tablet -> CompletableFuture.completedFuture(
-                            tablets.leader(tablet).map(_ -> tablet).filter(term.witnesses()::haveConfirmed)));
+            sweep = new TableSweep(term, tableId, this::sound);
             sweep.done().thenRun(() -> sweep = new TableSweep(term, tableId, this::raiseAt));
+        }
+
+        private CompletableFuture<Optional<TabletDescriptor>> sound(TabletDescriptor tablet) {
+            InspectReplicaRequest request = InspectReplicaRequest.newBuilder()
+                    .setTabletId(tablet.getTabletId())
+                    .build();
+            return tablets.leader(tablet)
+                    .filter(_ -> term.witnesses().haveConfirmed(tablet))
+                    .map(leader -> commands.send(leader, TabletAdminMethods.CONFIRM, request))
+                    .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
         }
 
         private CompletableFuture<Optional<TabletDescriptor>> raiseAt(TabletDescriptor tablet) {

@@ -15,6 +15,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.FenceIds;
 import io.minitable.protocol.FenceTabletRequest;
 import io.minitable.protocol.GroupBatch;
+import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TabletListing;
 import io.minitable.rpc.cluster.Catalog;
@@ -174,6 +175,21 @@ class TableFencesTest {
         scene.runSeconds(10);
         assertThat(scene.tablet(LAST_KEY).getRoute().getTabletId())
                 .isEqualTo(stuck.getRoute().getTabletId());
+        assertTakesWrites(FIRST_KEY, LAST_KEY);
+    }
+
+    @Test
+    void norDoesOneThatHasJustFallenSilentThoughTheControllersFailMeanwhile() {
+        long tabletId = scene.tablet(LAST_KEY).getRoute().getTabletId();
+        scene.network.hold(fenceOf(LAST_KEY)
+                .or(packet ->
+                        packet.message() instanceof InspectReplicaRequest asked && asked.getTabletId() == tabletId));
+        var _ = give(Command.TRUNCATE);
+        scene.runSeconds(5);
+
+        controllers.forEach(SimulatedNode::crash);
+        scene.network.release();
+
         assertTakesWrites(FIRST_KEY, LAST_KEY);
     }
 
