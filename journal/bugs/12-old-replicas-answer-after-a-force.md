@@ -29,10 +29,12 @@ The old replicas still served these three. So did servers that were restored fro
 **Fix.** There are three rules.
 
 1. A Java client *attends*: the controllers list it before it has a route, and it calls them each second until it closes. A force is refused while a listed client is silent together with the tablet's majority, until `drain_node('java clients')`.
-   Clients in reach hear of the force before it returns. One of 0.4 does not attend, so once such a client has opened a table, the next force asks for that word too.
+   Each client and gateway has to be heard once more when the force is due, and clients hear of the force before it returns.
+   One of 0.4 does not attend, so after `finish_upgrade`, or once such a client has opened a table, the next force asks for that word too. An independent tester (a model) found the need for the second hearing and for the upgrade.
 2. A drained gateway uses no tablet while it lacks its lease, even for a statement that is running.
 3. A tablet server serves only under a `ServingLease`. Without controllers it has to reach most tablet servers, or five with itself, and takes their word on forces. A force returns only once that lease has run out.
    This needs nothing from the client or the operator, so it also covers a word that was wrong, and restored servers.
+   For 30 s after a start, a server that hears the controllers also serves no stored tablet until they have checked its leader.
 
 **Why not more.** Take two of three tablet servers and a client, which reach nobody else. They see the same whether the controllers and the third server are dead, or have forced the tablet. They must serve in the first case, so they do in the second.
 Only the force can wait then, and it cannot tell a dead client from a cut-off one, so it ends at an operator's word. The same holds for any side that is allowed to serve without controllers.
@@ -49,6 +51,7 @@ Only the force can wait then, and it cannot tell a dead client from a cut-off on
 A force with a silent server takes 6 s more there. Each Java client makes a call a second to the controllers, and two entries in their log. `close` can wait a second for them.
 
 **Left.** A side with a quorum of servers, which two of three are, still serves a client that the operator has wrongly said to have stopped. So it does one that was silent for a minute before the cut and then woke on that side,
-or one of 0.4 that opened its tables before `finish_upgrade`. Their writes are kept and listed when the replicas return.
+or one that is cut off in the two seconds in which it would hear of the force. The force then ends with `40003` and names it. Their writes are kept and listed when the replicas return.
+A majority that is restored from before a move still serves a client with old routes while the controllers are away and a quorum of servers is in reach. The catalogs of those do not show moves.
 
 **Test.** `CutOffReplicasTest`, and `ForceLossesTest.aClientThatIsCutOffWithTheOldReplicasIsNotServedAfterAForce`.

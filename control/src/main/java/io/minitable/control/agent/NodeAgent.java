@@ -167,7 +167,7 @@ public final class NodeAgent implements Cluster, Role {
                                 ControlMethods.WITNESS_FORCES,
                                 request -> agent.testify(request).thenApply(ServingLease::onlyForces));
             }
-            if (roles.contains(NodeRole.TABLET) || roles.contains(NodeRole.CONTROLLER)) {
+            if (roles.stream().anyMatch(role -> role != NodeRole.GATEWAY)) {
                 environment.rpc().serve(ControlMethods.WITNESS_CATALOG, agent::testify);
             }
             return agent;

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * change are in its zone. So a zone that is cut off, but runs on, holds no change up for longer than a lease.
  *
  * <p>Until a force of the controllers has spread, those that it left behind may renew leases and give watermarks too. They stop once
- * all tablet servers, or all but one of themselves, have heard of it, and their {@link Mandate} has run out.
+ * all servers, or all but one of themselves, have heard of it, and their {@link Mandate} has run out.
  */
 final class CatalogSpread {
     /** With room for clocks that run at different rates. */
@@ -195,7 +195,7 @@ final class CatalogSpread {
         List<NodeRef> servers = gateways.isEmpty() ? List.of() : present(NodeRole.TABLET, isAmong);
         List<NodeRef> undrained =
                 gateways.stream().filter(gateway -> !isDrained(gateway.getId())).toList();
-        if (!undrained.isEmpty() && mayKeepAMandate(servers, isAmong)) {
+        if (!undrained.isEmpty() && mayKeepAMandate(isAmong)) {
             return undrained;
         }
         if (servers.size() < quorum()) {
@@ -212,10 +212,12 @@ final class CatalogSpread {
                 .toList();
     }
 
-    private boolean mayKeepAMandate(List<NodeRef> servers, LongPredicate isAmong) {
+    private boolean mayKeepAMandate(LongPredicate isAmong) {
         return isForceUnspread()
                 && present(NodeRole.CONTROLLER, isAmong).size() > Members.MAX_VOTERS / 2
-                && (!servers.isEmpty() || present(NodeRole.TABLET, _ -> true).isEmpty());
+                && (Mandate.SERVERS.stream()
+                                .anyMatch(role -> !present(role, isAmong).isEmpty())
+                        || present(NodeRole.TABLET, _ -> true).isEmpty());
     }
 
     private NodeDescription descriptionOf(NodeRef node) {

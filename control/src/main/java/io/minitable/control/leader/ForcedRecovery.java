@@ -10,6 +10,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.ForceRequest;
+import io.minitable.protocol.JavaClient;
 import io.minitable.protocol.NodeRecord;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.NodeRole;
@@ -72,11 +73,17 @@ final class ForcedRecovery {
 
         final Deadline notBefore = new Deadline();
 
+        /** Since when it has been due. */
+        OptionalLong dueNanos = OptionalLong.empty();
+
         /** A version of the catalog that tells of the force, or 0. */
         long catalogVersion;
 
         /** Since when all in reach have had that version. */
         OptionalLong spreadNanos = OptionalLong.empty();
+
+        /** Whether its old replicas may run on. A new leader does not know. */
+        boolean mayLeaveAMajority = true;
 
         /** A drained one may be forgotten before the force is done. */
         final Set<String> unreachedGateways = new LinkedHashSet<>();
@@ -119,12 +126,24 @@ final class ForcedRecovery {
         if (attempt.refusal != null) {
             throw attempt.refusal;
         }
-        if (!attempt.notBefore.tryRenew(term.nowNanos(), PATIENCE)) {
+        if (!attempt.notBefore.hasPassed(term.nowNanos()) || awaitsFreshWord(attempt)) {
             return Operation.of(progress(attempt));
         }
+        attempt.notBefore.set(term.nowNanos(), PATIENCE);
+        attempt.dueNanos = OptionalLong.empty();
         CompletableFuture<Void> turn = lastTurn.thenCompose(_ -> take(attempt, request.getAcceptEmpty()));
         lastTurn = turn.exceptionallyCompose(_ -> Futures.done());
         return turn.thenApply(_ -> progress(attempt));
+    }
+
+    /** A gateway or client that was cut off a moment ago still counts as heard, so each has to be heard once more, or fall silent. */
+    private boolean awaitsFreshWord(Attempt attempt) {
+        long dueNanos = attempt.dueNanos.orElse(term.nowNanos());
+        attempt.dueNanos = OptionalLong.of(dueNanos);
+        return clients.isAnyUnheardSince(dueNanos)
+                || term.state().nodes().withRole(NodeRole.GATEWAY).stream()
+                        .mapToLong(gateway -> NodeRegistry.refOf(gateway).getId())
+                        .anyMatch(id -> nodes.isHeard(id) && !nodes.wasHeardSince(id, dueNanos));
     }
 
     private boolean isDecided(Attempt attempt) {
@@ -139,8 +158,7 @@ final class ForcedRecovery {
             throw attempt.refusal;
         }
         return Futures.done()
-                .thenCompose(
-                        _ -> force(attempt.requestId, term.directory().requireTablet(attempt.tabletId), acceptEmpty))
+                .thenCompose(_ -> force(attempt, term.directory().requireTablet(attempt.tabletId), acceptEmpty))
                 .whenComplete((_, failure) -> {
                     if (failure != null && MinitableException.from(failure).is(SqlState.NOT_IN_PREREQUISITE_STATE)) {
                         attempt.refusal = MinitableException.from(failure);
@@ -152,7 +170,8 @@ final class ForcedRecovery {
                         .forEach(other -> other.requestId = attempt.requestId));
     }
 
-    private CompletableFuture<ControlResult> force(long requestId, TabletEntry entry, boolean acceptEmpty) {
+    private CompletableFuture<ControlResult> force(Attempt attempt, TabletEntry entry, boolean acceptEmpty) {
+        long requestId = attempt.requestId;
         long tabletId = entry.getTablet().getTabletId();
         TableTablets table =
                 term.directory().table(entry.getTablet().getTableId()).orElseThrow();
@@ -181,7 +200,10 @@ final class ForcedRecovery {
                         ? fillGap(table, entry.getTablet(), found)
                         : plan(table, entry.getTablet(), isOwn, found, acceptEmpty))
                 .thenCompose(command -> {
-                    requireNoClientBeyondReach(entry, command);
+                    attempt.mayLeaveAMajority = mayLeaveAMajority(entry, command);
+                    if (attempt.mayLeaveAMajority) {
+                        requireNoClientBeyondReach(entry);
+                    }
                     LOG.warn("Forced by an operator: {}", command.getNotice());
                     return term.log()
                             .propose(ControlCommand.newBuilder()
@@ -272,18 +294,7 @@ final class ForcedRecovery {
      * Writes need no controllers, so a majority that is only cut off may go on serving a gateway or a Java client on its side, which cannot tell that
      * from a failure of the controllers. Only the operator can know that it has stopped, and says so by draining it.
      */
-    private void requireNoClientBeyondReach(TabletEntry entry, ControlCommand.ForceTablet.Builder command) {
-        TableTablets table =
-                term.directory().table(entry.getTablet().getTableId()).orElseThrow();
-        List<TabletEntry> givenUp = new ArrayList<>(List.of(entry));
-        if (command.hasSurvivor()) {
-            table.coveredBy(command.getSurvivor().getTablet()).stream()
-                    .filter(child -> !command.getSparedTabletIdsList().contains(child.getTabletId()))
-                    .forEach(child -> givenUp.add(term.directory().requireTablet(child.getTabletId())));
-        }
-        if (CatalogSpread.withMajorityAmong(givenUp, this::mayRunUnheard).isEmpty()) {
-            return;
-        }
+    private void requireNoClientBeyondReach(TabletEntry entry) {
         List<String> gateways = TabletChanges.names(nodes.unaccountedGateways());
         if (!gateways.isEmpty()) {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
@@ -302,6 +313,18 @@ final class ForcedRecovery {
                     "Bring them back. Or stop them, say so with CALL minitable.drain_node('" + JavaClients.NAME
                             + "'), and force again.");
         }
+    }
+
+    private boolean mayLeaveAMajority(TabletEntry entry, ControlCommand.ForceTablet.Builder command) {
+        TableTablets table =
+                term.directory().table(entry.getTablet().getTableId()).orElseThrow();
+        List<TabletEntry> givenUp = new ArrayList<>(List.of(entry));
+        if (command.hasSurvivor()) {
+            table.coveredBy(command.getSurvivor().getTablet()).stream()
+                    .filter(child -> !command.getSparedTabletIdsList().contains(child.getTabletId()))
+                    .forEach(child -> givenUp.add(term.directory().requireTablet(child.getTabletId())));
+        }
+        return CatalogSpread.withMajorityAmong(givenUp, this::mayRunUnheard).isPresent();
     }
 
     private boolean mayRunUnheard(long nodeId) {
@@ -425,6 +448,13 @@ final class ForcedRecovery {
         if (mayHoldALease(attempt)) {
             return Operation.waiting("the servers that are out of reach may not have stopped yet");
         }
+        List<JavaClient> untold = clients.unawareOf(attempt.catalogVersion);
+        if (!untold.isEmpty() && attempt.mayLeaveAMajority) {
+            throw SqlState.OUTCOME_UNKNOWN.error(
+                    "the tablet was forced, but these Java clients have not heard, and may go on using its old replicas: %s; %s"
+                            .formatted(JavaClients.names(untold), result.getNotice()),
+                    "Stop them at once, or bring them back.");
+        }
         return Operation.done("%s; the new tablet is %d, and the table's samples are being rebuilt%s"
                 .formatted(
                         result.getNotice(),
@@ -439,12 +469,16 @@ final class ForcedRecovery {
         if (attempt.spreadNanos.isEmpty()) {
             attempt.spreadNanos = OptionalLong.of(term.nowNanos());
         }
-        List<NodeRecord> servers = term.state().nodes().withRole(NodeRole.TABLET);
-        return ServingLease.quorumOf(servers.size()) > 0
-                && servers.stream()
-                        .anyMatch(server ->
-                                mayRunUnheard(NodeRegistry.refOf(server).getId()))
+        return ServingLease.quorumOf(
+                                term.state().nodes().withRole(NodeRole.TABLET).size())
+                        > 0
+                && isAnyServerUnheard()
                 && term.nowNanos() - attempt.spreadNanos.getAsLong() < LEASE_NANOS;
+    }
+
+    private boolean isAnyServerUnheard() {
+        return term.state().nodes().withRole(NodeRole.TABLET).stream()
+                .anyMatch(server -> mayRunUnheard(NodeRegistry.refOf(server).getId()));
     }
 
     private OperationResponse awaitStart(TabletEntry entry) {

@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.state.ControlState;
 import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.AttendRequest;
 import io.minitable.protocol.AttendResponse;
@@ -11,7 +12,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -28,10 +32,6 @@ final class JavaClients {
     private static final Duration BETWEEN_REVIEWS = Duration.ofSeconds(10);
     private static final int MAX_LISTED = 4_096;
     private static final int MAX_NAMED = 10;
-
-    /** They are never heard, so only an operator's word ends them. */
-    private static final JavaClient UNKNOWN =
-            JavaClient.newBuilder().setName("any of release 0.4 or older").build();
 
     private record Heard(long nanos, long catalogVersion) {}
 
@@ -65,7 +65,7 @@ final class JavaClients {
             return forget(List.of(client));
         }
         if (term.state().javaClients().size() >= MAX_LISTED && !isListed(client)) {
-            return list(UNKNOWN);
+            return list(ControlState.UNKNOWN_CLIENTS);
         }
         heardById.put(client.getId(), new Heard(term.nowNanos(), request.getCatalogVersion()));
         return list(client);
@@ -73,7 +73,9 @@ final class JavaClients {
 
     /** For a client that opens a table, and does not attend. */
     CompletableFuture<?> listUnknown() {
-        return term.state().catalog().clusterVersion().isAtLeast(SINCE) ? list(UNKNOWN) : Futures.done();
+        return term.state().catalog().clusterVersion().isAtLeast(SINCE)
+                ? list(ControlState.UNKNOWN_CLIENTS)
+                : Futures.done();
     }
 
     private CompletableFuture<?> list(JavaClient client) {
@@ -90,11 +92,23 @@ final class JavaClients {
         return silentFor(SILENCE);
     }
 
-    /** Whether one is in reach, and has yet to act on this version of the catalog. */
+    /** Those that have yet to act on this version of the catalog. */
+    List<JavaClient> unawareOf(long catalogVersion) {
+        return listedUnless(heard -> heard.catalogVersion >= catalogVersion);
+    }
+
+    /** Whether one of those is in reach, or has had no time to find this leader. */
     boolean isAnyUnawareOf(long catalogVersion) {
+        List<JavaClient> unaware = unawareOf(catalogVersion);
+        return nodes.listeningFor().compareTo(SILENCE) <= 0
+                ? !unaware.isEmpty()
+                : !Set.copyOf(silent()).containsAll(unaware);
+    }
+
+    /** Whether one was last heard before then, and does not count as silent yet. */
+    boolean isAnyUnheardSince(long sinceNanos) {
         return heardById.values().stream()
-                .anyMatch(heard ->
-                        term.nowNanos() - heard.nanos <= SILENCE.toNanos() && heard.catalogVersion < catalogVersion);
+                .anyMatch(heard -> term.nowNanos() - heard.nanos <= SILENCE.toNanos() && heard.nanos - sinceNanos <= 0);
     }
 
     CompletableFuture<Operation> forgetSilent() {
@@ -107,7 +121,7 @@ final class JavaClients {
     void review() {
         if (nodes.listeningFor().compareTo(LONG_SILENCE) > 0 && nextReview.tryRenew(term.nowNanos(), BETWEEN_REVIEWS)) {
             List<JavaClient> ended = silentFor(LONG_SILENCE).stream()
-                    .filter(client -> !client.equals(UNKNOWN))
+                    .filter(client -> !client.equals(ControlState.UNKNOWN_CLIENTS))
                     .toList();
             if (!ended.isEmpty()
                     && CatalogSpread.withMajorityAmong(term.directory().tablets(), id -> !nodes.isUp(id))
@@ -117,13 +131,16 @@ final class JavaClients {
         }
     }
 
-    /** One that this leader has not heard counts too. */
     private List<JavaClient> silentFor(Duration time) {
+        return listedUnless(heard -> term.nowNanos() - heard.nanos <= time.toNanos());
+    }
+
+    /** One that this leader has not heard counts too. */
+    private List<JavaClient> listedUnless(Predicate<Heard> isWell) {
         return term.state().javaClients().stream()
-                .filter(client -> {
-                    Heard heard = heardById.get(client.getId());
-                    return heard == null || term.nowNanos() - heard.nanos > time.toNanos();
-                })
+                .filter(client -> Optional.ofNullable(heardById.get(client.getId()))
+                        .filter(isWell)
+                        .isEmpty())
                 .toList();
     }
 

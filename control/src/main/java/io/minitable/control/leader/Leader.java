@@ -337,7 +337,7 @@ public final class Leader {
 
     public CompletableFuture<ReadCatalogResponse> readCatalog(ReadCatalogRequest request) {
         nodes.noteCatalog(request.getNodeId(), request.getKnownVersion(), request.getSavedVersion());
-        if (!request.getWait()) {
+        if (!request.getWait() && request.getNodeId() != 0) {
             mandate.require();
         }
         return polls.read(request);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's assurance that no force has replaced its group. Two controllers that a force has left behind are still a majority, so
- * their log cannot tell. It comes from all the other members, one of which would be the forced one, or else from any tablet server.
+ * their log cannot tell. It comes from all the other members, one of which would be the forced one, or else from any server.
  * Forced controllers {@linkplain CatalogSpread wait} until those have heard of the force, and this has run out.
  */
 final class Mandate {
@@ -24,8 +24,11 @@ final class Mandate {
 
     private static final Duration RENEWAL_AGE = Duration.ofMillis(750);
 
-    /** By then a member is late, and tablet servers are asked too. */
+    /** By then a member is late, and servers are asked too. */
     private static final Duration WITNESS_AGE = Duration.ofMillis(1_250);
+
+    /** So it holds wherever a table or a sample could be read. */
+    static final List<NodeRole> SERVERS = List.of(NodeRole.TABLET, NodeRole.SAMPLE);
 
     private static final ReadCatalogRequest NO_CATALOG =
             ReadCatalogRequest.newBuilder().setKnownVersion(Long.MAX_VALUE).build();
@@ -69,7 +72,9 @@ final class Mandate {
             members.setWitnesses(others().stream().map(NodeRef::getAddress).toList());
             members.ask(NO_CATALOG);
             if (!isYoungerThan(start, WITNESS_AGE)) {
-                servers.setWitnesses(term.state().nodes().addressesOf(NodeRole.TABLET));
+                servers.setWitnesses(SERVERS.stream()
+                        .flatMap(role -> term.state().nodes().addressesOf(role).stream())
+                        .toList());
                 servers.ask(NO_CATALOG);
             }
         }

@@ -55,6 +55,10 @@ public final class ControlState {
     public static final String FORGOTTEN_DROP =
             "the controllers forgot that a column was dropped, and its tablets may have forgotten too, so it is kept";
 
+    /** Stands for the Java clients that do not attend. They are never heard, so only an operator's word ends them. */
+    public static final JavaClient UNKNOWN_CLIENTS =
+            JavaClient.newBuilder().setName("any of release 0.4 or older").build();
+
     private static final int SNAPSHOT_FORMAT = 1;
     private static final ClusterVersion FORCES_SPREAD = new ClusterVersion(5);
 
@@ -343,10 +347,7 @@ public final class ControlState {
                 raiseCeiling(command.getRaiseCeilingMicros());
                 measuredDateMicros = command.getMeasuredDateMicros();
             }
-            case LIST_CLIENT ->
-                javaClients = Stream.concat(javaClients.stream(), Stream.of(command.getListClient()))
-                        .distinct()
-                        .toList();
+            case LIST_CLIENT -> list(command.getListClient());
             case FORGET_CLIENTS ->
                 javaClients = javaClients.stream()
                         .filter(client ->
@@ -358,7 +359,7 @@ public final class ControlState {
                         .ifPresent(node ->
                                 catalog.dismiss(command.getDismissNodeId(), node.getDraining() && !node.getReplaced()));
             case SET_DRAINING -> setDraining(command.getSetDraining());
-            case RAISE_CLUSTER_VERSION -> catalog.raiseClusterVersion(command.getRaiseClusterVersion());
+            case RAISE_CLUSTER_VERSION -> raiseClusterVersion(command.getRaiseClusterVersion());
             case SET_ABSENCE -> nodes.setAbsence(command.getSetAbsence());
             case LIST_SET_ASIDE ->
                 nodes.listSetAside(
@@ -397,6 +398,21 @@ public final class ControlState {
             }
             case OUTCOME, COMMAND_NOT_SET -> throw new IllegalStateException("there is no command to run");
         }
+    }
+
+    /** No client was listed under an earlier version. */
+    private void raiseClusterVersion(VersionState raised) {
+        boolean listedClients = catalog().clusterVersion().isAtLeast(FORCES_SPREAD);
+        catalog.raiseClusterVersion(raised);
+        if (!listedClients && catalog().clusterVersion().isAtLeast(FORCES_SPREAD)) {
+            list(UNKNOWN_CLIENTS);
+        }
+    }
+
+    private void list(JavaClient client) {
+        javaClients = Stream.concat(javaClients.stream(), Stream.of(client))
+                .distinct()
+                .toList();
     }
 
     private void register(NodeDescription node) {

@@ -47,6 +47,18 @@ class ControlStateTest {
     }
 
     @Test
+    void anUpgradeListsTheClientsThatTheOldVersionNeverDid() throws Exception {
+        ControlState upgraded = new ControlState();
+
+        var _ = upgraded.decide(ControlCommand.newBuilder()
+                .setFormatVersion(ControlState.FORMAT_VERSION)
+                .setRaiseClusterVersion(VersionState.newBuilder().setActive(5))
+                .build());
+
+        assertThat(upgraded.javaClients()).containsExactly(ControlState.UNKNOWN_CLIENTS);
+    }
+
+    @Test
     void aChildThatNeverReportsIsKnownFromItsParentsReport() throws Exception {
         long childId = planSplit();
         assertThat(planSplit()).isEqualTo(childId);

@@ -7,10 +7,13 @@ import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
+import io.minitable.protocol.AttendResponse;
+import io.minitable.protocol.CheckLeadersRequest;
 import io.minitable.protocol.NodeRole;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +42,34 @@ class CutOffReplicasTest {
 
         scene.world.await(scene.cluster.control().drainNode(CLIENTS));
         force();
+    }
+
+    @Test
+    void soItDoesForOneThatIsCutOffJustBeforeTheForceIsDue() {
+        var _ = open(program());
+        majority.forEach(SimulatedNode::pause);
+        scene.runSeconds(5);
+
+        scene.world.schedule(Duration.ofSeconds(4).toNanos(), far::pause);
+
+        assertThatThrownBy(this::force).hasMessageContaining("Java clients may be cut off");
+    }
+
+    @Test
+    void oneThatIsCutOffBeforeItHasHeardOfTheForceLeavesThatInDoubt() {
+        var _ = open(program());
+        majority.forEach(SimulatedNode::pause);
+        CompletableFuture<String> force =
+                scene.cluster.control().forceTablet(scene.tablet(KEY).getRoute().getTabletId(), false);
+
+        scene.network.hold(
+                packet -> packet.message() instanceof AttendResponse answer && answer.getAbandonedTabletIdsCount() > 0);
+        scene.runUntil(() -> scene.network.heldCount() > 0);
+        far.pause();
+
+        assertThatThrownBy(() -> scene.world.await(force))
+                .hasMessageContaining("was forced, but")
+                .hasMessageContaining("loader");
     }
 
     @Test
@@ -101,19 +132,32 @@ class CutOffReplicasTest {
         List.of("t5", "t6").forEach(name -> scene.cluster.add(name, NodeRole.TABLET));
         scene.runSeconds(5);
         Table table = open(program());
-        List<SimulatedNode.Backup> backups =
-                members.stream().map(SimulatedNode::backUp).toList();
-        scene.world.await(scene.cluster
-                .control()
-                .moveTablet(
-                        scene.tablet(KEY).getRoute().getTabletId(),
-                        members.getLast().name(),
-                        spare.name()));
+        Runnable restore = copyTheMembersAndMoveOne();
 
-        members.forEach(SimulatedNode::crash);
         cutOffWith(members);
-        members.forEach(node -> node.restore(backups.get(members.indexOf(node))));
+        restore.run();
         scene.runSeconds(10);
+
+        assertNotServed(table);
+    }
+
+    @Test
+    void norInReachOfTheControllersBeforeThoseHaveJudgedThem() {
+        Table table = open(program());
+        Runnable restore = copyTheMembersAndMoveOne();
+        scene.network.hold(packet -> packet.message() instanceof CheckLeadersRequest);
+
+        restore.run();
+
+        assertNotServed(table);
+    }
+
+    @Test
+    void aDrainedGatewayWithoutItsLeaseUsesNoTablet() {
+        MinitableClient client = unlisted();
+        Table table = open(client);
+
+        client.useTabletsOnlyWhile(() -> false);
 
         assertNotServed(table);
     }
@@ -130,6 +174,21 @@ class CutOffReplicasTest {
             scene.runSeconds(1);
             write(table);
         }
+    }
+
+    /** Leaves them crashed, and gives what starts them from the copies. */
+    private Runnable copyTheMembersAndMoveOne() {
+        List<SimulatedNode.Backup> backups =
+                members.stream().map(SimulatedNode::backUp).toList();
+        scene.world.await(scene.cluster
+                .control()
+                .moveTablet(
+                        scene.tablet(KEY).getRoute().getTabletId(),
+                        members.getLast().name(),
+                        spare.name()));
+
+        members.forEach(SimulatedNode::crash);
+        return () -> members.forEach(node -> node.restore(backups.get(members.indexOf(node))));
     }
 
     private MinitableClient program() {

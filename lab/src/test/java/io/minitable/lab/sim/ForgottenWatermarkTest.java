@@ -104,6 +104,19 @@ class ForgottenWatermarkTest {
     }
 
     @Test
+    void soIsOneWhileAControllerAndEveryTabletServerAreDown() {
+        controllers.getLast().crash();
+        scene.runSeconds(5);
+        long last = scene.watermark();
+
+        scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::crash);
+        scene.runSeconds(10);
+
+        assertThat(scene.watermark()).isGreaterThanOrEqualTo(last);
+        assertThat(scene.cluster.node("g1").agent().catalogVouchedFor()).isDone();
+    }
+
+    @Test
     void copiesFromAnEarlierStandstillEndNoDoubt() {
         var _ = writeAndGetStuck();
         scene.runSeconds(2);

@@ -3,6 +3,7 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.protocol.NodeRole;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ class LongStopTest {
     @Test
     void norThoseOfATableThatWasIdleWhileOnlyTheyWereStopped() {
         scene.put(1);
-        scene.runSeconds(1);
+        scene.world.runFor(Duration.ofMillis(250));
         samples.forEach(SimulatedNode::stop);
 
         assertNoRowIsSentAfter(() -> scene.runSeconds(40));

@@ -25,10 +25,9 @@ class TwoClocksTest {
     void controllersThatAForceLeftBehindGiveNoAgeToATimestampOfTheForcedOne() {
         SimulatedNode forced = controllers.getLast();
         List<SimulatedNode> leftBehind = controllers.subList(0, 2);
-        List<SimulatedNode> tablets = scene.replicas(0);
+        List<SimulatedNode> tablets = scene.cluster.nodes(NodeRole.TABLET);
         List<SimulatedNode> samples = scene.cluster.nodes(NodeRole.SAMPLE);
-        // They give watermarks only while a tablet server is with them, and no relay brings word of the force.
-        cut(List.of(scene.outsider(0)), List.of(forced));
+        // A relay would bring word of the force, and they would exit.
         scene.network.hold(packet -> packet.message() instanceof RelayedCall);
         cut(List.of(forced, scene.cluster.node("g1"), scene.cluster.node("g2")), leftBehind);
         cut(tablets, leftBehind);

@@ -24,7 +24,7 @@ public final class ControlMethods {
             Method.live("control.heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
     public static final Method<ReadCatalogRequest, ReadCatalogResponse> READ_CATALOG =
             Method.live("control.read_catalog", ReadCatalogRequest.parser(), ReadCatalogResponse.parser());
-    /** To a tablet server or a controller, which answers with the last catalog that it had. */
+    /** To a server or a controller, which answers with the last catalog that it had. */
     public static final Method<ReadCatalogRequest, ReadCatalogResponse> WITNESS_CATALOG =
             Method.live("control.witness_catalog", ReadCatalogRequest.parser(), ReadCatalogResponse.parser());
 

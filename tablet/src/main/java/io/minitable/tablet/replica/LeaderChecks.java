@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the controllers compare each new leader with their directory. Old copies of a tablet's former servers can elect one, and
  * nothing in their group tells them that the keys have gone on. Only a <em>confirmed</em> leader feeds samples and witnesses.
- * A <em>superseded</em> one serves nothing. One that has had no answer serves, since writes need no controllers.
+ * A <em>superseded</em> one serves nothing. One that has had no answer serves, since writes need no controllers,
+ * unless its server has just started and does hear them.
  */
 public final class LeaderChecks {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderChecks.class);
@@ -25,6 +26,9 @@ public final class LeaderChecks {
     private static final Duration ATTEMPT = Duration.ofMillis(500);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_PER_REQUEST = 500;
+
+    /** Old copies have elected a leader by then. Later failovers wait for no controller. */
+    private static final Duration DOUBT_AFTER_A_START = Duration.ofSeconds(30);
 
     /** Controllers that went back in time learn only later what they had forgotten, so all are checked once in so many turns. */
     private static final int TURNS_FOR_ALL = 30;
@@ -52,6 +56,8 @@ public final class LeaderChecks {
     }
 
     public void start() {
+        replicas.all().forEach(replica -> replica.setMayBeAnOldCopy(true));
+        loop.schedule(DOUBT_AFTER_A_START, () -> replicas.all().forEach(replica -> replica.setMayBeAnOldCopy(false)));
         replicas.onChange(this::askSoon);
         replicas.time().onJump(this::askSoon);
         loop.every(INTERVAL, () -> {

@@ -57,6 +57,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private @Nullable TabletRoute neighbour;
     private boolean retired;
     private boolean withdrawn;
+    private boolean mayBeAnOldCopy;
 
     /** The entry that is to be applied next. */
     private record Prepared(long index, TabletCommand command, RowLoader.Hold rows) {}
@@ -82,8 +83,8 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     /** The caller bounds what waits here. The future never fails. */
     public CompletableFuture<WriteResult> write(WriteRequest request) {
-        if (!replicas.mayServe(id())) {
-            return CompletableFuture.completedFuture(new WriteResult.Refused(mayHaveBeenForced()));
+        if (!replicas.mayServe(this)) {
+            return CompletableFuture.completedFuture(new WriteResult.Refused(mayBeOutdated()));
         }
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
         proposer.write(request, result);
@@ -92,12 +93,13 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     /** Completes once the step is applied here. */
     public CompletableFuture<Void> commit(PinStep step) {
-        return replicas.mayServe(id()) ? pinSteps.commit(step) : CompletableFuture.failedFuture(mayHaveBeenForced());
+        return replicas.mayServe(this) ? pinSteps.commit(step) : CompletableFuture.failedFuture(mayBeOutdated());
     }
 
-    private MinitableException mayHaveBeenForced() {
-        return SqlState.UNAVAILABLE.error("tablet " + id()
-                + " may have been forced: its server reaches neither the controllers nor enough other tablet servers");
+    private MinitableException mayBeOutdated() {
+        return SqlState.UNAVAILABLE.error(
+                "tablet " + id()
+                        + " may have been forced or moved, and its server has no word from the controllers or enough other tablet servers");
     }
 
     public Proposer proposer() {
@@ -152,8 +154,8 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         if (!isServing()) {
             throw notLeader();
         }
-        if (!replicas.mayServe(id())) {
-            throw mayHaveBeenForced();
+        if (!replicas.mayServe(this)) {
+            throw mayBeOutdated();
         }
         if (isSealed()) {
             throw Tablet.sealedError();
@@ -377,6 +379,14 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
                 && verdict != null
                 && verdict.term() == group().term()
                 && verdict.jumps() == replicas.time().jumps();
+    }
+
+    void setMayBeAnOldCopy(boolean mayBe) {
+        mayBeAnOldCopy = mayBe;
+    }
+
+    boolean awaitsVerdict() {
+        return mayBeAnOldCopy && verdict == null && leading();
     }
 
     void take(LeaderChecks.Verdict latest) {

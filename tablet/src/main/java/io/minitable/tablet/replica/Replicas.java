@@ -171,8 +171,11 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         }
     }
 
-    boolean mayServe(long tabletId) {
-        return cluster.mayServe(tabletId);
+    boolean mayServe(Replica replica) {
+        return cluster.mayServe(replica.id())
+                && !(replica.awaitsVerdict()
+                        && cluster.hearsControllers()
+                        && cluster.catalog().table(replica.tableId()).isPresent());
     }
 
     boolean isFenced(long tabletId) {
