@@ -26,6 +26,8 @@ for that memory. That costs a client that pauses so long in such a shortage its 
 An independent tester (a model) found that this also cut off steady readers of 100 kB a second, since the kernel hides their progress for over a megabyte. The gateway now asks the kernel when it last sent data, which it can only on Linux.
 
 **Left.** A cursor on a sample, or on a filtered scan, still fetches its whole result before its first row. Of 900 that began at once on a busy machine, 53 got `72000`.
-An idle cursor keeps the row that it stands on. Once such rows take a quarter of the heap, others' large rows wait, and get `53000` after a minute. Ending those sessions would end analysts who only page slowly.
 
-**Test.** `CrowdsTest.threeHundredAnalystsPageAtOnce`, whose case on the source passed before too, and `clientsThatStopReadingLargeRowsGiveWayToThoseThatRead`. `SpoolsTest` has the late decoding, and the idle cursors as a known bug.
+**Idle cursors on large rows** kept the rows that they stood on, and once those took a quarter of the heap, others' large rows got `53000`. After each statement such rows now go to the spool's disk (`CursorRows`, `FeedRows`), the current one too, which `FETCH 0` may ask for.
+That costs a write of a large row for each `FETCH`; not timed. If the spool is full they stay in memory, as before. Ending those sessions would have ended analysts who only page slowly.
+
+**Test.** `CrowdsTest.threeHundredAnalystsPageAtOnce`, whose case on the source passed before too, and `clientsThatStopReadingLargeRowsGiveWayToThoseThatRead`. `SpoolsTest` has the late decoding, and it and `CrowdsTest` have the idle cursors.

@@ -1,11 +1,12 @@
 package io.minitable.engine;
 
+import java.io.Serializable;
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** An INTERVAL. {@link #toString} is text that DuckDB casts to the same value. */
-public record EngineInterval(int months, int days, long micros) {
+public record EngineInterval(int months, int days, long micros) implements Serializable {
     private static final Pattern PART =
             Pattern.compile("(-?\\d+) (year|month|day|microsecond)|(-?)(\\d+):(\\d+):([\\d.]+)");
 

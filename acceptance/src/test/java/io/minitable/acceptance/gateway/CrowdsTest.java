@@ -117,6 +117,29 @@ class CrowdsTest {
                 .containsOnly("99900 rows");
     }
 
+    /** Later cursors find no room for their rows, and read them back from the disk. */
+    @ParameterizedTest
+    @ValueSource(strings = {"body", "ARRAY[body, NULL], id * INTERVAL '1 day', id / 7.0"})
+    void idleCursorsOnLargeRowsHoldNothingThatOthersWaitFor(String columns) throws SQLException {
+        Sql session = connect("minitable");
+        String query = "SELECT id, " + columns + " FROM pages WHERE id <= 22";
+        session.run("BEGIN");
+        for (int cursor = 0; cursor < 40; cursor++) {
+            session.run("DECLARE c%d CURSOR FOR %s; MOVE %d IN c%1$d".formatted(cursor, query, cursor % 4));
+            assertThat(usedBytes(cluster.node("gateway-1"), "open_rows")).isZero();
+        }
+
+        for (int cursor : List.of(1, 38, 39)) {
+            assertThat(session.rows("FETCH 0 FROM c" + cursor)).startsWith(cursor % 4 + "|");
+            for (int id = cursor % 4 + 1; id <= 22; id++) {
+                assertThat(session.rows("FETCH c" + cursor))
+                        .startsWith(id + "|")
+                        .hasSizeGreaterThan(900_000);
+            }
+            assertThat(session.rows("FETCH c" + cursor)).isEmpty();
+        }
+    }
+
     @Test
     void manyLookUpLargeRows() throws SQLException {
         String keys = IntStream.rangeClosed(1, 30).mapToObj(Integer::toString).collect(Collectors.joining(","));

@@ -43,6 +43,7 @@ final class BoundPortal {
     void start() {
         if (name != null) {
             portals.find(name).filter(portal -> !portal.hasStarted()).ifPresent(dispatcher::startAhead);
+            portals.restAll();
             name = null;
         }
     }

@@ -283,6 +283,7 @@ final class Conversation {
             sendRows(portal, Objects.requireNonNullElse(columns, List.of()), maxRows > 0 ? maxRows : Long.MAX_VALUE);
         });
         output.endAnswer();
+        portals.restAll();
     }
 
     private void sendRows(Portal portal, List<Table.Field> columns, long maxRows) {

@@ -7,6 +7,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
+import io.minitable.gateway.statement.QueryRows;
 import io.minitable.gateway.statement.Result;
 import io.minitable.gateway.wire.Formats;
 import io.minitable.query.fetch.Cancellation;
@@ -168,7 +169,16 @@ final class Portal implements AutoCloseable {
 
     /** The row that was taken last. There is none before the first, and after the end. */
     List<@Nullable Object[]> current() {
-        return current == null ? List.of() : List.<@Nullable Object[]>of(current);
+        var row = result != null && result.rows() instanceof QueryRows query ? query.current() : current;
+        return row == null ? List.of() : List.<@Nullable Object[]>of(row);
+    }
+
+    /** Says that its client may pause for long. */
+    void rest() {
+        if (result != null && !closed && result.rows() instanceof QueryRows query) {
+            current = null;
+            query.rest();
+        }
     }
 
     String tag(long rowsSent) {

@@ -93,6 +93,10 @@ final class Portals {
         }
     }
 
+    void restAll() {
+        byName.values().forEach(entry -> entry.portal().rest());
+    }
+
     /** How many the session has opened so far. */
     long opened() {
         return opened;

@@ -4,12 +4,10 @@ import com.google.protobuf.ByteString;
 import io.minitable.core.Key;
 import io.minitable.core.TableSchema;
 import io.minitable.sql.generated.GeneratedColumns;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -50,22 +48,6 @@ public interface Rows extends AutoCloseable {
                 onClose.run();
             }
         };
-    }
-
-    /** The same rows, with the first one fetched already. If that fails, these are closed. */
-    default Rows readAhead() {
-        try {
-            @Nullable Object[] first = next();
-            if (first == null) {
-                return of(() -> null, this::close);
-            }
-            Queue<@Nullable Object[]> ahead = new ArrayDeque<>();
-            ahead.add(first);
-            return of(() -> ahead.isEmpty() ? next() : ahead.remove(), this::close);
-        } catch (RuntimeException failure) {
-            close();
-            throw failure;
-        }
     }
 
     /** Takes all that are left, and closes. */

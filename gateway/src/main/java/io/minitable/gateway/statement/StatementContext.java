@@ -312,19 +312,16 @@ public final class StatementContext {
             return Rows.of(constants.get());
         }
         QueryResult result = start(query, reads);
-        Rows rows = Rows.of(
-                () -> {
-                    result.release().ifPresent(this::send);
-                    markIfAging(result);
-                    return result.next();
-                },
-                result::close);
+        var rows = new QueryRows(result, () -> {
+            result.release().ifPresent(this::send);
+            markIfAging(result);
+        });
         if (result.watermark().isEmpty()) {
             // A listing first meets its tablets here, while the statement can still start over with a newer catalog.
             rows = rows.readAhead();
         } else if (!areRowsPutOff) {
             // That judges the answer for the last time, so that the one notice below is true of it.
-            rows = Rows.of(result::next, result::close).readAhead();
+            rows = new QueryRows(result, () -> {}).readAhead();
             markIfAging(result);
         }
         result.notices().forEach(this::send);

@@ -39,10 +39,12 @@ final class Answer implements QueryResult {
     private final Supplier<Verdict> keySurvey;
     private final Cancellation cancellation;
     private final Deque<@Nullable Object[]> ahead = new ArrayDeque<>();
+    private final CursorRows cursor;
     private final List<Notice> notices = new ArrayList<>();
     private OptionalLong watermark = OptionalLong.empty();
     private boolean isExhausted;
     private long bytesAhead;
+    private boolean haveRowsAheadRoom = true;
     private int shownColumns;
 
     /** Of a sample's answer, until its first row is sent. */
@@ -64,6 +66,7 @@ final class Answer implements QueryResult {
         this.shownColumns = query.columns().size();
         this.keySurvey = keySurvey;
         this.cancellation = cancellation;
+        this.cursor = new CursorRows(execution, ahead, this::compute);
     }
 
     /** Until the client has a row, a query that fails can be started again. */
@@ -118,7 +121,8 @@ final class Answer implements QueryResult {
             }
             ahead.add(row);
             bytesAhead += Rows.heapBytesOf(row);
-            if (!execution.rowsAhead().tryResize(bytesAhead)) {
+            haveRowsAheadRoom = execution.rowsAhead().tryResize(bytesAhead);
+            if (!haveRowsAheadRoom) {
                 return;
             }
         }
@@ -240,10 +244,20 @@ final class Answer implements QueryResult {
     @Override
     public @Nullable Object @Nullable [] next() {
         var _ = release();
-        if (ahead.isEmpty()) {
-            execution.rowsAhead().close();
-        }
-        var row = ahead.isEmpty() ? compute() : ahead.remove();
+        return shown(cursor.next());
+    }
+
+    @Override
+    public @Nullable Object @Nullable [] current() {
+        return shown(cursor.current());
+    }
+
+    @Override
+    public void rest() {
+        cursor.rest(haveRowsAheadRoom);
+    }
+
+    private @Nullable Object @Nullable [] shown(@Nullable Object @Nullable [] row) {
         if (row == null) {
             return null;
         }
@@ -262,7 +276,7 @@ final class Answer implements QueryResult {
 
     @Override
     public void close() {
-        ahead.clear();
+        cursor.close();
         execution.rowsAhead().close();
         execution.close();
     }

@@ -3,11 +3,11 @@ package io.minitable.query.execute;
 import com.google.common.base.Preconditions;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.engine.RowBatches;
 import io.minitable.engine.worker.WorkerSession;
-import io.minitable.protocol.RowBatch;
 import io.minitable.protocol.WorkerPage;
+import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.FeedRows;
 import io.minitable.query.fetch.Rows;
 import io.minitable.query.fetch.Spools;
 import io.minitable.sql.function.Scalars;
@@ -15,8 +15,6 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -41,14 +39,15 @@ final class EngineResult implements Rows, AutoCloseable {
     private @Nullable RuntimeException failure;
     private boolean hasMore;
     private boolean isClosed;
-    private Iterator<@Nullable Object[]> rows = Collections.emptyIterator();
+    private final FeedRows rows;
 
     /** Every page passes through the spool, which counts it, or keeps it on disk until there is room. */
-    EngineResult(WorkerSession session, Relation query, String sql, Spools.Spool spool) {
+    EngineResult(WorkerSession session, Relation query, String sql, Spools spools, Cancellation cancellation) {
         this.session = session;
         this.pages =
                 new ResultPages(session, sql, !holdsMemory(query) && !Trees.containsScalar(query, Scalars::isVolatile));
-        this.spool = spool;
+        this.spool = spools.new Spool(cancellation);
+        this.rows = new FeedRows(this::nextPage, true, spools, cancellation);
     }
 
     /** Starts the query, and waits for its first rows. */
@@ -78,17 +77,23 @@ final class EngineResult implements Rows, AutoCloseable {
 
     @Override
     public @Nullable Object @Nullable [] next() {
-        while (!rows.hasNext()) {
-            RowBatch page = nextPage();
-            if (page == null) {
-                return null;
-            }
-            rows = RowBatches.iterator(page, true);
-        }
         return rows.next();
     }
 
-    private @Nullable RowBatch nextPage() {
+    void rest() {
+        if (rows.holdsLargeChunk()) {
+            lock.lock();
+            try {
+                rows.rest();
+            } finally {
+                lock.unlock();
+            }
+        } else {
+            rows.rest();
+        }
+    }
+
+    private Feed.@Nullable Chunk nextPage() {
         lock.lock();
         try {
             Preconditions.checkState(!isClosed, "the result is closed");
@@ -96,12 +101,11 @@ final class EngineResult implements Rows, AutoCloseable {
                 spool.releaseTaken();
                 keep(pages.next());
             }
-            if (spool.next() instanceof Feed.Chunk.Encoded(RowBatch spooled)) {
-                return spooled;
-            } else if (failure != null) {
+            Feed.Chunk page = spool.next();
+            if (page == null && failure != null) {
                 throw failure;
             }
-            return null;
+            return page;
         } finally {
             lock.unlock();
         }
@@ -182,6 +186,7 @@ final class EngineResult implements Rows, AutoCloseable {
         }
         try {
             isClosed = true;
+            rows.close();
             spool.close();
         } finally {
             lock.unlock();

@@ -8,6 +8,8 @@ import io.minitable.engine.worker.WorkerSession;
 import io.minitable.protocol.RowBatch;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
+import io.minitable.query.fetch.FeedRows;
+import io.minitable.query.fetch.ParkedRows;
 import io.minitable.query.fetch.Rows;
 import io.minitable.query.fetch.Spools;
 import io.minitable.rpc.memory.Claim;
@@ -57,6 +59,7 @@ final class Execution implements AutoCloseable {
     private final Map<String, Broadcast> sides = new HashMap<>();
     private final Queue<Map.Entry<String, Supplier<Feed>>> ofOtherHalves = new ArrayDeque<>();
     private @Nullable EngineResult result;
+    private @Nullable FeedRows listed;
 
     /** The first runs every query, but for those that {@link #queryAll} runs beside it. */
     private final List<Dataflows.Loan> loans = new ArrayList<>();
@@ -215,11 +218,16 @@ final class Execution implements AutoCloseable {
 
     private Rows startAsItIs(Relation finalQuery) {
         if (!usesEngine && Listing.is(finalQuery)) {
-            return Listing.rows(finalQuery, inputs::stream);
+            return Listing.rows(finalQuery, this::list);
         }
         return inDataflow(finalQuery)
                 .or(() -> overLoneRow(finalQuery))
                 .orElseGet(() -> inEngine(CheckFloatSums.beforeFirstRow(finalQuery)));
+    }
+
+    private Rows list(String read) {
+        listed = new FeedRows(inputs.feed(read), false, spools, cancellation);
+        return listed;
     }
 
     private Rows queryAsItIs(Relation query) {
@@ -345,7 +353,7 @@ final class Execution implements AutoCloseable {
     private Rows inEngine(Relation query, GuessedLengths guesses) {
         closeResult();
         String sql = DuckDbSql.query(ShortenSources.apply(query, this::count, guesses));
-        EngineResult started = new EngineResult(session, query, sql, spools.new Spool(cancellation));
+        EngineResult started = new EngineResult(session, query, sql, spools, cancellation);
         result = started;
         interruptibly(started::start);
         if (guesses.areUsed() || Trees.containsScalar(query, Refusal::mayBeRaisedBy)) {
@@ -360,7 +368,24 @@ final class Execution implements AutoCloseable {
                 () -> (Long) requireNonNull(session.queryValues(sql).next()[0]));
     }
 
+    ParkedRows newParkedRows() {
+        return new ParkedRows(spools, cancellation);
+    }
+
+    /** See {@link QueryResult#rest}. */
+    void rest() {
+        if (result != null) {
+            result.rest();
+        } else if (listed != null) {
+            listed.rest();
+        }
+    }
+
     private void closeResult() {
+        if (listed != null) {
+            listed.close();
+            listed = null;
+        }
         if (result != null) {
             result.close();
             result = null;

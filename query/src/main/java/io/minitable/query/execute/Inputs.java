@@ -213,10 +213,9 @@ final class Inputs implements AutoCloseable {
                 .sum();
     }
 
-    /** The rows of a read, once. */
-    Rows stream(String name) {
-        return Rows.of(
-                iteratorOf(chunksOf(Objects.requireNonNull(inputs.get(name))).iterator()));
+    /** The chunks of a read, once. */
+    Feed feed(String name) {
+        return Objects.requireNonNull(inputs.get(name))::take;
     }
 
     private static Stream<Feed.Chunk> chunksOf(Input input) {

@@ -23,6 +23,13 @@ public interface QueryResult extends AutoCloseable {
     @Nullable
     Object @Nullable [] next();
 
+    /** The row that {@link #next} gave last. */
+    @Nullable
+    Object @Nullable [] current();
+
+    /** Says that the client may pause for long. Large rows then wait on the disk, so the caller should keep none. */
+    void rest();
+
     @Override
     void close();
 }

@@ -1,5 +1,6 @@
 package io.minitable.query.fetch;
 
+import com.google.common.collect.MapMaker;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.Gauge;
@@ -22,6 +23,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,9 @@ public final class Spools {
     private final AtomicLong memoryBytes = new AtomicLong();
     private final AtomicLong diskBytes = new AtomicLong();
 
+    /** By identity, the chunks that readers stand on, and that are so large that others may have to wait for their memory. */
+    private final Map<Feed.Chunk, Spool> holders = new MapMaker().weakKeys().makeMap();
+
     public Spools(Path directory, MemoryAccount memory, Settings settings, MeterRegistry meters) {
         this.directory = directory;
         this.memory = memory;
@@ -58,6 +64,11 @@ public final class Spools {
 
     public MemoryAccount memory() {
         return memory;
+    }
+
+    /** The spool that gave this chunk, if others may have to wait for its memory. */
+    Optional<Spool> holderOf(Feed.Chunk chunk) {
+        return Optional.ofNullable(holders.get(chunk));
     }
 
     /** Turns what was written to the disk back into rows. */
@@ -166,7 +177,8 @@ public final class Spools {
             return fits;
         }
 
-        private void write(MessageLite piece, Decoder decoder, boolean isPacked) {
+        /** Adds a piece that waits on the disk. */
+        void write(MessageLite piece, Decoder decoder, boolean isPacked) {
             if (onDisk.isEmpty()) {
                 rewind();
             }
@@ -209,6 +221,14 @@ public final class Spools {
 
         @Override
         public @Nullable Chunk next() {
+            Chunk chunk = take();
+            if (chunk != null && !readBack.isSmall()) {
+                holders.put(chunk, this);
+            }
+            return chunk;
+        }
+
+        private @Nullable Chunk take() {
             releaseTaken();
             takenFromMemory = inMemory.poll();
             if (takenFromMemory != null) {

@@ -100,6 +100,24 @@ class IdleResultsTest extends OnCrawlTables {
         }
     }
 
+    @Test
+    void aQueryThatRunsOutBesideAnIdleResultGetsTheSpareToItself() {
+        WorkerSession idle = workers.session();
+        try (var execution = new Execution(idle, spools, Dataflows.none(), new Cancellation());
+                WorkerSession next = workers.session()) {
+            Rows rows = startInTheSpare(idle, execution, ENDLESS + " WHERE random() < 2");
+            await().atMost(Duration.ofMinutes(1)).until(() -> !idle.hasSpare());
+            var runs = new AtomicInteger();
+
+            assertThat(next.isolating(() -> next.queryValues(runs.incrementAndGet() < 3 ? GREEDY : "SELECT 1"))
+                            .next())
+                    .containsExactly(1);
+
+            assertThat(next.hasSpare()).isTrue();
+            assertThatThrownBy(rows::drain).hasMessageContaining("another query ran out of memory");
+        }
+    }
+
     private static Rows start(Execution execution, String sql) {
         Relation query = tables.bind(sql).relation();
         execution.useEngine();

@@ -2,22 +2,18 @@ package io.minitable.query.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Settings;
-import io.minitable.core.SqlState;
+import io.minitable.engine.EngineInterval;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
-import io.minitable.testing.KnownBug;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -99,20 +95,29 @@ class SpoolsTest {
     }
 
     @Test
-    @KnownBug(value = "an idle cursor keeps the large row that it stands on in memory", failsWith = "readers that wait")
-    void cursorsThatRestOnLargeRowsKeepNoOtherWaiting() throws InterruptedException {
-        for (int cursor = 0; cursor < 40; cursor++) {
-            var cancellation = new Cancellation();
-            Spools.Spool spool = newSpool(cancellation);
-            spool.add(LARGE_ROW);
-            var fetch = new FutureTask<>(spool::next);
-            Thread reader = Thread.startVirtualThread(fetch);
-            await().atMost(Duration.ofMinutes(2)).until(() -> fetch.isDone() || memory.waitingCount() > 0);
-            int waiting = memory.waitingCount();
-            cancellation.cancel(SqlState.QUERY_CANCELED.error("the test has seen enough"));
-            reader.join();
+    void cursorsThatRestOnLargeRowsKeepNoOtherWaiting() {
+        var spools = new Spools(folder, memory, settings, new SimpleMeterRegistry());
+        List<Object[]> rows =
+                List.of(new Object[] {"a", null}, new Object[] {"x".repeat(ROW_BYTES), new EngineInterval(1, 2, 3)});
+        List<FeedRows> cursors = new ArrayList<>();
+        while (cursors.size() < 40) {
+            open.add(spools.new Spool(new Cancellation()));
+            open.getLast()
+                    .write(
+                            RowBatches.of(List.of("VARCHAR", "INTERVAL"), rows),
+                            bytes -> new Feed.Chunk.Encoded(RowBatch.parseFrom(bytes)),
+                            false);
+            cursors.add(new FeedRows(open.getLast(), false, spools, new Cancellation()));
+            assertThat(cursors.getLast().next()).isEqualTo(rows.getFirst());
 
-            assertThat(waiting).as("readers that wait").isZero();
+            cursors.getLast().rest();
+
+            assertThat(memory.usedBytes(Use.OPEN_ROWS)).isZero();
+        }
+        for (FeedRows cursor : cursors) {
+            try (cursor) {
+                assertThat(cursor.toList()).containsExactly(rows.getLast());
+            }
         }
     }
 }

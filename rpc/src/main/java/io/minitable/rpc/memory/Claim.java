@@ -70,6 +70,11 @@ public final class Claim implements AutoCloseable {
         return account.request(this, rounded(totalBytes));
     }
 
+    /** Whether it holds too little to keep any other waiting. */
+    public boolean isSmall() {
+        return use.isSmall(bytes);
+    }
+
     /** The error for a request that has waited too long. */
     public MinitableException overloaded() {
         return SqlState.OVERLOADED.error(

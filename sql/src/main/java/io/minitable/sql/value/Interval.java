@@ -1,9 +1,10 @@
 package io.minitable.sql.value;
 
+import java.io.Serializable;
 import java.math.BigInteger;
 
 /** PostgreSQL's interval: its three parts stay apart because months and days vary in length. */
-public record Interval(int months, int days, long micros) {
+public record Interval(int months, int days, long micros) implements Serializable {
     public static final long DAY_MICROS = 86_400_000_000L;
     public static final int MONTH_DAYS = 30;
 
