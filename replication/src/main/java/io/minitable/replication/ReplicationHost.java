@@ -86,6 +86,9 @@ public interface ReplicationHost<R> {
      */
     void withdraw(long groupId, Supplier<CompletableFuture<Void>> salvage);
 
+    /** Like {@link #leave(long)}, but the log stays until {@code salvage} has completed. Its entries are not set aside as suspect. */
+    void leave(long groupId, Supplier<CompletableFuture<Void>> salvage);
+
     /**
      * The highest time that this node has raised its floor to, or has heard of. A state machine that gives each new
      * command a time above the floor never gives one at or below a {@link Closing#time}.

@@ -2,6 +2,7 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.core.Key;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
@@ -50,6 +51,29 @@ class NeedlessFilesTest {
         scene.runSeconds(15);
         scene.stopHolding();
 
+        finishWithoutFiles(server);
+    }
+
+    /** A replica's rows go before its log, so a restart can bring the log back with no machine to say what it has applied. */
+    @Test
+    void theLogOfAMergedTabletIsNotListedAfterAStopAmidItsRemoval() {
+        SimulatedNode server = scene.replicas(LAST).stream()
+                .filter(scene.replicas(MIDDLE)::contains)
+                .findFirst()
+                .orElseThrow();
+        scene.put(LAST);
+        var _ = scene.cluster.control().mergeTablet(scene.table().id(), Key.of(LAST));
+        scene.runUntil(() -> server.counts().get("minitable.replication.events removed tablet") > 0);
+
+        server.slowSyncs(Duration.ofMillis(400));
+        server.stop();
+        server.revive();
+        scene.runSeconds(30);
+
+        assertThat(server.disks().aside().keySet())
+                .as("the log was set aside, and no operator is told")
+                .anyMatch(name -> name.contains(".writes"))
+                .noneMatch(name -> name.endsWith(".writes"));
         finishWithoutFiles(server);
     }
 

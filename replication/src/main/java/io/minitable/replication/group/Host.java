@@ -264,9 +264,14 @@ public final class Host<R> implements ReplicationHost<R> {
 
     @Override
     public void leave(long groupId) {
+        leave(groupId, Futures::done);
+    }
+
+    @Override
+    public void leave(long groupId, Supplier<CompletableFuture<Void>> salvage) {
         Replica<R> replica = replicas.get(groupId);
         if (replica != null) {
-            remove(replica, replica.log().committedMembers());
+            remove(replica, replica.log().committedMembers(), salvage);
         }
     }
 

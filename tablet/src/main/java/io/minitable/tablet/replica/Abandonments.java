@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ public final class Abandonments {
     private final AsideFolder aside;
     private final Worker writer;
     private Consumer<List<LostWrites>> lossListener = _ -> {};
+    private boolean knowsOfAForce;
 
     public Abandonments(
             Environment environment,
@@ -69,11 +71,13 @@ public final class Abandonments {
         for (Replica replica : replicas.all()) {
             StoredTablets.abandonment(keeper.store(), replica.id()).ifPresent(request -> withdraw(replica, request));
         }
-        cluster.onCatalog(
-                environment.loop(),
-                catalog -> catalog.tables().stream()
-                        .flatMap(table -> table.descriptor().getAbandonedTabletIdsList().stream())
-                        .forEach(replicas::fence));
+        cluster.onCatalog(environment.loop(), catalog -> {
+            List<Long> forced = catalog.tables().stream()
+                    .flatMap(table -> table.descriptor().getAbandonedTabletIdsList().stream())
+                    .toList();
+            forced.forEach(replicas::fence);
+            knowsOfAForce = !forced.isEmpty();
+        });
         new Recounts(environment.loop(), new ControllerChannel(environment, cluster), writer, aside).start();
         DroppedWrites dropped = new DroppedWrites(environment, cluster, writer, aside, keeper::isDiskFull);
         dropped.start();
@@ -91,8 +95,7 @@ public final class Abandonments {
             return;
         }
         if (request.getOnlyIfEmpty() && replicas.all().stream().noneMatch(held -> held.id() == request.getTabletId())) {
-            host.group(request.getTabletId())
-                    .ifPresent(group -> host.withdraw(group.id(), () -> keepLog(group.id(), group.entries())));
+            host.group(request.getTabletId()).ifPresent(this::endEmpty);
         }
         if (replica == null || request.getOnlyIfEmpty()) {
             return;
@@ -109,6 +112,19 @@ public final class Abandonments {
         }
         StoredTablets.beginAbandoning(keeper.store(), request);
         withdraw(replica, request);
+    }
+
+    /**
+     * A log also outlives its rows if the node stops amid an ordinary removal, as after a merge. So it is suspect only after a force. Any
+     * force counts, since the replica cannot say whose it is, and may be a forced tablet's unreported child.
+     */
+    private void endEmpty(ReplicatedGroup<List<WriteResult>> group) {
+        Supplier<CompletableFuture<Void>> salvage = () -> keepLog(group.id(), group.entries());
+        if (knowsOfAForce) {
+            host.withdraw(group.id(), salvage);
+        } else {
+            host.leave(group.id(), salvage);
+        }
     }
 
     /** A replica whose store was damaged, or is too old for its log, has its latest writes only in its log. */
