@@ -29,7 +29,7 @@ The old replicas still served these three. So did servers that were restored fro
 **Fix.** There are three rules.
 
 1. A Java client *attends*: the controllers list it before it has a route, and it calls them each second until it closes. A force is refused while a listed client is silent together with the tablet's majority, until `drain_node('java clients')`.
-   Each client and gateway has to be heard once more when the force is due, and clients hear of the force before it returns.
+   When the force is due, each gateway has to be heard once more, and each client has to say that it keeps off the tablet.
    One of 0.4 does not attend, so after `finish_upgrade`, or once such a client has opened a table, the next force asks for that word too. An independent tester (a model) found the need for the second hearing and for the upgrade.
 2. A drained gateway uses no tablet while it lacks its lease, even for a statement that is running.
 3. A tablet server serves only under a `ServingLease`. Without controllers it has to reach most tablet servers, or five with itself, and takes their word on forces. A force returns only once that lease has run out.
@@ -51,7 +51,8 @@ Only the force can wait then, and it cannot tell a dead client from a cut-off on
 A force with a silent server takes 6 s more there. Each Java client makes a call a second to the controllers, and two entries in their log. `close` can wait a second for them.
 
 **Left.** A side with a quorum of servers, which two of three are, still serves a client that the operator has wrongly said to have stopped. So it does one that was silent for a minute before the cut and then woke on that side,
-or one that is cut off in the two seconds in which it would hear of the force. The force then ends with `40003` and names it. Their writes are kept and listed when the replicas return.
+or a gateway that is cut off within a second of the commit, which the notice names.
+A client that is cut off then keeps off the tablet, but not off children that the force gives up with it, so the force ends with `40003` and names it. Their writes are kept and listed when the replicas return.
 A majority that is restored from before a move still serves a client with old routes while the controllers are away and a quorum of servers is in reach. The catalogs of those do not show moves.
 
 **Test.** `CutOffReplicasTest`, and `ForceLossesTest.aClientThatIsCutOffWithTheOldReplicasIsNotServedAfterAForce`.

@@ -15,6 +15,7 @@ import io.minitable.rpc.methods.TabletMethods;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -46,9 +47,9 @@ final class Attempts<R extends MessageLite> {
     /** Makes one attempt at the route's target. Its answer may be that to an earlier attempt there. */
     <Q extends MessageLite> CompletableFuture<R> ask(
             Routes.Route route, Method<Q, R> method, Q request, Duration patience) {
-        if (!servers.mayAsk()) {
-            return CompletableFuture.failedFuture(
-                    SqlState.UNAVAILABLE.error("this gateway is drained, and cannot reach the controllers"));
+        Optional<String> objection = servers.objectionTo(route.tablet());
+        if (objection.isPresent()) {
+            return CompletableFuture.failedFuture(SqlState.UNAVAILABLE.error(objection.get()));
         }
         var place = new Place(
                 route.tablet().getTabletId(),

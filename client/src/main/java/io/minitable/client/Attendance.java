@@ -2,6 +2,7 @@ package io.minitable.client;
 
 import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.AttendRequest;
+import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.JavaClient;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
@@ -30,16 +31,16 @@ final class Attendance {
 
     private final Loop loop;
     private final ControllerChannel controllers;
-    private final Consumer<List<Long>> abandon;
+    private final Consumer<AttendResponse> listener;
     private final AttendRequest.Builder request;
     private boolean hasBegun;
     private boolean isListed;
 
-    /** {@code abandon} takes the ids of the tablets that forces have given up. */
-    Attendance(Environment environment, List<String> controllerAddresses, String name, Consumer<List<Long>> abandon) {
+    Attendance(
+            Environment environment, List<String> controllerAddresses, String name, Consumer<AttendResponse> listener) {
         this.loop = environment.loop();
         this.controllers = new ControllerChannel(loop, environment.rpc(), controllerAddresses);
-        this.abandon = abandon;
+        this.listener = listener;
         this.request = AttendRequest.newBuilder()
                 .setClient(JavaClient.newBuilder()
                         .setId(environment.random().nextLong() | 1)
@@ -91,8 +92,10 @@ final class Attendance {
     private CompletableFuture<Void> attend(Duration timeout) {
         return controllers.call(RoutingMethods.ATTEND, request.build(), timeout).thenAccept(response -> {
             isListed = true;
-            abandon.accept(response.getAbandonedTabletIdsList());
-            request.setCatalogVersion(response.getCatalogVersion());
+            listener.accept(response);
+            request.setCatalogVersion(response.getCatalogVersion())
+                    .clearShunnedTabletIds()
+                    .addAllShunnedTabletIds(response.getShunnedTabletIdsList());
         });
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.client;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
 import io.minitable.protocol.TableDescriptor;
@@ -55,7 +56,8 @@ public final class MinitableClient implements AutoCloseable {
         this.options = options;
         this.onClose = onClose;
         this.controllers = new ControllerChannel(environment.loop(), environment.rpc(), controllerAddresses);
-        this.attendance = name.map(given -> new Attendance(environment, controllerAddresses, given, this::abandon));
+        this.attendance =
+                name.map(given -> new Attendance(environment, controllerAddresses, given, this::hearOfForces));
         this.writer = new Writer(environment, options.timeout());
         this.turns = new SendTurns(environment.loop());
         this.servers = new Servers(environment);
@@ -121,8 +123,9 @@ public final class MinitableClient implements AutoCloseable {
                 .thenApply(_ -> response);
     }
 
-    private void abandon(List<Long> tabletIds) {
-        sessions.values().forEach(session -> session.abandon(tabletIds));
+    private void hearOfForces(AttendResponse news) {
+        sessions.values().forEach(session -> session.abandon(news.getAbandonedTabletIdsList()));
+        servers.shun(news.getShunnedTabletIdsList());
     }
 
     private Table open(DescribeTableResponse response) {

@@ -10,6 +10,8 @@ import io.minitable.rpc.Method;
 import io.minitable.rpc.NoAnswerException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -23,6 +25,7 @@ final class Servers {
     private final LinkedHashMap<String, Server> byAddress = new LinkedHashMap<>(16, 0.75f, true);
 
     private volatile BooleanSupplier mayAsk = () -> true;
+    private List<Long> shunnedTabletIds = List.of();
 
     final class Server {
         final String address;
@@ -97,8 +100,16 @@ final class Servers {
         mayAsk = condition;
     }
 
-    boolean mayAsk() {
-        return mayAsk.getAsBoolean();
+    void shun(List<Long> tabletIds) {
+        shunnedTabletIds = tabletIds;
+    }
+
+    /** Why the tablet must not be asked now. */
+    Optional<String> objectionTo(TabletRoute tablet) {
+        if (!mayAsk.getAsBoolean()) {
+            return Optional.of("this gateway is drained, and cannot reach the controllers");
+        }
+        return shunnedTabletIds.contains(tablet.getTabletId()) ? Optional.of("it is being forced") : Optional.empty();
     }
 
     /** Makes a call that is no evidence of what has become of the others to that server. */

@@ -140,7 +140,10 @@ final class ForcedRecovery {
     private boolean awaitsFreshWord(Attempt attempt) {
         long dueNanos = attempt.dueNanos.orElse(term.nowNanos());
         attempt.dueNanos = OptionalLong.of(dueNanos);
-        return clients.isAnyUnheardSince(dueNanos)
+        boolean hasLeader = tablets.leader(
+                        term.directory().requireTablet(attempt.tabletId).getTablet())
+                .isPresent();
+        return (!hasLeader && !clients.shun(attempt.tabletId))
                 || term.state().nodes().withRole(NodeRole.GATEWAY).stream()
                         .mapToLong(gateway -> NodeRegistry.refOf(gateway).getId())
                         .anyMatch(id -> nodes.isHeard(id) && !nodes.wasHeardSince(id, dueNanos));
@@ -162,6 +165,7 @@ final class ForcedRecovery {
                 .whenComplete((_, failure) -> {
                     if (failure != null && MinitableException.from(failure).is(SqlState.NOT_IN_PREREQUISITE_STATE)) {
                         attempt.refusal = MinitableException.from(failure);
+                        clients.stopShunning(attempt.tabletId);
                     }
                 })
                 .thenRun(() -> attempts.all().stream()

@@ -30,14 +30,19 @@ final class JavaClients {
     private static final Duration SILENCE = Duration.ofSeconds(3);
     private static final Duration LONG_SILENCE = Duration.ofMinutes(1);
     private static final Duration BETWEEN_REVIEWS = Duration.ofSeconds(10);
+
+    /** Longer than a force takes to commit. */
+    private static final Duration SHUNNING = Duration.ofSeconds(15);
+
     private static final int MAX_LISTED = 4_096;
     private static final int MAX_NAMED = 10;
 
-    private record Heard(long nanos, long catalogVersion) {}
+    private record Heard(long nanos, long catalogVersion, List<Long> shunnedTabletIds) {}
 
     private final Term term;
     private final NodeTracker nodes;
     private final Map<Long, Heard> heardById = new HashMap<>();
+    private final Map<Long, Deadline> shunnedUntil = new HashMap<>();
     private final Deadline nextReview = new Deadline();
 
     JavaClients(Term term, NodeTracker nodes) {
@@ -56,6 +61,8 @@ final class JavaClients {
                     .getTablesList()
                     .forEach(table -> response.addAllAbandonedTabletIds(table.getAbandonedTabletIdsList()));
         }
+        shunnedUntil.values().removeIf(end -> end.hasPassed(term.nowNanos()));
+        response.addAllShunnedTabletIds(shunnedUntil.keySet());
         return record(request).thenApply(_ -> response.build());
     }
 
@@ -67,7 +74,9 @@ final class JavaClients {
         if (term.state().javaClients().size() >= MAX_LISTED && !isListed(client)) {
             return list(ControlState.UNKNOWN_CLIENTS);
         }
-        heardById.put(client.getId(), new Heard(term.nowNanos(), request.getCatalogVersion()));
+        heardById.put(
+                client.getId(),
+                new Heard(term.nowNanos(), request.getCatalogVersion(), request.getShunnedTabletIdsList()));
         return list(client);
     }
 
@@ -105,10 +114,16 @@ final class JavaClients {
                 : !Set.copyOf(silent()).containsAll(unaware);
     }
 
-    /** Whether one was last heard before then, and does not count as silent yet. */
-    boolean isAnyUnheardSince(long sinceNanos) {
+    /** Has clients keep off a tablet that is about to be forced. Gives whether each does so, or is silent. */
+    boolean shun(long tabletId) {
+        shunnedUntil.computeIfAbsent(tabletId, _ -> new Deadline()).set(term.nowNanos(), SHUNNING);
         return heardById.values().stream()
-                .anyMatch(heard -> term.nowNanos() - heard.nanos <= SILENCE.toNanos() && heard.nanos - sinceNanos <= 0);
+                .allMatch(heard ->
+                        term.nowNanos() - heard.nanos > SILENCE.toNanos() || heard.shunnedTabletIds.contains(tabletId));
+    }
+
+    void stopShunning(long tabletId) {
+        shunnedUntil.remove(tabletId);
     }
 
     CompletableFuture<Operation> forgetSilent() {

@@ -56,20 +56,23 @@ class CutOffReplicasTest {
     }
 
     @Test
-    void oneThatIsCutOffBeforeItHasHeardOfTheForceLeavesThatInDoubt() {
-        var _ = open(program());
-        majority.forEach(SimulatedNode::pause);
+    void oneThatIsCutOffBeforeItHasHeardOfTheForceIsNamedAndKeepsOffTheTablet() {
+        Table table = open(program());
+        scene.cluster.cutOff(majority);
         CompletableFuture<String> force =
                 scene.cluster.control().forceTablet(scene.tablet(KEY).getRoute().getTabletId(), false);
 
         scene.network.hold(
                 packet -> packet.message() instanceof AttendResponse answer && answer.getAbandonedTabletIdsCount() > 0);
         scene.runUntil(() -> scene.network.heldCount() > 0);
-        far.pause();
+        scene.network.loseHeld();
+        scene.network.heal();
+        cutOffWith(majority);
 
         assertThatThrownBy(() -> scene.world.await(force))
                 .hasMessageContaining("was forced, but")
                 .hasMessageContaining("loader");
+        assertThatThrownBy(() -> write(table)).hasMessageContaining("it is being forced");
     }
 
     @Test
