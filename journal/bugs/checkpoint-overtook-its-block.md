@@ -13,6 +13,9 @@ A row that two rounds write is sent in both. Once rows are erased, no cancel sto
 
 Where the client has seen a table's rows, its deletes wait for later writes that may hold them: updates that are computed from a row, and after `RETURNING` new rows too.
 
+A second tester lost rows in the first version. An archive that had the block's last statement passed for a checkpoint, and was sent after the deletes. Its new rows now keep their place, and only the last statements wait.
+A reload did not wait for a total, and now counts as an erasure.
+
 **What lost.** Sending each statement in turn takes a round trip for each, and would part a key's delete from its insert again.
 
 **What is left.** The gateway cannot tell a copy that the client made from a checkpoint, so no order is right for every block. The manual says which order is safe.

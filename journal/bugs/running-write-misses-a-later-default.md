@@ -7,9 +7,9 @@
 **Cause.** A gateway's rows end before columns that were added later, so they read as the default with which those were added.
 
 **Fix.** A tablet knows such a row by its value for a dropped column. It then fills in the defaults of the later columns, as it does for a Java client. If the row has a cell for the new column already,
-or is an upsert, it is refused with `42703`, and a statement that has written nothing starts over.
+or is an upsert, or the default is no constant, it is refused with `42703`, and a statement that has written nothing starts over.
 
-**What lost.** Refusing every write that gave a dropped column its default would stop loads that have nothing to lose.
+**What lost.** Filling in any default gave a session in Tokyo times in UTC. Refusing every write that gave a dropped column its default would stop loads that have nothing to lose.
 
 **Cost.** On a table with a dropped column, the leader goes through each new row's cells twice more. Speed was not measured.
 

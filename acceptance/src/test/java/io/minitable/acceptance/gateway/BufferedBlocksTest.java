@@ -7,7 +7,10 @@ import io.minitable.acceptance.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -189,6 +192,43 @@ class BufferedBlocksTest {
                 .isEqualTo("3");
         other.run("SET minitable.sample = '100%'");
         assertThat(other.rows(named("SELECT * FROM %s_total"))).isEqualTo("9000|18000");
+    }
+
+    @Test
+    void noWatermarkPassesAReloadsRowsAndNoBlockSeesAPartOfThem() throws Exception {
+        TestCluster.shared().createSamples(table, "100%");
+        load("TRUNCATE %s");
+        load("INSERT INTO %s SELECT i, 2 FROM generate_series(1, 200000) i");
+        other.run("SET minitable.sample = '100%'; SET minitable.max_staleness = '1h'");
+        List<Sql> blocks = new ArrayList<>();
+        String passed = "0";
+        try (var threads = Executors.newSingleThreadExecutor()) {
+            Future<Long> commit = threads.submit(() -> loader.run("COMMIT"));
+            while (!commit.isDone()) {
+                String mark = other.rows(named("SELECT minitable_watermark() FROM %s HAVING count(*) = 2"));
+                passed = mark.isEmpty() ? passed : mark;
+                if (blocks.size() < 40) {
+                    blocks.add(Sql.connect(1));
+                    blocks.getLast().run(named("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM %s"));
+                }
+            }
+            long _ = commit.get();
+            other.run(named("RESET minitable.sample; ALTER TABLE %1$s RENAME TO %1$s_new"));
+
+            assertThat(other.rows(named("SELECT count(*) FROM %s_new WHERE _commit_ts <= " + passed)))
+                    .isEqualTo("0");
+            for (Sql block : blocks) {
+                try {
+                    assertThat(block.rows(named("SELECT count(*) FROM %s_new"))).isIn("0", "200000");
+                } catch (SQLException refusal) {
+                    assertThat(refusal.getSQLState()).isEqualTo("40001");
+                }
+            }
+        } finally {
+            for (Sql block : blocks) {
+                block.close();
+            }
+        }
     }
 
     @Test

@@ -144,6 +144,21 @@ class FailedCommitsTest {
     }
 
     @Test
+    void soDoesOneThatIsAddedToTheTableOfTheCopies() throws Exception {
+        beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(0, 50000) i");
+        begin(
+                loader,
+                "INSERT INTO t@ VALUES (3, 0); DELETE FROM u@ WHERE id > 0; INSERT INTO t@ VALUES (4, 0);"
+                        + " DELETE FROM u@ WHERE id = 0; INSERT INTO t@ VALUES (5, 0)");
+        loader.send(query("COMMIT"));
+        awaitRows("SELECT n FROM t@ WHERE id = 5", "0");
+
+        assertThat(other.rows(named("SELECT count(*) FROM u@"))).isEqualTo("0");
+        assertThat(loader.readThrough('Z')).isEqualTo("C Z");
+        assertThat(rows("t@")).isEqualTo(OLD_ROWS + " 3|0 4|0 5|0");
+    }
+
+    @Test
     void moreKeysThanFitOnTheHeapAreFoldedInOrder() throws Exception {
         beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 20000) i");
         begin(loader, "DELETE FROM u@; INSERT INTO u@ SELECT i, 1 FROM generate_series(10001, 30000) i");

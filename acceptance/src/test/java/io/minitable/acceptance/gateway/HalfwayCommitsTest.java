@@ -39,6 +39,10 @@ class HalfwayCommitsTest {
             1 2 / 0 7 / DELETE FROM t@; INSERT INTO u@ VALUES (7, 7); STOP; INSERT INTO t@ VALUES (3, 1)
             1 2 / 0 1 / DELETE FROM t@ RETURNING *; INSERT INTO u@ VALUES (1, 1); STOP
             1 2 / 1 / SELECT * FROM t@; DELETE FROM t@; UPDATE u@ SET n = n + 1; STOP; UPDATE total@ SET n = n + 2
+            1 2 / 1 / SELECT * FROM t@; TRUNCATE t@; INSERT INTO t@ VALUES (9, 9); UPDATE u@ SET n = n + 1; STOP; \
+                    UPDATE total@ SET n = n + 2
+            1 2 / 7 / UPDATE u@ SET n = 7; SELECT * FROM t@; DELETE FROM t@ WHERE id = 1; STOP; DELETE FROM t@ WHERE id = 2; STOP
+            1 2 / 7 / UPDATE u@ SET n = 7; STOP; TRUNCATE t@; INSERT INTO t@ VALUES (9, 9); INSERT INTO u@ VALUES (8, 8); STOP
             """;
 
     private record Case(String suffix, String left, String block, Wire session) {}

@@ -164,6 +164,13 @@ class StatementsAcrossDropsTest {
         }
     }
 
+    @Test
+    void soIsOneThatLacksADefaultOfItsOwnSession() throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            Sql.fails("42703", copyAcross(sql, "copied_zoned", "k", "1", "ADD hits timestamp DEFAULT now()")::endCopy);
+        }
+    }
+
     private static CopyIn copyAcrossADrop(Sql sql, String table, String columns, String line) throws SQLException {
         return copyAcross(sql, table, columns, line, "ADD hits bigint DEFAULT 2");
     }

@@ -79,7 +79,8 @@ final class CatalogChanges {
             case CREATE_LIKE -> {
                 return generations.createLike(
                         table(change.getCreateLike().getName()),
-                        change.getCreateLike().getNewName());
+                        change.getCreateLike().getNewName(),
+                        change.getMeantTable().getId());
             }
             case ADD_COLUMN -> alterations.addColumn(change.getAddColumn());
             case ALTER_TABLE -> alterations.alter(change.getAlterTable(), command.getProposedMicros());
@@ -165,6 +166,7 @@ final class CatalogChanges {
         TableDescriptor.Builder table = describe(
                 request, store::nextId, shard -> placement.getShards(shard).getNodesList());
         ownerOf(placement.getChange()).ifPresent(table::setOwner);
+        table.setSucceedsId(placement.getChange().getMeantTable().getId());
         if (!isRestore(request)
                 && !Messages.schema(request.getSchema()).generatedColumns().isEmpty()) {
             // Tablets log the columns of an altered table, and so can refuse keys that do not fit while they have no

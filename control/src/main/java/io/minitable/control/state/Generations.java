@@ -6,7 +6,6 @@ import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.rpc.cluster.TemporaryName;
 import io.minitable.rpc.cluster.Views;
 
 /** Passes a table's name to its next generation: an empty one, or one that was filled beside it. Each call returns that one's id. */
@@ -26,10 +25,11 @@ final class Generations {
         return table.getId();
     }
 
-    long createLike(TableDescriptor model, String name) {
+    long createLike(TableDescriptor model, String name, long succeedsId) {
         store.requireFreeName(name);
         store.requireRoomFor(model);
-        TableDescriptor table = placeLike(model, name, 0);
+        TableDescriptor table =
+                placeLike(model.toBuilder().setSucceedsId(succeedsId).build(), name, 0);
         store.put(SampleBands.rebuilt(table, store::nextId));
         return table.getId();
     }
@@ -60,7 +60,7 @@ final class Generations {
     long replace(TableDescriptor old, ControlCommand.ChangeCatalog command) {
         TableDescriptor successor = store.catalog()
                 .table(command.getChange().getSuccessorId())
-                .filter(table -> TemporaryName.is(table.name()) && table.id() != old.getId())
+                .filter(table -> table.descriptor().getSucceedsId() == old.getId())
                 .map(Catalog.Table::descriptor)
                 .filter(table -> table.getAbandonedTabletIdsCount() == 0)
                 .orElseThrow(() -> SqlState.SERIALIZATION_FAILURE.error(
@@ -76,6 +76,7 @@ final class Generations {
         directory.retire(old.getId(), command.getSealFully());
         store.put(successor.toBuilder()
                 .setName(old.getName())
+                .clearSucceedsId()
                 .setRenamedMicros(command.getProposedMicros())
                 .setAlteredVersion(store.nextVersion())
                 .build());

@@ -2,12 +2,11 @@ package io.minitable.gateway.statement;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.BiPredicate;
 
 /**
  * The order in which a {@link HeldBlock}'s changes are sent. A commit can stop anywhere, so it follows the block's own order as far as it
@@ -20,7 +19,7 @@ import java.util.function.BiPredicate;
  *   <li>A table is <em>erased</em>, which is to send its deletes or to truncate or drop it, after all its own writes, and after those to
  *       other tables that came before its last statement.
  *   <li>The table of the block's last statement may hold a checkpoint that was moved again and again, so its writes wait for the tables
- *       that were unfinished when they were made.
+ *       that were unfinished when they were made, unless they may be copies of those.
  * </ul>
  */
 public final class CommitOrder {
@@ -32,7 +31,7 @@ public final class CommitOrder {
 
     public record Erase(String table) implements Action {}
 
-    /** Has all the rows of a table that the block has made or emptied. They are sent at the turn of the first. */
+    /** Has all the rows of a table that the block has made or emptied. They are sent together. */
     public static final long FILLING_ROUND = 0;
 
     /** Stands for the table's id in a step that is a definition. */
@@ -45,9 +44,33 @@ public final class CommitOrder {
      * @param sources the tables that their statements have queried
      */
     record Step(String table, long tableId, long round, long first, long last, Set<String> sources) {
+        boolean hasRows() {
+            return tableId != NO_ROWS;
+        }
+
+        Send send() {
+            return new Send(tableId, round);
+        }
+
         private Step and(Step later) {
             return new Step(table, tableId, round, first, later.last, Set.copyOf(Sets.union(sources, later.sources)));
         }
+    }
+
+    /** What the block knows of its tables. */
+    interface Facts {
+        /** Whether it loses all its present rows. */
+        boolean isEnded(String table);
+
+        boolean losesRows(String table);
+
+        /** Whether the client has seen some of its rows. */
+        boolean isQueried(String table);
+
+        boolean getsNewRows(long tableId);
+
+        /** Whether the writes to one may hold what is erased from the other, even if they came later. */
+        boolean mayTakeRows(long tableId, String source);
     }
 
     /** The state at a savepoint. */
@@ -56,7 +79,7 @@ public final class CommitOrder {
     private final List<Step> earlierRounds = new ArrayList<>();
 
     /** By table id, with the latest last. */
-    private final Map<Long, Step> present = new LinkedHashMap<>();
+    private final SequencedMap<Long, Step> present = new LinkedHashMap<>();
 
     private long round = FILLING_ROUND + 1;
     private long changes;
@@ -65,6 +88,14 @@ public final class CommitOrder {
         earlierRounds.addAll(present.values());
         present.clear();
         round++;
+    }
+
+    boolean endsWith(long tableId) {
+        return !present.isEmpty() && present.lastEntry().getKey() == tableId;
+    }
+
+    boolean isInPresentRound(long tableId) {
+        return present.containsKey(tableId);
     }
 
     long roundOf(long tableId) {
@@ -94,69 +125,17 @@ public final class CommitOrder {
         round = mark.round();
     }
 
-    /**
-     * @param written the ids of the tables whose writes are to be sent
-     * @param ended the names of those that lose all their present rows
-     * @param mayTakeRows whether the writes to the table with this id may hold what is erased from the one with this name, even if they
-     *     came later
-     */
-    List<Action> actions(Set<Long> written, Set<String> ended, BiPredicate<Long, String> mayTakeRows) {
+    /** @param written the ids of the tables whose writes are to be sent */
+    List<Action> actions(Set<Long> written, Facts facts) {
         startRound();
         Map<Send, Step> due = new LinkedHashMap<>();
         Map<String, Step> spans = new LinkedHashMap<>();
         for (Step step : earlierRounds) {
-            if (step.tableId() == NO_ROWS ? ended.contains(step.table()) : written.contains(step.tableId())) {
-                due.merge(new Send(step.tableId(), step.round()), step, Step::and);
+            if (step.hasRows() ? written.contains(step.tableId()) : facts.isEnded(step.table())) {
+                due.merge(step.send(), step, Step::and);
                 spans.merge(step.table(), step, Step::and);
             }
         }
-        List<Step> tables = spans.values().stream()
-                .sorted(Comparator.comparingLong(Step::last))
-                .toList();
-        return tables.isEmpty()
-                ? List.of()
-                : withErasures(withClosingTableBehind(due.values(), tables), tables, mayTakeRows);
-    }
-
-    /** A write that copies from a table which the block goes on to change does not wait. */
-    private static List<Step> withClosingTableBehind(Iterable<Step> steps, List<Step> tables) {
-        Step closing = tables.getLast();
-        List<Step> others = tables.subList(0, tables.size() - 1);
-        List<Step> ordered = new ArrayList<>();
-        List<Step> waiting = new ArrayList<>();
-        for (Step step : steps) {
-            if (!step.table().equals(closing.table())) {
-                ordered.add(step);
-                continue;
-            }
-            waiting.add(step);
-            if (others.stream().noneMatch(other -> other.first() < step.last() && step.first() < other.last())
-                    || others.stream().map(Step::table).anyMatch(step.sources()::contains)) {
-                ordered.addAll(waiting);
-                waiting.clear();
-            }
-        }
-        ordered.addAll(waiting);
-        return ordered;
-    }
-
-    private List<Action> withErasures(List<Step> steps, List<Step> tables, BiPredicate<Long, String> mayTakeRows) {
-        String closing = tables.getLast().table();
-        List<Step> unplaced = new ArrayList<>(tables.reversed());
-        List<Action> backwards = new ArrayList<>();
-        for (Step step : steps.reversed()) {
-            boolean hasRows = step.tableId() != NO_ROWS;
-            List<Step> behind = unplaced.stream()
-                    .filter(table -> table.table().equals(step.table())
-                            || (step.first() < table.last() && !step.table().equals(closing))
-                            || (hasRows && mayTakeRows.test(step.tableId(), table.table())))
-                    .toList();
-            unplaced.removeAll(behind);
-            behind.forEach(table -> backwards.add(new Erase(table.table())));
-            if (hasRows) {
-                backwards.add(new Send(step.tableId(), step.round()));
-            }
-        }
-        return backwards.reversed();
+        return spans.isEmpty() ? List.of() : new CommitPlan(due.values(), spans.values(), facts).actions();
     }
 }

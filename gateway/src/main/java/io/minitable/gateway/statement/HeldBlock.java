@@ -1,7 +1,5 @@
 package io.minitable.gateway.statement;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.minitable.client.Write;
@@ -19,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +29,14 @@ public final class HeldBlock implements AutoCloseable {
     private static final int MAX_TABLES = 1_000;
 
     /** How much the block held at a savepoint. */
-    record Mark(int definitions, Map<Long, Long> rowsByTableId, CommitOrder.Mark order) {}
+    record Mark(
+            int definitions,
+            Map<Long, Long> rowsByTableId,
+            CommitOrder.Mark order,
+            @Nullable Run run) {}
+
+    /** The latest statements, if they have come back to a table in one round, and what the block held before them. */
+    private record Run(Written written, long rowsBefore, CommitOrder.Mark orderBefore) {}
 
     /**
      * The writes to one table.
@@ -42,7 +46,7 @@ public final class HeldBlock implements AutoCloseable {
     public record Written(Table.Stored table, HeldRows rows) {}
 
     private final CommitOrder order = new CommitOrder();
-    private final HeldDefinitions definitions = new HeldDefinitions(order::addDefinition);
+    private final HeldDefinitions definitions = new HeldDefinitions(this::noteDefinition);
     private final Map<Long, Written> byTableId = new LinkedHashMap<>();
 
     /** A statement that has queried its own table. It has a round to itself, since the next may overwrite what it has copied. */
@@ -53,6 +57,7 @@ public final class HeldBlock implements AutoCloseable {
 
     private final Set<String> handedOut = new HashSet<>();
 
+    private @Nullable Run run;
     private Privilege needed = Privilege.ANALYST;
 
     /** The user may lose a right while the block is open. */
@@ -88,9 +93,30 @@ public final class HeldBlock implements AutoCloseable {
         selfCopier = sources.contains(table.name()) ? statement : null;
         List<CompletableFuture<WriteResult>> results = written.rows().add(statement, order.roundOf(table.id()), writes);
         if (written.rows().count() > before) {
+            if (!order.endsWith(table.id())) {
+                run = order.isInPresentRound(table.id()) && !HeldDefinitions.isHeld(table.id())
+                        ? new Run(written, before, order.mark())
+                        : null;
+            }
             order.addWrites(written.table().name(), table.id(), sources);
         }
         return results;
+    }
+
+    private void noteDefinition(String table) {
+        run = null;
+        order.addDefinition(table);
+    }
+
+    /** Gives the last statements a round of their own, since they may be a checkpoint, and their table's earlier ones copies. */
+    void end() {
+        if (run != null) {
+            Table.Stored table = run.written().table();
+            order.rollBackTo(run.orderBefore());
+            order.startRound();
+            order.addWrites(table.name(), table.id(), Set.of());
+            run.written().rows().moveAllBut(run.rowsBefore(), order.roundOf(table.id()));
+        }
     }
 
     void noteQueried(Set<String> tables) {
@@ -114,19 +140,7 @@ public final class HeldBlock implements AutoCloseable {
     /** What the commit is to do in turn, once the {@link #due} writes are {@linkplain HeldRows#prepare prepared}. */
     public List<CommitOrder.Action> actions(StatementContext context) {
         Map<Long, Written> due = due();
-        return order.actions(
-                due.keySet(),
-                definitions.net().stream()
-                        .filter(each -> each.formerId() != 0)
-                        .map(HeldDefinitions.Definition::name)
-                        .collect(Collectors.toSet()),
-                (id, source) -> mayTakeRows(requireNonNull(due.get(id)).rows(), source, context));
-    }
-
-    /** A client may add what it has seen to a total, which any rival's write makes miss. What a DELETE returns it can copy only afterwards. */
-    private boolean mayTakeRows(HeldRows writes, String source, StatementContext context) {
-        return (queried.contains(source) && writes.computesFromRows())
-                || (handedOut.contains(source) && writes.addsRows(context));
+        return order.actions(due.keySet(), new BlockFacts(context, due, definitions.net(), queried, handedOut));
     }
 
     /** Refuses a query of a table that the block has written to, made or emptied. */
@@ -167,12 +181,13 @@ public final class HeldBlock implements AutoCloseable {
     Mark mark() {
         Map<Long, Long> counts = new LinkedHashMap<>();
         byTableId.forEach((id, written) -> counts.put(id, written.rows().count()));
-        return new Mark(definitions.count(), counts, order.mark());
+        return new Mark(definitions.count(), counts, order.mark(), run);
     }
 
     void rollBackTo(Mark mark) {
         definitions.keepFirst(mark.definitions());
         order.rollBackTo(mark.order());
+        run = mark.run();
         byTableId.forEach(
                 (id, written) -> written.rows().keepFirst(mark.rowsByTableId().getOrDefault(id, 0L)));
     }

@@ -19,6 +19,9 @@ public interface HeldRows extends AutoCloseable {
     /** Drops all but so many. */
     void keepFirst(long count);
 
+    /** Puts all but the first so many into a new round. */
+    void moveAllBut(long count, long round);
+
     /**
      * Makes one write of each key's in a round, and fails if one would no longer have the result that it was given. It changes nothing in the
      * table. After it the writes can only be sent.

@@ -197,6 +197,7 @@ public final class Transaction {
             try (HeldBlock block = held) {
                 held = new HeldBlock();
                 status = Status.NO_BLOCK;
+                block.end();
                 sender.accept(block);
             }
         }

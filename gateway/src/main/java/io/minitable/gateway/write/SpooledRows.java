@@ -188,6 +188,19 @@ final class SpooledRows implements HeldRows {
         });
     }
 
+    @Override
+    public void moveAllBut(long kept, long round) {
+        try (Spool last = byRound.pollLastEntry().getValue()) {
+            long position = count - last.count();
+            while (!last.isEmpty()) {
+                for (Change change : last.takeBatch()) {
+                    Change placed = position++ < kept ? change : change.committedAt(round);
+                    spoolOf(placed.timestamp()).add(placed);
+                }
+            }
+        }
+    }
+
     /** Starts new spools, for the copier to fill from the old ones. */
     private void respool(Consumer<Collection<Spool>> copier) {
         Collection<Spool> old = byRound.values();
@@ -291,9 +304,11 @@ final class SpooledRows implements HeldRows {
 
     @Override
     public boolean addsRows(StatementContext context) {
-        return addsRows
-                || (unreadKey != null
-                        && readVersions(context, List.of(unreadKey)).isEmpty());
+        if (!addsRows && unreadKey != null) {
+            addsRows = readVersions(context, List.of(unreadKey)).isEmpty();
+            unreadKey = null;
+        }
+        return addsRows;
     }
 
     @Override

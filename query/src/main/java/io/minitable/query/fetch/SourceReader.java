@@ -202,10 +202,11 @@ public final class SourceReader {
         }
     }
 
-    /** The tables that a query may scan whole. One that is being restored would be read half loaded, once it has its name. */
+    /** The tables that a query may scan whole. One that is being restored, or is to succeed another, would be read half loaded, once it has its name. */
     private List<Table> modestTables(Cancellation cancellation) {
         return cluster.catalog().tables().stream()
-                .filter(table -> table.descriptor().getRestoringAs().isEmpty())
+                .filter(table -> table.descriptor().getRestoringAs().isEmpty()
+                        && table.descriptor().getSucceedsId() == 0)
                 .map(client::table)
                 .filter(table ->
                         new Cuts(table, List.of(KeyRange.ALL), cancellation).tabletCount() <= guard.maxTablets())

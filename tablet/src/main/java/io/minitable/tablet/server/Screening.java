@@ -12,10 +12,13 @@ import io.minitable.core.TableSchema;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.Mutation.Refusal;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.sql.bind.Defaults;
+import io.minitable.sql.bind.WrittenDefault;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.state.Mutations;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a request ready for the log. Its mutations may be those of many callers, so each is judged by itself. One that is refused
@@ -62,7 +65,7 @@ final class Screening {
         return request.getMutationsList().stream().anyMatch(mutation -> schema.fillsDroppedColumn(mutation.getValue()));
     }
 
-    /** Refuses those of such writes that it would leave without that default, since they have a cell for it, or may change a row. */
+    /** Refuses those of such writes that it cannot mend: they have a cell for that column, or may change a row, or the default depends on the session. */
     static WriteRequest forReplacedDefaults(WriteRequest request, TableSchema schema) {
         return !request.getFollowsCatalog() || schema.columns().stream().noneMatch(Column::dropped)
                 ? request
@@ -79,7 +82,7 @@ final class Screening {
         var named = new CellSet(mutation.getNamedCells());
         var cells = new RowValue.Cursor(mutation.getValue().toByteArray());
         boolean hasLostDefault = false;
-        for (int cell = 0; cell < schema.cellCount() && (cells.hasNext() || !isWholeRow(mutation)); cell++) {
+        for (int cell = 0; cell < schema.cellCount(); cell++) {
             boolean isKnown = cells.hasNext();
             cells.next();
             Column column = schema.columns().get(schema.valueColumns().get(cell));
@@ -88,11 +91,21 @@ final class Screening {
             } else if (hasLostDefault
                     && column.defaultSql() != null
                     && !named.contains(cell)
-                    && (cells.isAbsent() || Objects.deepEquals(cells.value(column), column.defaultValue()))) {
+                    && ((isKnown || !isWholeRow(mutation))
+                            ? hasFormerDefault(column, cells.isAbsent() ? column.defaultValue() : cells.value(column))
+                            : !WrittenDefault.isConstant(column, column.defaultSql()))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** A default that is computed, such as {@code current_date}, may well give the value that it had when its column was added. */
+    private static boolean hasFormerDefault(Column column, @Nullable Object value) {
+        String sql = Objects.requireNonNull(column.defaultSql());
+        return Objects.deepEquals(value, column.defaultValue())
+                && !sql.equals(Defaults.literal(column, value))
+                && (value == null || WrittenDefault.isConstant(column, sql));
     }
 
     /** Refuses the rows whose keys give a generated column no value, or another one than the row has. */
