@@ -1,8 +1,11 @@
 package io.minitable.acceptance.dialect;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.minitable.acceptance.TestCluster;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +28,7 @@ class CancellingSumsTest extends BesidePostgres {
                 "SELECT sum(#) FROM cancelling UNION SELECT 1 ORDER BY 1",
                 "SELECT DISTINCT sum(#) FROM cancelling GROUP BY id > 499",
                 "SELECT sum(#) FROM cancelling GROUP BY id > 499 INTERSECT SELECT -125.0",
+                "SELECT s::float8 FROM (SELECT sum(#) s FROM cancelling GROUP BY id > 499 INTERSECT SELECT -125) t",
                 "SELECT count(DISTINCT s) FROM (SELECT sum(#) s FROM cancelling GROUP BY id / 2) t",
                 "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY s) FROM (SELECT sum(#) s FROM cancelling GROUP BY id / 2) t",
                 "SELECT (ARRAY[sum(#)])[1], (-250 IN (SELECT sum(#) FROM cancelling))::int FROM cancelling",
@@ -66,6 +70,12 @@ class CancellingSumsTest extends BesidePostgres {
         assertSameOnSourceAndSample(
                 "SELECT sum(floor(n / $)), sum(ceil(n / $)), sum(round(n / $, 1)), sum(trunc(n / $, 2)) FROM (SELECT id + 199999999999999500 n FROM cancelling) t"
                         .replace("$", divisor));
+    }
+
+    @Test
+    void aRoundedSumOfOver38DigitsIsOutOfRange() {
+        assertThatThrownBy(() -> TestCluster.shared().query("SELECT round(sum(exp(id / 10.0)), 2) FROM cancelling"))
+                .hasFieldOrPropertyWithValue("SQLState", "22003");
     }
 
     private static String expanded(String sql) {

@@ -132,6 +132,8 @@ class AutomaticAccuracyTest {
                 "SELECT family, sum(bytes) FROM $ JOIN fetch_types USING (type) GROUP BY 1",
                 "SELECT lang, total / n FROM (SELECT lang, count(*) n FROM $ GROUP BY 1) a JOIN (SELECT lang, sum(bytes) total FROM $ GROUP BY 1) b USING (lang)",
                 "SELECT 'all', count(*) || ' pages' FROM (SELECT sum(bytes) total FROM $ GROUP BY url) t WHERE total > 9000",
+                "SELECT 'all', sum(total) FROM (SELECT sum(bytes) total FROM $ GROUP BY lang) t",
+                "SELECT lang, sum(sum(bytes)) OVER (ORDER BY lang) FROM $ GROUP BY 1",
                 "SELECT lang, count(DISTINCT host) FROM $ GROUP BY 1",
                 "SELECT 'all', avg(n) || ' pages' FROM (SELECT count(*) n FROM $ GROUP BY host) t",
                 "SELECT n > 3, count(*) FROM (SELECT count(*) n FROM $ GROUP BY host) t GROUP BY 1"
@@ -143,8 +145,6 @@ class AutomaticAccuracyTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT 'all', sum(total) FROM (SELECT sum(bytes) total FROM $ GROUP BY lang) t",
-                "SELECT lang, sum(sum(bytes)) OVER (ORDER BY lang) FROM $ GROUP BY 1",
                 "SELECT tag, sum(bytes) FROM $, unnest(ARRAY[lang]) tag GROUP BY 1",
                 "SELECT lang, stddev(bytes) FROM $ GROUP BY 1",
                 "SELECT lang, sum(length(bytes::text) * bytes) FROM $ GROUP BY 1",
@@ -165,6 +165,49 @@ class AutomaticAccuracyTest {
 
         cluster.execute("UPDATE refetches SET bytes = 5000 * bytes WHERE url LIKE '%777'");
         assertThat(daysAnswered(family, "refetches")).isLessThan(DAYS);
+    }
+
+    /** Each has a label and one figure. The label {@code k} picks a fortieth of a day's hosts. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT k, sum(bytes) FROM $ GROUP BY 1",
+                "SELECT k, avg(bytes) FROM $ GROUP BY 1",
+                "SELECT k, sum(bytes) FROM $ WHERE type <> 'html' AND lang = 'de' GROUP BY 1",
+                "SELECT k, round(100.0 * sum(bytes) FILTER (WHERE lang = 'de') / sum(bytes), 1) FROM $ GROUP BY 1",
+                "SELECT k, stddev(bytes) FROM $ GROUP BY 1",
+                "SELECT k, percentile_cont(0.9) WITHIN GROUP (ORDER BY bytes) FROM $ GROUP BY 1",
+                "SELECT k, sum(total) FROM (SELECT k, sum(bytes) total FROM $ GROUP BY k, type, lang) t GROUP BY 1",
+                "SELECT k || type, sum(sum(bytes)) OVER (PARTITION BY k ORDER BY type DESC) FROM $ GROUP BY k, type",
+                "SELECT k || family, sum(bytes) FROM $ JOIN fetch_types USING (type) GROUP BY 1",
+                "SELECT k || t.type, sum(bytes) FROM $ JOIN fetch_types t ON t.type <= f.type GROUP BY k, t.type",
+                "SELECT k, count(*) FROM (SELECT k, sum(bytes) total FROM $ GROUP BY k, url) t WHERE total > 9000 GROUP BY 1",
+                "SELECT k, count(DISTINCT host) FROM $ GROUP BY 1",
+                "SELECT k, avg(n) FROM (SELECT k, count(*) n FROM $ GROUP BY k, host) t GROUP BY 1",
+                "SELECT k, sum(n) FROM (SELECT k, count(*) n FROM $ GROUP BY k, host HAVING count(*) > 1) t GROUP BY 1",
+                "SELECT k, sum(total) FROM (SELECT k, sum(bytes) total FROM $ GROUP BY k, host HAVING count(*) > 1) t GROUP BY 1"
+            })
+    void intervalsHold(String family) throws SQLException {
+        String sql = family.replace(
+                "$",
+                "(SELECT *, day::text || '/' || split_part(split_part(host, '-', 3), '.', 1)::int % 40 k FROM fetches WHERE day IS NOT NULL) f");
+        Map<String, double[]> truths = byLabel(cluster.query(sql));
+        try (Analyst analyst =
+                new Analyst(cluster, 0, "SET minitable.sample = '40%'", "SET minitable.max_staleness = '1h'")) {
+            List<List<String>> rows =
+                    analyst.run("SELECT k, minitable_low(x), minitable_high(x) FROM (" + sql + ") z (k, x)");
+            long held = rows.stream()
+                    .filter(row -> (row.get(1) == null
+                                    || Double.parseDouble(row.get(1)) <= truths.get(row.getFirst())[0])
+                            && (row.get(2) == null || Double.parseDouble(row.get(2)) >= truths.get(row.getFirst())[0]))
+                    .count();
+            long closed = rows.stream()
+                    .filter(row -> row.get(1) != null && row.get(2) != null)
+                    .count();
+            System.out.printf("%d intervals, %d held, %d closed: %s%n", rows.size(), held, closed, family);
+            assertThat((double) held / rows.size()).isGreaterThanOrEqualTo(0.93);
+            assertThat(closed).isGreaterThan(rows.size() / 10);
+        }
     }
 
     /** It also demands that the answers are as good as was asked. */

@@ -9,7 +9,6 @@ import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
-import io.minitable.testing.KnownBug;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -23,6 +22,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The table has samples of about 2,000 and 20,000 rows. Its three tablets are too many to scan without leave. */
 class AutomaticRateTest {
@@ -332,7 +333,15 @@ class AutomaticRateTest {
             assertThat(analyst.notices()).singleElement().asString().contains("sample=off, without a watermark");
             assertThat(analyst.run("SELECT id FROM numbers WHERE weight = 9")).hasSize(ROWS / 1_000);
             analyst.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
-            analyst.assertFails(lookup, "72000", "watermark has not reached");
+            String written = "SELECT _commit_ts FROM numbers WHERE id = 11";
+            long first = analyst.number(written);
+            cluster.execute("UPDATE numbers SET kind = kind WHERE id = 11");
+            assertThat(analyst.number(written)).isEqualTo(first);
+            analyst.assertFails(TOTAL, "72000", "has not reached the watermark asked for");
+            analyst.run("ROLLBACK");
+            analyst.run("SET minitable.on_stale = 'refuse'");
+            analyst.run("SET minitable.max_staleness = '1h'");
+            analyst.assertFails(TOTAL, "72000", "another table or the source");
         } finally {
             cluster.nodes(RoleName.SAMPLE).forEach(cluster::resume);
             String now = cluster.value("UPDATE numbers SET kind = kind WHERE id = 1 RETURNING _commit_ts");
@@ -465,9 +474,6 @@ class AutomaticRateTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a running total has no bounds, so no sample answers it",
-            failsWith = "the rate of a running total")
     void aRunningTotalIsAnsweredFromASample() throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
             assertThat(rateOf(analyst, BY_KIND.replace("count(*)", "sum(count(*)) OVER (ORDER BY kind)")))
@@ -477,7 +483,6 @@ class AutomaticRateTest {
     }
 
     @Test
-    @KnownBug(value = "a mean that an outer join pads is not judged", failsWith = "the rate of a padded mean")
     void aMeanOfAGroupThatTheSampleLacksIsNotGoodEnoughInAnOuterJoin() throws SQLException {
         String means = "SELECT kind, avg(weight) FROM numbers WHERE kind <> %1$d %% 7 OR id = %1$d GROUP BY 1"
                 .formatted(unsampledId());
@@ -498,6 +503,44 @@ class AutomaticRateTest {
             analyst.run(ALLOW);
             analyst.run(copy);
             assertThat(analyst.number("SELECT count(*) FROM copied")).isEqualTo(ROWS / 1_000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT kind, sum(sum(weight)) OVER (ORDER BY kind) FROM numbers GROUP BY 1",
+                "SELECT kind, sum(n), sum(w) FROM (SELECT kind, id % 50, count(*) n, sum(weight) w FROM numbers GROUP BY 1, 2) t WHERE kind > 1 GROUP BY 1",
+                "SELECT kind, round(stddev(weight / 60.0), 1) FROM numbers GROUP BY 1",
+                "SELECT percentile_cont(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY weight) FROM numbers",
+                "SELECT kind, avg((kind = 1 OR weight > 100)::int) FROM numbers GROUP BY 1",
+                "SELECT id > 40, sum(1), sum(CASE WHEN kind > 2 THEN -1 ELSE 0 END) FROM numbers GROUP BY 1",
+                "SELECT kind, lag(avg(weight)) OVER (ORDER BY kind) FROM numbers GROUP BY 1",
+                "SELECT kind, sum(weight) FILTER (WHERE kind > 0), sum(CASE WHEN kind > 0 THEN 1 END) FROM numbers GROUP BY 1",
+                "SELECT * FROM generate_series(0, 7) k LEFT JOIN (SELECT kind, count(*), sum(weight) FROM numbers GROUP BY 1) t ON kind = k",
+                "SELECT name, count(*) FROM numbers, jsonb_object_keys(jsonb_build_object('a', kind, 'b', 2)) name GROUP BY 1"
+            })
+    void whatASampleCanBoundIsAnsweredByOne(String sql) throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            assertThat(rateOf(analyst, sql)).isIn("1%", "10%");
+        }
+    }
+
+    @Test
+    void aLongAnswerIsJudgedWhileThereIsMemoryForIt() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, "SET minitable.max_error = '90%'")) {
+            assertThat(rateOf(analyst, "SELECT repeat(weight::text, 20000), count(*) FROM numbers GROUP BY weight"))
+                    .isEqualTo("10%");
+        }
+    }
+
+    @Test
+    void aCountForEachInhabitantIsJudgedByItsOwnSize() throws SQLException {
+        String perHead =
+                "SELECT heads, count(*) / %s FROM (SELECT CASE WHEN weight < 5 THEN 2.0 ELSE 3.0 END heads FROM numbers) t GROUP BY 1";
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
+            assertThat(rateOf(analyst, perHead.formatted("3.0"))).isEqualTo("1%");
+            assertThat(rateOf(analyst, perHead.formatted("heads"))).isEqualTo("off");
         }
     }
 }

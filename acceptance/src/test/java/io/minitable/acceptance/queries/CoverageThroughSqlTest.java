@@ -37,9 +37,10 @@ class CoverageThroughSqlTest {
 
     /**
      * A distinct count's interval must span the tables that a sample cannot tell apart, and these lie inside it. A ratio or a
-     * difference of a few rows adds up what its two sides allow for skewness.
+     * difference of a few rows adds up what its two sides allow for skewness. The mean of a few {@code links} is mostly open above, and its low bound
+     * trusts no large row.
      */
-    private static final Pattern MAY_HOLD_ALWAYS = Pattern.compile("DISTINCT|\\) [/-] [a-z]");
+    private static final Pattern MAY_HOLD_ALWAYS = Pattern.compile("DISTINCT|\\) [/-] [a-z]|avg\\(links");
 
     /** A side that is open is infinite. */
     private record Trial(double truth, double estimate, double low, double high) {}

@@ -71,7 +71,7 @@ final class Answer implements QueryResult {
 
     /** Until the client has a row, a query that fails can be started again. */
     void computeAhead() {
-        readAhead(ROWS_AHEAD);
+        readAhead(ROWS_AHEAD, BYTES_AHEAD);
         if ((query.estimates().listsBareTotals()
                         || !query.estimates().keySurveys().isEmpty())
                 && showsLoneGroups()) {
@@ -109,12 +109,12 @@ final class Answer implements QueryResult {
 
     /** Computes the rest of the rows, and says whether there was room for them all. */
     boolean computeAll() {
-        readAhead(Integer.MAX_VALUE);
+        readAhead(Integer.MAX_VALUE, Long.MAX_VALUE);
         return isExhausted;
     }
 
-    private void readAhead(int mostRows) {
-        while (ahead.size() < mostRows && bytesAhead < BYTES_AHEAD) {
+    private void readAhead(int mostRows, long mostBytes) {
+        while (ahead.size() < mostRows && bytesAhead < mostBytes) {
             var row = compute();
             if (row == null) {
                 break;

@@ -252,11 +252,7 @@ public final class ClusterQueryRunner implements QueryRunner {
 
         @Override
         public Answer source() {
-            QueryContext exact = context.at(null);
-            return DatedSourceRead.unlessStuck(
-                    exact,
-                    new Steps(written, shapeOf(written), exact, true)::run,
-                    limited -> new Steps(written, shapeOf(written), limited, false).run());
+            return new Steps(written, shapeOf(written), context.at(null), true).run();
         }
     }
 
@@ -314,13 +310,17 @@ public final class ClusterQueryRunner implements QueryRunner {
             if (isDated) {
                 return new DatedSourceRead(
                                 source, watermarks, cluster.catalog(), bound.relation(), lookups.get(), context)
-                        .run((view, pinned) -> {
-                            PreparedQuery narrow = query.within(lookups.get().keys(pinned));
-                            return engines.start(
-                                            pinned.cancellation(),
-                                            execution -> ofSamples(narrow, view, allowanceMillis, execution, pinned))
-                                    .answer();
-                        });
+                        .run(new DatedSourceRead.Reader(
+                                (view, pinned) -> {
+                                    PreparedQuery narrow =
+                                            query.within(lookups.get().keys(pinned));
+                                    return engines.start(
+                                                    pinned.cancellation(),
+                                                    execution ->
+                                                            ofSamples(narrow, view, allowanceMillis, execution, pinned))
+                                            .answer();
+                                },
+                                pinned -> ofSource(query.within(lookups.get().keys(pinned)), pinned)));
             }
             return lookups.get().read(context, (keys, pinned) -> ofSource(query.within(keys), pinned));
         }

@@ -22,13 +22,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * An exact query that stands in for a sample's. The timestamp of its snapshot is its watermark, and keeps every promise of one.
  *
  * <p>The source is ahead of the samples. So the answer is held back until their watermarks have reached its timestamp, or the next read of
- * a sample, on any gateway, could be older than this one.
+ * a sample, on any gateway, could be older than this one. While they are stuck it names no watermark, and holds only its own connection and block to its timestamp.
  */
 final class DatedSourceRead {
     private static final Duration PAUSE = Duration.ofMillis(10);
@@ -67,30 +66,10 @@ final class DatedSourceRead {
                 .toList();
     }
 
-    /**
-     * The dated answer, or while the samples are stuck the undated one. That names no watermark, and so promises nothing of later reads.
-     */
-    static Answer unlessStuck(QueryContext context, Supplier<Answer> dated, Function<QueryContext, Answer> undated) {
-        try {
-            return dated.get();
-        } catch (SamplesStuck stuck) {
-            if (!mayGoUndated(context)) {
-                throw stuck;
-            }
-            Answer answer = whileFresh(0, context, undated);
-            answer.note(
-                    "sample=off, without a watermark: the table's samples are behind, so a later read of them may be older");
-            return answer;
-        }
-    }
+    /** Each runs the query from the context's snapshot. The first gives it the view's watermark. */
+    record Reader(BiFunction<SampleView, QueryContext, Answer> dated, Function<QueryContext, Answer> undated) {}
 
-    /** A block's reads must all have one watermark. */
-    private static boolean mayGoUndated(QueryContext context) {
-        return context.pin() == null && context.settings().readAt().isEmpty();
-    }
-
-    /** {@code reader} runs the query from the context's snapshot, and gives it the view's watermark. */
-    Answer run(BiFunction<SampleView, QueryContext, Answer> reader) {
+    Answer run(Reader reader) {
         BlockSnapshot block = context.snapshot();
         OptionalLong fixed = context.fixedWatermark();
         if (block != null
@@ -133,7 +112,7 @@ final class DatedSourceRead {
                 "Timestamps are microseconds since 1970.");
     }
 
-    private Answer read(BlockSnapshot snapshot, BiFunction<SampleView, QueryContext, Answer> reader) {
+    private Answer read(BlockSnapshot snapshot, Reader reader) {
         long timestamp = snapshot.timestamp();
         if (timestamp < settings.minWatermark().orElse(0)) {
             throw tooEarly(timestamp, settings.minWatermark().getAsLong());
@@ -145,24 +124,44 @@ final class DatedSourceRead {
                         new WatermarkChoice.Chosen(reading, timestamp),
                         new ShardWork(new ShardWork.Terms(false, Duration.ZERO, Duration.ZERO), new AtomicBoolean()));
         long longAgo = timestamp - TimeUnit.MICROSECONDS.convert(patience);
-        if (mayGoUndated(context)
-                && !sampledIds.stream().allMatch(id -> reading.covers(id, longAgo) || !reading.covers(id, 1))) {
-            // They have been behind for as long as this read would wait.
-            throw new SamplesStuck(timestamp);
+        Function<QueryContext, Answer> dated = scan -> reader.dated.apply(view, scan);
+        QueryContext pinned = context.readingFrom(snapshot);
+        if (settings.readAt().isPresent()) {
+            return whileFresh(first.ageMillis(), pinned, dated);
         }
-        Answer answer = whileFresh(first.ageMillis(), context.readingFrom(snapshot), scan -> reader.apply(view, scan));
-        try {
-            if (settings.readAt().isEmpty()) {
-                awaitSamples(reading, timestamp);
+        // Samples that have been behind for as long as this read would wait are not waited for.
+        if (sampledIds.stream().allMatch(id -> reading.covers(id, longAgo) || !reading.covers(id, 1))) {
+            Answer answer = whileFresh(first.ageMillis(), pinned, dated);
+            boolean isDated = false;
+            try {
+                isDated = awaitSamples(reading, timestamp);
+            } finally {
+                if (!isDated) {
+                    answer.close();
+                }
+            }
+            if (isDated) {
                 context.seen()
                         .note(timestamp, tables.stream().map(Table.Stored::id).toList());
                 context.pinAt(timestamp);
+                return answer;
+            } else if (context.pin() == null) {
+                // The wait has aged the snapshot.
+                try (BlockSnapshot later = pinLateEnough()) {
+                    return undated(later, reader);
+                }
             }
-            return answer;
-        } catch (RuntimeException failure) {
-            answer.close();
-            throw failure;
         }
+        return undated(snapshot, reader);
+    }
+
+    private Answer undated(BlockSnapshot snapshot, Reader reader) {
+        Answer answer = whileFresh(0, context.readingFrom(snapshot), reader.undated);
+        answer.note(
+                "sample=off, without a watermark: the table's samples are behind, so another connection may read older rows from them");
+        context.seen().noteAheadOfSamples(snapshot.timestamp());
+        context.pinAt(snapshot.timestamp());
+        return answer;
     }
 
     /** Stops a scan as soon as its first rows would be refused as stale. */
@@ -178,26 +177,12 @@ final class DatedSourceRead {
                                 scan -> work.apply(context.cancelledBy(scan)));
     }
 
-    /** A sample that is still being built counts too. One that is created after the first reading starts later than the snapshot. */
-    private void awaitSamples(WatermarkReading first, long timestamp) {
+    /** Whether they reach the timestamp in time. A sample that is still being built counts too. One that is created after the first reading starts later than the snapshot. */
+    private boolean awaitSamples(WatermarkReading first, long timestamp) {
         List<Long> awaited = sampledIds(tables, first.catalog());
         Predicate<WatermarkReading> hasReached =
                 reading -> awaited.stream().allMatch(id -> reading.hasReached(id, timestamp));
-        if (!(sampledIds.containsAll(awaited) && hasReached.test(first))
-                && !hasReached.test(
-                        context.cancellation().await(watermarks.readAtLeast(awaited, timestamp, patience)))) {
-            throw new SamplesStuck(timestamp);
-        }
-    }
-
-    @SuppressWarnings("serial")
-    private static final class SamplesStuck extends MinitableException {
-        SamplesStuck(long timestamp) {
-            super(
-                    SqlState.TOO_STALE,
-                    "the table's watermark has not reached %d, at which its source was read, so a later read could be older"
-                            .formatted(timestamp),
-                    "minitable.samples says what holds it back. Outside a REPEATABLE READ block the source is read without a watermark.");
-        }
+        return (sampledIds.containsAll(awaited) && hasReached.test(first))
+                || hasReached.test(context.cancellation().await(watermarks.readAtLeast(awaited, timestamp, patience)));
     }
 }

@@ -23,7 +23,7 @@ final class FigureErrors {
     private final boolean areTotals;
     private final List<Figure> figures = new ArrayList<>();
 
-    /** Whether a total is NULL for lack of sampled rows, or a join or a window has found no group. Beside others it is like a group that is too rare to be listed. */
+    /** Whether a total is blank because the sample lacks its group. The other groups' margins allow for that one, if there are any. */
     private boolean hasBlank;
 
     private record Figure(double size, double margin) {
@@ -41,11 +41,8 @@ final class FigureErrors {
         double reach = margin instanceof Number known ? known.doubleValue() : Double.NaN;
         switch (value) {
             case null -> {
-                if (!areTotals && reach > 0) {
-                    // A mean of rows that the sample lacks may have any size.
-                    figures.add(UNBOUNDED);
-                } else {
-                    hasBlank |= reach != 0;
+                if (reach != 0 && !(margin instanceof List<?>)) {
+                    addBlank(reach);
                 }
             }
             case List<?> values
@@ -58,6 +55,17 @@ final class FigureErrors {
             when Double.isFinite(number.doubleValue()) && !Double.isNaN(reach) ->
                 figures.add(new Figure(Math.abs(number.doubleValue()), reach));
             default -> figures.add(UNBOUNDED);
+        }
+    }
+
+    /** A mean of rows that the sample lacks may have any size. */
+    private void addBlank(double margin) {
+        if (!areTotals) {
+            figures.add(UNBOUNDED);
+        } else if (Double.isNaN(margin)) {
+            hasBlank = true;
+        } else {
+            figures.add(new Figure(0, margin));
         }
     }
 

@@ -234,7 +234,7 @@ final class QueryRun implements AutoCloseable {
         long watermark = answered.freshness.watermark();
         if (context.settings().readAt().isEmpty()) {
             if (watermark < context.seen().highest() && context.settings().markStale()) {
-                answered.answer.warn("this watermark is below that of an earlier read of another table, "
+                answered.answer.warn("this watermark is below that of an earlier read of another table or the source, "
                         + context.seen().highest());
             }
             context.seen()

@@ -36,4 +36,9 @@ public final class SeenWatermark {
             tablesThere = Set.copyOf(tableIds);
         }
     }
+
+    /** The connection has read the source at a timestamp that no table's samples are known to have reached. */
+    void noteAheadOfSamples(long timestamp) {
+        note(timestamp, Set.of(NO_TABLE));
+    }
 }

@@ -119,7 +119,7 @@ final class WatermarkChoice {
         }
         if (lowest(reading) < earlier && !settings.markStale()) {
             throw SqlState.TOO_STALE.error(
-                    "the watermark %d has not reached %d, at which this connection has read another table"
+                    "the watermark %d has not reached %d, at which this connection has read another table or the source"
                             .formatted(lowest(reading), earlier),
                     "minitable.samples shows each sample's watermark. SET minitable.on_stale = 'mark' to get the answer anyway.");
         }

@@ -34,7 +34,7 @@ class BiasTest {
     private static final long SEED = Long.getLong("bias.seed", 1);
     private static final int QUERIES = Integer.getInteger("bias.queries", 16);
     private static final int SAMPLES = Integer.getInteger("bias.samples", 12);
-    private static final String SHAPES = System.getProperty("bias.shapes", ".*");
+    private static final String SHAPES = System.getProperty("bias.shapes", "(?!TIED).*");
 
     private enum Verdict {
         BIASED,

@@ -169,7 +169,7 @@ class EstimatesTest extends OnCrawlTables {
                 SELECT CASE WHEN r <= 2 THEN host END, sum(n) FROM (SELECT host, count(*) n, rank() OVER (ORDER BY count(*) DESC) r FROM docs GROUP BY 1) t GROUP BY 1
         SELECT CASE WHEN r <= 2 THEN host END, sum(n) * 10 FROM (SELECT host, count(*) n, rank() OVER (ORDER BY count(*) DESC) r FROM docs # GROUP BY 1) t GROUP BY 1
 
-        SELECT minitable_low(min(bytes)), minitable_high(min(bytes)), minitable_low(max(bytes)), minitable_high(stddev(bytes)) FROM docs
+        SELECT minitable_low(min(bytes)), minitable_high(min(bytes)), minitable_low(max(bytes)), minitable_high(corr(bytes, bytes)) FROM docs
                 SELECT NULL, min(bytes), max(bytes), NULL FROM docs #
                 """.split("\n\n")).map(pair -> pair.lines().toList());
     }

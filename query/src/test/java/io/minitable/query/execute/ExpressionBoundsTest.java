@@ -78,6 +78,10 @@ class ExpressionBoundsTest {
                 "SELECT @(count(*) / sum(count(*)) OVER ()) FROM orders GROUP BY shop ORDER BY shop",
                 "SELECT @(sum(price) / sum(sum(price)) OVER (PARTITION BY shop / 2)) FROM orders GROUP BY shop ORDER BY shop",
                 "SELECT @(1.0 * count(*) / (SELECT count(*) FROM orders)) FROM orders GROUP BY shop ORDER BY shop",
+                "SELECT @(sum(count(*)) OVER (PARTITION BY shop ORDER BY paid DESC)) FROM orders GROUP BY shop, paid ORDER BY shop, paid",
+                "SELECT @(sum(sum(price)) OVER (PARTITION BY shop / 2 ORDER BY items)) FROM orders GROUP BY shop / 2, items ORDER BY shop / 2, items",
+                "SELECT @(sum(t) FILTER (WHERE paid) / sum(n)) FROM (SELECT shop, items, paid, count(*) n, sum(price) t FROM orders GROUP BY 1, 2, 3) g WHERE items > 1 GROUP BY shop ORDER BY shop",
+                "SELECT @(sum(n)) FROM (SELECT shop, id % 7, count(*) n FROM orders GROUP BY 1, 2) g GROUP BY shop ORDER BY shop",
                 "SELECT @(n) FROM " + TOTALS + " ORDER BY shop",
                 "SELECT @(total / n) FROM " + TOTALS + " WHERE shop >= 0 ORDER BY shop",
                 "WITH c AS (SELECT shop, mean * 2 twice FROM " + TOTALS
@@ -151,7 +155,7 @@ class ExpressionBoundsTest {
                 "count(*) / (sum(price) - 12.5 * sum(items) + 0.001)",
                 "count(*) % 7",
                 "CASE WHEN count(*) > 500 THEN 1 ELSE 0 END",
-                "stddev(price) * 2",
+                "corr(price, items) * 2",
                 "rank() OVER (ORDER BY count(*))",
                 "count(*)::text"
             })

@@ -61,4 +61,17 @@ class GroupedDistinctCountsTest extends OnNumbers {
                         .getFirst())
                 .doesNotContainNull();
     }
+
+    /** A few hundred values with some sampled rows each make the single ones look like more of their kind. */
+    @Test
+    void aCountThatMayBeFarTooLowIsNull() {
+        String sql =
+                "SELECT count(DISTINCT CASE WHEN copy %% 4 = 0 THEN copy ELSE -(copy %% %d) END) FROM numbers GROUP BY copy < 0";
+        for (int common = 51; common < 400; common += 10) {
+            double truth = first(sql.formatted(common), null);
+            assertThat(tables.run(sql.formatted(common), "1%", 2))
+                    .as("%s values", truth)
+                    .noneMatch(row -> row.getFirst() instanceof Number count && count.doubleValue() < truth / 8);
+        }
+    }
 }

@@ -50,7 +50,14 @@ record GroupedRows(Rate rate, List<Integer> sizes, List<int[]> rows) {
         GROWING_AND_FULL(14, (group, _) -> Math.pow(1.1, group)),
         EXPONENTIAL(250, (_, random) -> random.nextExponential()),
         STEEP_ZIPF(1_000, (group, _) -> Math.pow(group + 1, -1.6)),
-        ONE_GIANT(900, (group, random) -> group == 0 ? 900 : random.nextDouble(2));
+        ONE_GIANT(900, (group, random) -> group == 0 ? 900 : random.nextDouble(2)),
+        // No check was tuned to the rest, whose groups nearly tie.
+        TIED_BELL(24, (group, _) -> 1 + Math.exp(-Math.pow(group - 12, 2) / 30)),
+        TIED_TIERS(21, (group, _) -> group < 3 ? 4 : group < 9 ? 2 : 1),
+        TIED_WAVE(24, (group, _) -> 1 + 0.35 * Math.sin(Math.PI * group / 12)),
+        TIED_SHALLOW_ZIPF(22, (group, _) -> Math.pow(group + 1, -0.4)),
+        TIED_LEVELS(20, (group, _) -> group % 2 == 0 ? 1 : 1.6),
+        TIED_UNIFORM(60, (_, random) -> random.nextDouble(0.1, 1));
 
         private final int groups;
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.minitable.sql.estimate.Figures.Figure;
 import io.minitable.sql.estimate.GaugedQuery.Gauge;
+import io.minitable.sql.function.Percentiles;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.CommonUse;
@@ -48,6 +49,9 @@ import java.util.stream.Stream;
  */
 record AddGauges(Figures figures, Variables variables) {
     private static final Scalar INFINITY = Numbers.real(Double.POSITIVE_INFINITY);
+
+    /** Stands for a sum of no sampled value. Zero could give it the margin of a figure that is not shown. */
+    private static final Scalar NEARLY_NOTHING = Numbers.real(Double.MIN_NORMAL);
 
     /** Rows that have the columns of these gauges. */
     record Gauged(Relation rows, List<Gauge> gauges) {
@@ -157,8 +161,10 @@ record AddGauges(Figures figures, Variables variables) {
             Scalar size = sizeOf(figure.value());
             values.add(variables.bind("figure", figure.whereShown(size, new Constant(null, size.type()))));
             Variable value = values.getLast().variable();
-            margins.add(variables.bind("margin", figure.whereShown(marginOf(figure.value(), value), Reals.ZERO)));
-            gauges.add(new Gauge(value, margins.getLast().variable(), figures.isTotal(figure.value())));
+            boolean isTotal = figures.isTotal(figure.value()) && Numbers.isNumber(value.type());
+            Scalar margin = marginOf(figure.value(), isTotal ? Reals.call("coalesce", value, NEARLY_NOTHING) : value);
+            margins.add(variables.bind("margin", figure.whereShown(margin, Reals.ZERO)));
+            gauges.add(new Gauge(value, margins.getLast().variable(), isTotal));
         }
         return new Gauged(with(with(input.rows, values), margins), gauges);
     }
@@ -171,7 +177,7 @@ record AddGauges(Figures figures, Variables variables) {
         return Numbers.isNumber(value.type()) ? Numbers.asDouble(value) : value;
     }
 
-    private static Scalar marginOf(Scalar figure, Variable size) {
+    private static Scalar marginOf(Scalar figure, Scalar size) {
         return Numbers.isNumber(size.type())
                 ? longerSide(
                         sizeOf(BoundExpressions.call(Side.LOW, figure)),
@@ -218,13 +224,16 @@ record AddGauges(Figures figures, Variables variables) {
                 gauges);
     }
 
+    /** Totals are left blank, so that a branch with no sampled group does not pass. */
     private List<Binding> notShown(Gauged other) {
         return other.gauges.stream()
                 .flatMap(gauge -> Stream.of(
                         new Constant(null, gauge.value().type()),
-                        Numbers.isNumber(gauge.margin().type())
-                                ? Reals.ZERO
-                                : new Constant(null, gauge.margin().type())))
+                        gauge.isTotal()
+                                ? new Constant(null, gauge.margin().type())
+                                : Numbers.isNumber(gauge.margin().type())
+                                        ? Reals.ZERO
+                                        : new Constant(List.of(), gauge.margin().type())))
                 .map(value -> variables.bind("absent", value))
                 .toList();
     }
@@ -279,6 +288,12 @@ record AddGauges(Figures figures, Variables variables) {
             if (operands != null && hasSingleNumbers(operands)) {
                 rows = operands.rows;
                 operands.gauges.forEach(gauge -> gauges.add(passedOn(gauge, fold.value(), all, margins)));
+            } else if (!Percentiles.separately(function).isEmpty()) {
+                for (Aggregate percentile : Percentiles.separately(function.withSide(Side.ESTIMATE))) {
+                    all.add(variables.bind("percentile", percentile));
+                    figures.define(all.getLast());
+                    bounded.add(all.getLast().variable());
+                }
             } else if (function.side() == Side.ESTIMATE) {
                 bounded.add(fold.variable());
             } else {
@@ -303,7 +318,18 @@ record AddGauges(Figures figures, Variables variables) {
     /** The gauge of the fold's result, given its operand's. It adds the folds that it needs, and the margin that is computed from those. */
     private Gauge passedOn(Gauge gauge, Scalar fold, List<Binding> folds, List<Binding> margins) {
         Aggregate function = Aggregates.functionOf(fold);
-        if (!Figures.picksFromGroup(function.name())) {
+        if (Set.of("lag", "lead").contains(function.name())) {
+            // A row without such a neighbour shows no figure.
+            Scalar offset = Iterables.get(function.arguments(), 1, Scalars.integer(1));
+            return carried(
+                    gauge,
+                    column -> Aggregates.inPlaceOf(
+                            fold,
+                            column.equals(gauge.margin())
+                                    ? Aggregates.call(function.name(), null, column.type(), column, offset, Reals.ZERO)
+                                    : twinOf(function, column)),
+                    folds);
+        } else if (!Figures.picksFromGroup(function.name())) {
             return carried(gauge, column -> Aggregates.inPlaceOf(fold, twinOf(function, column)), folds);
         }
         // An extreme lies between the same extreme of the low ends and that of the high ends.

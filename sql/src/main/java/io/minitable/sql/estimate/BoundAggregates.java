@@ -1,6 +1,7 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
@@ -28,7 +29,30 @@ import java.util.function.DoubleFunction;
  * minitable_low(count(*))  →  minitable_count_low(fraction, count(*))
  * </pre>
  */
-record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
+record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, boolean isGrouped) {
+    /** The columns for the components of {@link Moments}, in their order. */
+    private record Sampled(List<Scalar> moments) {
+        Scalar count() {
+            return moments.get(0);
+        }
+
+        Scalar sum() {
+            return moments.get(2);
+        }
+
+        Scalar magnitudes() {
+            return moments.get(5);
+        }
+
+        Scalar min() {
+            return moments.get(7);
+        }
+
+        Scalar max() {
+            return moments.get(8);
+        }
+    }
+
     /** The bound that the aggregate's side names. Most need rows that were sampled independently of each other. */
     Scalar of(Aggregate aggregate, boolean areRowsIndependent) {
         Scalar open = new Constant(null, aggregate.type());
@@ -43,6 +67,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
                         ? moments(aggregate, scaling.inquiry().wantsAnyLimit() ? Formula.LIMITED_SUM : Formula.SUM)
                         : open;
             case "avg" -> Numbers.isNumber(aggregate.type()) ? moments(aggregate, Formula.AVERAGE) : open;
+            case String name when Aggregates.SPREADS.contains(name) -> spread(aggregate);
             default -> Aggregates.quantileOf(aggregate).isPresent() ? quantile(aggregate) : open;
         };
     }
@@ -67,11 +92,8 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
     /** The inputs are the components of {@link Moments}, in their order, and then the group's tail and the table's on that side. */
     private Scalar moments(Aggregate aggregate, Formula formula) {
         boolean isLow = aggregate.side() == Side.LOW;
-        Growth growth = new GrowthReader(rows, scaling.inquiry())
-                .read(aggregate.arguments().getFirst());
-        Optional<Histogram> table = growth.columns().isEmpty()
-                ? Optional.of(Histogram.EMPTY)
-                : Survey.of(rows, aggregate, growth.columns()).flatMap(scaling.inquiry()::histogram);
+        Growth growth = growthOf(aggregate);
+        Optional<Histogram> table = surveyOf(aggregate, growth);
         Growth.Reach reach = isLow ? growth.below() : growth.above();
         boolean isOfWholeSites = reach == Growth.Reach.UNKNOWN
                 && scaling.isBySite(rows)
@@ -81,14 +103,146 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
                         .haveRowSamples(scaling.rowScans(rows)
                                 .filter(Relation.Scan::isBySite)
                                 .toList());
+        // The first rewriting knows of no sample of rows, and must still ask for these tails.
+        Growth ofRow = isOfWholeSites
+                ? GrowthReader.ofLoneRows(rows, scaling.inquiry())
+                        .read(aggregate.arguments().getFirst())
+                : growth;
+        Optional<Histogram> surveyOfRows = isOfWholeSites ? surveyOf(aggregate, ofRow) : table;
         if (lacksRows && !isLow) {
             scaling.note(Caveat.NO_ROW_SAMPLE);
             return new Constant(null, aggregate.type());
         } else if (!isOfWholeSites
                 && (reach == Growth.Reach.UNKNOWN || (table.isEmpty() && reach != Growth.Reach.NONE))) {
-            scaling.note(scaling.inquiry().lacksTails() ? Caveat.NO_TAIL : Caveat.UNKNOWN_TAIL);
-            return new Constant(null, aggregate.type());
+            return withoutTail(aggregate);
         }
+        Sampled values = sampled(aggregate);
+        Scalar extreme = isLow ? values.min() : values.max();
+        boolean hasTail = isOfWholeSites ? !lacksRows : !growth.columns().isEmpty() && reach != Growth.Reach.NONE;
+        boolean isSum = formula != Formula.AVERAGE;
+        List<TailSums> own = new ArrayList<>();
+        Optional<Scalar> hiddenInRows = Optional.empty();
+        if (hasTail) {
+            own.add(groupTail(aggregate, extreme, isSum, isOfWholeSites));
+        }
+        if (hasTail && isOfWholeSites) {
+
+            if (scaling.inquiry().findings().tailsOf(ofRow.columns()).size()
+                    < ofRow.columns().size()) {
+                return withoutTail(aggregate);
+            } else if (!ofRow.columns().isEmpty() && (isLow ? ofRow.below() : ofRow.above()) == Growth.Reach.KNOWN) {
+                own.add(groupTail(aggregate, extreme, isSum, false));
+                hiddenInRows = surveyOfRows.map(survey -> hidden(survey, aggregate.side(), extreme));
+            }
+        }
+        List<Scalar> inputs = new ArrayList<>(values.moments);
+        inputs.addAll(TailSums.componentsOf(own));
+        Histogram histogram = table.orElse(Histogram.EMPTY);
+        TableTail tail = isLow ? histogram.lowerTail() : histogram.upperTail();
+        tail.numbers().mapToObj(Numbers::real).forEach(inputs::add);
+        Scalar bound = formula.call(aggregate.side(), scaling.fraction(), inputs);
+        if (hiddenInRows.isPresent()) {
+            Scalar divisor = isSum ? scaling.fraction() : values.count();
+            bound = Formula.WIDENED.call(
+                    aggregate.side(),
+                    scaling.fraction(),
+                    List.of(bound, Reals.over(values.sum(), divisor), Reals.over(hiddenInRows.get(), divisor)));
+        }
+        if (scaling.inquiry().wantsAnyLimit()) {
+            bound = forAllGroups(bound, aggregate, values, own, reach == Growth.Reach.NONE ? 0 : growth.size());
+        }
+        bound = Numbers.stored(bound, aggregate.type());
+        // Whatever the unseen sites hold only adds to amounts that are never negative.
+        return lacksRows ? Numbers.onlyIf(Reals.compare(extreme, ">=", 0), bound) : bound;
+    }
+
+    /** The bound that the automatic rate judges by. A sum of no sampled value has one too, and it allows for the {@link UnlistedGroups}. Without a tail, no value exceeds the size. */
+    private Scalar forAllGroups(Scalar bound, Aggregate aggregate, Sampled values, List<TailSums> tails, double size) {
+        boolean isSum = aggregate.name().equals("sum");
+        boolean decides = scaling.inquiry().decidesBy(aggregate);
+        Scalar sign = signOf(aggregate.side());
+        Scalar fraction = scaling.fraction();
+        Scalar mostUnsampled = Reals.over(Numbers.real(GroupTail.MOST_LACKING), fraction);
+        Scalar estimate = Reals.over(Numbers.orZero(values.sum()), isSum ? fraction : values.count());
+        Scalar magnitudes = Reals.over(Numbers.orZero(values.magnitudes()), fraction);
+        if (tails.isEmpty()) {
+            Scalar reachOfFew = Reals.plus(magnitudes, Reals.times(mostUnsampled, Numbers.real(size)));
+            return isSum ? Reals.call("coalesce", bound, Reals.plus(estimate, Reals.times(sign, reachOfFew))) : bound;
+        }
+        Scalar ofBlank = TailSums.greatest(tails, tail -> tail.totalOfAtMost(mostUnsampled));
+        Scalar isBlank = Scalars.call("is null", values.max());
+        Scalar own = isSum ? Numbers.choice(isBlank, Reals.plus(estimate, Reals.times(sign, ofBlank)), bound) : bound;
+        if (!isGrouped || !(isSum || decides)) {
+            return own;
+        }
+        Scalar lack = decides
+                ? UnlistedGroups.lackOfSum(TailSums.greatest(tails, TailSums::certainExcess), magnitudes)
+                : Reals.ZERO;
+        Scalar unlisted = UnlistedGroups.greatest(
+                isSum
+                        ? Numbers.choice(isBlank, ofBlank, lack)
+                        : UnlistedGroups.lackOfMean(lack, values.count(), fraction));
+        return Formula.WIDENED.call(aggregate.side(), fraction, List.of(own, estimate, unlisted));
+    }
+
+    /** The inputs are the components of a {@link io.minitable.sql.statistics.Spread}. */
+    private Scalar spread(Aggregate aggregate) {
+        Growth growth = growthOf(aggregate);
+        Optional<Histogram> table = surveyOf(aggregate, growth);
+        if (table.isEmpty() || growth.absolute().above() == Growth.Reach.UNKNOWN) {
+            return withoutTail(aggregate);
+        }
+        boolean hasTail = !growth.columns().isEmpty();
+        Sampled values = sampled(aggregate);
+        List<Scalar> inputs = new ArrayList<>(values.moments);
+        Scalar fourth = PlanFunction.POWER.call(
+                SqlType.DOUBLE, Numbers.asDouble(aggregate.arguments().getFirst()), Numbers.real(4));
+        inputs.add(aggregates.add(Aggregates.call("sum", aggregate.filter(), SqlType.DOUBLE, fourth)));
+        inputs.add(Numbers.real(hasTail ? table.get().certainFrom() : 0));
+        for (Side side : List.of(Side.LOW, Side.HIGH)) {
+            Scalar extreme = side == Side.LOW ? values.min() : values.max();
+            inputs.addAll(
+                    hasTail
+                            ? groupTail(aggregate.withSide(side), extreme, false, false)
+                                    .components()
+                            : TailSums.NONE);
+        }
+        Scalar variance = Formula.VARIANCE.call(aggregate.side(), scaling.fraction(), inputs);
+        return Numbers.stored(
+                aggregate.name().startsWith("stddev") ? Reals.call("sqrt", variance) : variance, aggregate.type());
+    }
+
+    /** What rows may add beyond the extreme, though neither the sample nor their column's tail shows them. */
+    private Scalar hidden(Histogram survey, Side side, Scalar extreme) {
+        List<Scalar> inputs = new ArrayList<>(List.of(Reals.times(signOf(side), extreme)));
+        (side == Side.LOW ? survey.lowerTail() : survey.upperTail())
+                .numbers()
+                .mapToObj(Numbers::real)
+                .forEach(inputs::add);
+        return Formula.HIDDEN.call(Side.HIGH, scaling.fraction(), inputs);
+    }
+
+    private Growth growthOf(Aggregate aggregate) {
+        return new GrowthReader(rows, scaling.inquiry())
+                .read(aggregate.arguments().getFirst());
+    }
+
+    private Optional<Histogram> surveyOf(Aggregate aggregate, Growth growth) {
+        return growth.columns().isEmpty()
+                ? Optional.of(Histogram.EMPTY)
+                : Survey.of(rows, aggregate, growth.columns()).flatMap(scaling.inquiry()::histogram);
+    }
+
+    private Scalar withoutTail(Aggregate bound) {
+        scaling.note(scaling.inquiry().lacksTails() ? Caveat.NO_TAIL : Caveat.UNKNOWN_TAIL);
+        return new Constant(null, bound.type());
+    }
+
+    private static Scalar signOf(Side side) {
+        return Numbers.real(side == Side.LOW ? -1 : 1);
+    }
+
+    private Sampled sampled(Aggregate aggregate) {
         Scalar value = Numbers.asDouble(aggregate.arguments().getFirst());
         List<Scalar> moments = new ArrayList<>();
         moments.add(aggregates.add(Aggregates.call("count", aggregate.filter(), SqlType.BIGINT, value)));
@@ -103,25 +257,15 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates) {
         for (String extreme : List.of("min", "max")) {
             moments.add(aggregates.add(Aggregates.call(extreme, aggregate.filter(), SqlType.DOUBLE, value)));
         }
-        Scalar extreme = moments.get(moments.size() - (isLow ? 2 : 1));
-        moments.addAll(
-                (isOfWholeSites ? lacksRows : growth.columns().isEmpty() || reach == Growth.Reach.NONE)
-                        ? GroupTail.NONE.numbers().mapToObj(Numbers::real).toList()
-                        : groupTail(aggregate, extreme, formula != Formula.AVERAGE, isOfWholeSites));
-        Histogram histogram = table.orElse(Histogram.EMPTY);
-        TableTail tail = isLow ? histogram.lowerTail() : histogram.upperTail();
-        tail.numbers().mapToObj(Numbers::real).forEach(moments::add);
-        Scalar bound = apply(formula, aggregate, moments);
-        // Whatever the unseen sites hold only adds to amounts that are never negative.
-        return lacksRows ? Numbers.onlyIf(Reals.compare(extreme, ">=", 0), bound) : bound;
+        return new Sampled(moments);
     }
 
-    /** The components of a {@link GroupTail}. On the low side they are those of the negated values. */
-    private List<Scalar> groupTail(Aggregate aggregate, Scalar extreme, boolean reachesZero, boolean isOfWholeSites) {
+    /** On the low side it is that of the negated values. */
+    private TailSums groupTail(Aggregate aggregate, Scalar extreme, boolean reachesZero, boolean isOfWholeSites) {
         scaling.note(isOfWholeSites ? Caveat.SITE_TOTALS : Caveat.OUTLIERS);
         Scalar value = aggregate.arguments().getFirst();
-        Scalar sign = Numbers.real(aggregate.side() == Side.LOW ? -1 : 1);
-        return TailSums.of(
+        Scalar sign = signOf(aggregate.side());
+        return new TailSums(
                 aggregates.add(FollowTails.values(value, aggregate.filter(), isOfWholeSites)),
                 aggregates.add(FollowTails.weights(value, aggregate.filter(), isOfWholeSites)),
                 sign,

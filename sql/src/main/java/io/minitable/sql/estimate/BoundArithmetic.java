@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 /** Writes the bound of an expression as a {@link Propagation} of its {@link Terms}. What it cannot follow is open. */
 final class BoundArithmetic {
     /** Of an expression's parts, once its columns are replaced by their definitions. */
-    private static final int MAX_PARTS = 300;
+    static final int MAX_PARTS = 300;
 
     static final Set<String> ROUNDING = Set.of("round", "trunc", "floor", "ceil", "ceiling");
 
@@ -108,7 +108,7 @@ final class BoundArithmetic {
         return true;
     }
 
-    private static boolean testsForNothing(Scalar condition) {
+    static boolean testsForNothing(Scalar condition) {
         return condition instanceof Call call
                 && switch (call.name()) {
                     case "not", "and", "or" -> call.arguments().stream().allMatch(BoundArithmetic::testsForNothing);

@@ -5,11 +5,14 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Variables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +42,10 @@ public final class BoundExpressions {
     }
 
     /** With all the rows, every value is its own bound. */
-    public static Relation apply(Relation query, Variables variables, Rate rate) {
+    public static Relation apply(Relation written, Variables variables, Rate rate) {
+        Relation query = rate.isWhole()
+                ? written
+                : Trees.rewrite(written, operator -> withSumsOfGroupsApart(operator, variables));
         if (rate.isWhole() || !Trees.containsScalar(query, part -> sideOf(part).isPresent())) {
             return Trees.replaceAll(
                     query, part -> sideOf(part).isPresent() ? part.children().getFirst() : part);
@@ -49,6 +55,36 @@ public final class BoundExpressions {
         Relation _ = new BoundExpressions(variables, rate, trial).rewrite(trial.query());
         var shared = new SharedBounds(query, trial.askedOfSharedTables()::contains, variables);
         return new BoundExpressions(variables, rate, shared).rewrite(shared.query());
+    }
+
+    /** The binder takes the bound of any aggregate for an aggregate. That of a {@link SumOfGroups} comes from elsewhere. */
+    private static Relation withSumsOfGroupsApart(Relation operator, Variables variables) {
+        if (!(operator instanceof Aggregation outer)) {
+            return operator;
+        }
+        List<Binding> aggregates = new ArrayList<>();
+        List<Binding> columns = new ArrayList<>(Binding.passThrough(Binding.variables(outer.keys())));
+        for (Binding column : outer.aggregates()) {
+            if (column.value() instanceof Aggregate bound
+                    && bound.side() != Side.ESTIMATE
+                    && SumOfGroups.of(bound.withSide(Side.ESTIMATE), List.of(), outer.input())
+                            .isPresent()) {
+                aggregates.add(variables.bind("sum", bound.withSide(Side.ESTIMATE)));
+                columns.add(new Binding(
+                        column.variable(),
+                        call(bound.side(), aggregates.getLast().variable())));
+            } else {
+                aggregates.add(column);
+                columns.add(new Binding(column.variable(), column.variable()));
+            }
+        }
+        return aggregates.equals(outer.aggregates())
+                ? outer
+                : new Project(new Aggregation(outer.input(), outer.keys(), outer.groupingSets(), aggregates), columns);
+    }
+
+    Rate rate() {
+        return rate;
     }
 
     SharedBounds shared() {

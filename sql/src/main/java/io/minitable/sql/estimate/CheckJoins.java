@@ -245,7 +245,9 @@ record CheckJoins(Estimator estimator) {
                 : conditions.stream()
                         .map(test -> other.shape().isGroups() ? strict(test) : test)
                         .toList();
-        return other.key().isFixedBy(binding, other.relation().columns()) ? key : key.repeated();
+        return other.key().isFixedBy(binding, other.relation().columns())
+                ? key
+                : byLeft || !isLateral(join) ? key.repeatedBy(other.key()) : key.repeated();
     }
 
     /** Only one group has NULL as its key, so {@code IS NOT DISTINCT FROM} finds one at most, as {@code =} does. */

@@ -108,7 +108,7 @@ public record Estimates(
             Predicate<Scan> isSampled,
             Findings findings,
             boolean isGauged) {
-        var inquiry = new Inquiry(findings, isSampled, isGauged);
+        var inquiry = new Inquiry(findings, isSampled, isGauged, isGauged ? Uses.decidingAggregates(query) : Set.of());
         var scaling = new Scaling(variables, rate, inquiry, true);
         Lineage result = new Estimator(scaling, isSampled).visit(query);
         if (scaling.wouldRoundTwice()) {

@@ -211,8 +211,13 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
     private Lineage unnest(Unnest unnest, Lineage input) {
         ScalarReader reader = reader(input);
         Map<Variable, Meaning> meanings = new HashMap<>();
+        Binding first = unnest.arrays().getFirst();
+        boolean areDistinct = unnest.arrays().size() == 1 && Logic.isCall(first.value(), "jsonb_object_keys");
         Lineage unnested = input.with(new Unnest(input.relation(), reader.readAll(unnest.arrays(), meanings)))
-                .with(input.key().repeated());
+                .with(
+                        areDistinct
+                                ? input.key().repeatedBy(RowKey.of(List.of(first.variable()), false))
+                                : input.key().repeated());
         // The steps of a series, and the values of sampled rows, are what they are whichever others are missing.
         for (Binding array : unnest.arrays()) {
             Derivation elements = reader.derive(array.value());

@@ -1,7 +1,6 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
@@ -9,21 +8,16 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Filter;
-import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Project;
-import io.minitable.sql.tree.Relation.SetOperation;
-import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -35,6 +29,9 @@ import java.util.Set;
 final class Extrapolation extends Companions {
     /** How many times its low bound a count's high one may be. */
     private static final int WIDEST = 16;
+
+    /** How many times the count itself it may be. Beside frequent values, those that were seen once look rare though they may be unique. */
+    private static final int MOST_UNDERSTATED = 8;
 
     private static final String MARKER = "minitable_distinct count";
 
@@ -53,13 +50,17 @@ final class Extrapolation extends Companions {
      * The companion of a count. A handful of values get the notice about few rows instead. If none was seen only once, nothing is
      * extrapolated, and only values that are too rare to be sampled are missing.
      */
-    static Scalar isBounded(Scalar seen, Scalar seenOnce, Scalar low, Scalar high) {
+    static Scalar isBounded(Scalar seen, Scalar seenOnce, Scalar low, Scalar estimate, Scalar high) {
         Scalar isTooWide = Scalars.call(
                 "and",
                 Reals.compare(seen, ">=", ThinGroups.ROWS),
                 Reals.compare(seenOnce, ">", 0),
                 Reals.compare(Reals.call("floor", Reals.over(high, Numbers.real(WIDEST))), ">", low));
-        return Numbers.choice(isTooWide, Numbers.whole(0), Numbers.whole(1));
+        Scalar mayBeFarTooLow = Scalars.call(
+                "and",
+                Reals.compare(seenOnce, ">=", ThinGroups.ROWS),
+                Reals.compare(high, ">", Reals.times(estimate, Numbers.real(MOST_UNDERSTATED))));
+        return Numbers.choice(Scalars.call("or", isTooWide, mayBeFarTooLow), Numbers.whole(0), Numbers.whole(1));
     }
 
     /** The value, which has the query refused unless that count is bounded. */
@@ -85,7 +86,7 @@ final class Extrapolation extends Companions {
         if (!Trees.containsScalar(query, Extrapolation::isMarked)) {
             return query;
         }
-        Set<Variable> used = usedIn(query);
+        Set<Variable> used = Uses.columnsIn(query);
         Relation checked = Trees.rewrite(
                 query,
                 operator -> operator instanceof Project project
@@ -111,58 +112,9 @@ final class Extrapolation extends Companions {
                                 : part));
     }
 
-    /** The columns that decide something, or that the answer shows by a way that no companion takes. */
-    private static Set<Variable> usedIn(Relation query) {
-        Set<Variable> used = new HashSet<>();
-        Optional<Limit> outermost = topListOf(query);
-        for (Relation operator : Trees.operators(query).reversed()) {
-            Relation _ = Trees.mapSubqueries(operator, inner -> {
-                used.addAll(inner.columns());
-                used.addAll(Trees.outerVariables(inner));
-                return inner;
-            });
-            switch (operator) {
-                case Project project ->
-                    project.bindings().stream()
-                            .filter(column -> used.contains(column.variable()))
-                            .forEach(column -> used.addAll(Trees.variables(column.value())));
-                case SetOperation set ->
-                    set.inputs()
-                            .forEach(branch ->
-                                    used.addAll(isUnionAll(set) ? inBranch(set, branch, used) : branch.columns()));
-                case Limit limit when !outermost.equals(Optional.of(limit)) -> used.addAll(rankOf(limit));
-                case Join join -> {
-                    used.addAll(Trees.variables(join.condition()));
-                    used.addAll(Trees.outerVariables(join.right()));
-                }
-                case Limit _, Sort _ -> {}
-                case Filter _ when Probe.at(operator).isPresent() -> {}
-                case Filter _ when CommonUse.at(operator).isPresent() -> used.addAll(operator.columns());
-                default -> used.addAll(Trees.variables(operator.scalars()));
-            }
-        }
-        return used;
-    }
-
-    /** The limit that picks the answer's own rows. */
-    private static Optional<Limit> topListOf(Relation rows) {
-        return switch (rows) {
-            case Limit limit -> Optional.of(limit);
-            case Project _, Sort _, Filter _ -> topListOf(rows.inputs().getFirst());
-            default -> Optional.empty();
-        };
-    }
-
-    /** What a top list goes by. Tools put a high limit on every query, which makes no top list. */
-    private static Set<Variable> rankOf(Limit limit) {
-        return limit.count() < TopLists.MOST_PLACES && limit.input() instanceof Sort sort
-                ? Trees.variables(sort.keys().getFirst().value())
-                : Set.of();
-    }
-
     /** Only the groups that have won a place must be bounded in what they won it by. */
     private Relation shown(Relation query) {
-        Relation rows = topListOf(query)
+        Relation rows = Uses.topListOf(query)
                 .map(top -> Trees.rewrite(query, operator -> operator.equals(top) ? withWinnersBounded(top) : operator))
                 .orElse(query);
         List<Binding> columns = new ArrayList<>();
@@ -183,7 +135,7 @@ final class Extrapolation extends Companions {
     }
 
     private Relation withWinnersBounded(Limit top) {
-        Widened winners = of(top, rankOf(top));
+        Widened winners = of(top, Uses.rankOf(top));
         return winners.companions().isEmpty()
                 ? top
                 : new Project(

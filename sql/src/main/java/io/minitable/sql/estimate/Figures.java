@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -44,7 +45,7 @@ final class Figures {
 
     /** One figure, and the branches of {@code CASE}s in which it stands, from the innermost out. */
     record Figure(Scalar value, List<Branch> branches) {
-        /** The first expression in the rows that show the figure, and the second in the others, where the figure may not be computable. */
+        /** The first expression in the rows that show the figure, and the second in the others, where the figure may not be computable. It is NULL where a filler is shown. */
         Scalar whereShown(Scalar shown, Scalar otherwise) {
             Scalar result = shown;
             for (Branch branch : branches) {
@@ -54,9 +55,14 @@ final class Figures {
         }
     }
 
-    /** The argument of a {@code CASE} at this position. */
-    record Branch(Call choice, int position) {
-        private Scalar choose(Scalar reached, Scalar otherwise) {
+    /**
+     * The argument of a {@code CASE} at this position.
+     *
+     * @param hasFiller whether the other branches only stand in for it where it has no rows, which the source may have
+     */
+    record Branch(Call choice, int position, boolean hasFiller) {
+        private Scalar choose(Scalar reached, Scalar notShown) {
+            Scalar otherwise = hasFiller ? new Constant(null, reached.type()) : notShown;
             List<Scalar> arguments = new ArrayList<>();
             for (int i = 0; i < position; i += 2) {
                 arguments.addAll(List.of(choice.arguments().get(i), i + 1 == position ? reached : otherwise));
@@ -117,8 +123,18 @@ final class Figures {
                 .flatMap(i -> in(parts.get(i))
                         .map(figure ->
                                 value instanceof Call choice && choice.name().equals("case") && i > 0
-                                        ? new Figure(figure.value, Trees.append(figure.branches, new Branch(choice, i)))
+                                        ? new Figure(
+                                                figure.value,
+                                                Trees.append(figure.branches, new Branch(choice, i, hasFiller(choice))))
                                         : figure));
+    }
+
+    private boolean hasFiller(Call choice) {
+        Scalar test = choice.arguments().getFirst();
+        return choice.arguments().size() == 3
+                && operandsOf(choice).size() == 1
+                && BoundArithmetic.testsForNothing(test)
+                && (isEstimate(test) || Scalars.contains(test, part -> Logic.isCall(part, "is null")));
     }
 
     /** Whether it computes a number from others that have a sampling error. Precise operands do not make a precise difference. */
@@ -203,14 +219,23 @@ final class Figures {
             case Call call
             when call.name().equals("/") ->
                 isTotal(call.arguments().getFirst(), visited)
-                        && !reaches(
-                                call.arguments().getLast(),
-                                new HashSet<>(),
-                                part -> !(part instanceof Subquery) && !wholes.contains(part),
-                                Aggregate.class::isInstance);
+                        && !isOfOwnGroup(call.arguments().getLast());
             case Call call when !onlyFormats(call) && !Set.of("+", "-", "case").contains(call.name()) -> false;
             default -> !operands.isEmpty() && operands.stream().allMatch(operand -> isTotal(operand, visited));
         };
+    }
+
+    /** Whether a divisor makes a ratio, such as a count for each inhabitant, rather than a share or another unit. */
+    private boolean isOfOwnGroup(Scalar divisor) {
+        Predicate<Scalar> isCorrelated = part -> part instanceof Subquery rows
+                && !Trees.outerVariables(rows.relation()).isEmpty();
+        return isEstimate(divisor)
+                ? reaches(
+                        divisor,
+                        new HashSet<>(),
+                        part -> isCorrelated.test(part) || !(part instanceof Subquery || wholes.contains(part)),
+                        isCorrelated.or(Aggregate.class::isInstance))
+                : Scalars.contains(divisor, isCorrelated.or(Variable.class::isInstance));
     }
 
     private boolean reaches(Scalar value, Set<Scalar> visited, Predicate<Scalar> mayEnter, Predicate<Scalar> test) {

@@ -1,5 +1,7 @@
 package io.minitable.sql.estimate;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import io.minitable.core.Sampling;
 import io.minitable.sql.function.FinalFunction;
@@ -46,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * is left out: the group then gets more of them, never fewer.
  *
  * <p>The outliers among sites are the largest ones, which a sample by site mostly lacks. Their tail is the table's sample of rows: it has a
- * share of each, from which that site's totals are estimated.
+ * share of each, from which that site's totals are estimated. A site that one row makes large shows in that column's tail.
  *
  * <pre>
  * Aggregation[k; n, tail values(x)](rows)  →  Join[k = k'](Aggregation[k; n](rows), Aggregation[k'; list(x)](rows of the tail))
@@ -94,19 +96,37 @@ record FollowTails(Inquiry inquiry, Variables variables) {
     }
 
     Relation apply(Relation query) {
-        return inquiry.columns().isEmpty() && inquiry.siteTables().isEmpty()
-                ? query
-                : Trees.rewrite(query, operator -> operator instanceof Aggregation groups ? joined(groups) : operator);
+        if (inquiry.columns().isEmpty() && inquiry.siteTables().isEmpty()) {
+            return query;
+        }
+        Relation measured = inquiry.wantsAnyLimit() ? Trees.rewrite(query, this::withUnlistedGroups) : query;
+        return Trees.rewrite(
+                measured, operator -> operator instanceof Aggregation groups ? joined(groups, Map.of()) : operator);
     }
 
-    private Relation joined(Aggregation groups) {
-        Map<Scalar, List<Binding>> listsByValue = new LinkedHashMap<>();
+    private Relation withUnlistedGroups(Relation operator) {
+        if (!(operator instanceof Project bounds && bounds.input() instanceof Aggregation groups)) {
+            return operator;
+        }
+        Map<Scalar, Variable> markers = UnlistedGroups.columnsFor(bounds, variables);
+        return markers.isEmpty()
+                ? bounds
+                : bounds.map(
+                        _ -> joined(groups, markers),
+                        bound -> Trees.replace(
+                                bound,
+                                part -> UnlistedGroups.isMarker(part) ? requireNonNull(markers.get(part)) : part));
+    }
+
+    /** The groups with their lists, and then the columns of the markers of {@link UnlistedGroups}. */
+    private Relation joined(Aggregation groups, Map<Scalar, Variable> markers) {
+        Map<List<Scalar>, List<Binding>> listsByValue = new LinkedHashMap<>();
         List<Binding> plain = new ArrayList<>();
         for (Binding binding : groups.aggregates()) {
             if (binding.value() instanceof Aggregate list
                     && Set.of(VALUES, WEIGHTS).contains(list.name())) {
                 listsByValue
-                        .computeIfAbsent(list.arguments().getFirst(), _ -> new ArrayList<>())
+                        .computeIfAbsent(list.arguments(), _ -> new ArrayList<>())
                         .add(binding);
             } else {
                 plain.add(binding);
@@ -117,16 +137,27 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         }
         Map<Variable, Scalar> unfollowed = new LinkedHashMap<>();
         List<TailGroups> tails = new ArrayList<>();
-        listsByValue.forEach((value, lists) -> groupsOfTail(groups, value, lists)
+        listsByValue.forEach((arguments, lists) -> groupsOfTail(groups, arguments.getFirst(), lists)
                 .ifPresentOrElse(tails::add, () -> lists.forEach(list -> unfollowed.put(list.variable(), ANYTHING))));
         tails.forEach(tail -> plain.addAll(tail.wanted));
-        Relation result = new Aggregation(groups.input(), groups.keys(), groups.groupingSets(), plain);
+        Binding sampledRows = variables.bind("rows", Aggregates.countRows(null));
+        Relation result = new Aggregation(
+                groups.input(),
+                groups.keys(),
+                groups.groupingSets(),
+                markers.isEmpty() ? plain : Trees.append(plain, sampledRows));
         for (TailGroups tail : tails) {
-            result = new Join(JoinKind.LEFT, result, tail.relation, tail.condition);
+            result = UnlistedGroups.joined(
+                    new Join(JoinKind.LEFT, result, tail.relation, tail.condition), sampledRows.variable(), markers);
+        }
+        for (Variable column : markers.values()) {
+            if (!result.columns().contains(column)) {
+                unfollowed.put(column, Numbers.real(Double.POSITIVE_INFINITY));
+            }
         }
         return new Project(
                 result,
-                groups.columns().stream()
+                Stream.concat(groups.columns().stream(), markers.values().stream())
                         .map(column -> new Binding(column, unfollowed.getOrDefault(column, column)))
                         .toList());
     }
@@ -169,7 +200,9 @@ record FollowTails(Inquiry inquiry, Variables variables) {
     }
 
     private Optional<Followed> largeValues(Aggregation groups, Scalar value) {
-        var reader = new GrowthReader(groups.input(), inquiry);
+        var ofRows = new GrowthReader(groups.input(), inquiry);
+        GrowthReader reader =
+                ofRows.read(value).columns().isEmpty() ? GrowthReader.ofLoneRows(groups.input(), inquiry) : ofRows;
         List<ColumnTail> tails = inquiry.findings().tailsOf(reader.read(value).columns());
         Scan sample = reader.followed().orElseThrow();
         TailScan tail = TailScan.of(sample, tails, variables);
@@ -270,6 +303,16 @@ record FollowTails(Inquiry inquiry, Variables variables) {
                                 Conditions.filter(input.relation, usableParts(filter.condition(), input.decisive())),
                                 input.usable));
             case Project project -> below.get().map(input -> projected(project, input, outer));
+            case Aggregation bySite
+            when !isSampleOfRows(tail) ->
+                below.get().map(input -> {
+                    Followed alone = projected(ofLoneRows(bySite), input, outer);
+                    return new Followed(
+                            alone.relation,
+                            alone.usable,
+                            union(alone.rough, Binding.variables(bySite.aggregates())),
+                            alone.weight);
+                });
             case Aggregation bySite ->
                 below.get().filter(input -> !isOfSites(input)).map(input -> sites(bySite, input, outer));
             case Join join -> follow(join, sample, tail, outer);
@@ -294,6 +337,33 @@ record FollowTails(Inquiry inquiry, Variables variables) {
                 union(outer, Binding.variables(kept)),
                 Set.copyOf(Binding.variables(rough)),
                 input.weight);
+    }
+
+    private static boolean isSampleOfRows(Followed tail) {
+        return tail.relation instanceof Scan rows && rows.samplePercent() != null;
+    }
+
+    /** The keys, counts and amounts that each row would have as a site of its own. */
+    static Project ofLoneRows(Aggregation bySite) {
+        List<Binding> columns = new ArrayList<>(bySite.keys());
+        for (Binding column : bySite.aggregates()) {
+            var figure = (Aggregate) column.value();
+            Scalar filter = figure.filter();
+            if (figure.name().equals("count")) {
+                columns.add(new Binding(column.variable(), Numbers.whole(1)));
+            } else if (Set.of("sum", "avg", "min", "max").contains(figure.name()) && Numbers.isNumber(figure.type())) {
+                Scalar amount = Scalars.cast(figure.arguments().getFirst(), figure.type());
+                columns.add(new Binding(
+                        column.variable(),
+                        filter == null
+                                ? amount
+                                : new Call(
+                                        "case",
+                                        List.of(filter, amount, new Constant(null, amount.type())),
+                                        amount.type())));
+            }
+        }
+        return new Project(bySite.input(), columns);
     }
 
     /** The large sites, with estimates for their aggregates. */
@@ -357,7 +427,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
     private Optional<Followed> follow(Join join, Scan sample, Followed tail, Set<Variable> outer) {
         boolean isLeft = Trees.scans(join.left()).contains(sample);
         Relation other = isLeft ? join.right() : join.left();
-        boolean isOfSites = tail.relation instanceof Scan rows && rows.samplePercent() != null;
+        boolean isOfSites = isSampleOfRows(tail);
         if (isOfSites && hasRowsOfSites(other)) {
             return Optional.empty();
         }

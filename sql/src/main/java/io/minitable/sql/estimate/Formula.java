@@ -12,6 +12,8 @@ import io.minitable.sql.statistics.GroupTail;
 import io.minitable.sql.statistics.Moments;
 import io.minitable.sql.statistics.Propagation;
 import io.minitable.sql.statistics.Quantiles;
+import io.minitable.sql.statistics.Spread;
+import io.minitable.sql.statistics.Subtotal;
 import io.minitable.sql.statistics.TableTail;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -34,6 +36,14 @@ public enum Formula {
     SUM(inputs -> amounts(inputs).sumLow(), inputs -> amounts(inputs).sumHigh()),
     LIMITED_SUM(inputs -> amounts(inputs).sumLow(), inputs -> amounts(inputs).sumLimit()),
     AVERAGE(inputs -> amounts(inputs).averageLow(), inputs -> amounts(inputs).averageHigh()),
+    /** A bound that lies at least so far from an estimate. */
+    WIDENED(inputs -> Math.min(inputs[1], inputs[2] - inputs[3]), inputs -> Math.max(inputs[1], inputs[2] + inputs[3])),
+    HIDDEN(inputs -> new Bounds(
+            0, TableTail.of(Arrays.copyOfRange(inputs, 2, inputs.length)).hiddenBeyond(inputs[1], inputs[0]))),
+    SUBTOTAL(inputs -> new Subtotal(inputs[0], inputs[1], inputs[2], inputs[3], inputs[4]).bounds()),
+    VARIANCE(
+            inputs -> new Spread(moments(inputs), inputs[0], inputs[10], inputs[11], tail(inputs, 12), tail(inputs, 15))
+                    .bounds()),
     EXPRESSION(inputs -> new Propagation(inputs).low(), inputs -> new Propagation(inputs).high()),
     DISTINCT(inputs -> frequencies(inputs).bounds(inputs[0])),
     QUANTILE_RANK(inputs -> Quantiles.ranks(inputs[1], inputs[2], inputs[0]));
@@ -108,10 +118,20 @@ public enum Formula {
     }
 
     private static Amounts amounts(double[] inputs) {
-        var values = new Moments(
+        return new Amounts(
+                moments(inputs),
+                inputs[0],
+                TableTail.of(Arrays.copyOfRange(inputs, 13, inputs.length)),
+                tail(inputs, 10));
+    }
+
+    private static Moments moments(double[] inputs) {
+        return new Moments(
                 inputs[1], inputs[2], inputs[3], inputs[4], inputs[5], inputs[6], inputs[7], inputs[8], inputs[9]);
-        var group = new GroupTail(inputs[10], inputs[11], inputs[12]);
-        return new Amounts(values, inputs[0], TableTail.of(Arrays.copyOfRange(inputs, 13, inputs.length)), group);
+    }
+
+    private static GroupTail tail(double[] inputs, int from) {
+        return new GroupTail(inputs[from], inputs[from + 1], inputs[from + 2]);
     }
 
     private static Frequencies frequencies(double[] inputs) {

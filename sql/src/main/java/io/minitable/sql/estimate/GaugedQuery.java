@@ -20,7 +20,7 @@ public record GaugedQuery(BoundQuery query, List<Gauge> gauges, boolean showsBou
      *
      * @param value the figure, which is a double if it has a size at all
      * @param margin how far its 95% interval reaches on the longer side, and infinite if that is open. Beside a NULL figure it is zero only if the
-     *     row does not show that figure
+     *     row does not show that figure, and NULL if the sample has no such group
      * @param isTotal whether the figure grows with its group, as a count does and a mean does not
      */
     public record Gauge(Variable value, Variable margin, boolean isTotal) {}

@@ -28,12 +28,23 @@ import org.jspecify.annotations.Nullable;
 /** Finds the {@link Growth} of one expression over sampled rows. Only one table's tails can be followed. */
 final class GrowthReader {
     private final Inquiry inquiry;
+    private final boolean entersSites;
     private final Map<Variable, Scalar> definitions = new HashMap<>();
     private final Map<Variable, Scan> scans = new HashMap<>();
     private final Map<Variable, Growth> known = new HashMap<>();
     private @Nullable Scan followed;
 
     GrowthReader(Relation rows, Inquiry inquiry) {
+        this(rows, inquiry, false);
+    }
+
+    /** For an expression of each site's aggregates, as it would be if each row were a site. */
+    static GrowthReader ofLoneRows(Relation sites, Inquiry inquiry) {
+        return new GrowthReader(sites, inquiry, true);
+    }
+
+    private GrowthReader(Relation rows, Inquiry inquiry, boolean entersSites) {
+        this.entersSites = entersSites;
         this.inquiry = inquiry;
         collect(rows);
     }
@@ -47,6 +58,7 @@ final class GrowthReader {
                         .toList()));
                 collect(project.input());
             }
+            case Relation.Aggregation bySite when entersSites -> collect(FollowTails.ofLoneRows(bySite));
             case Filter _, Join _, Sort _, Windowing _ -> rows.inputs().forEach(this::collect);
             default -> {}
         }
@@ -168,7 +180,12 @@ final class GrowthReader {
     /** A tail has a column's largest values, not those nearest to zero. */
     private Growth reciprocal(Scalar divisor) {
         Growth growth = read(divisor);
-        return (divisor instanceof Constant ? growth : growth.unlimited()).withSize(1 / growth.size());
+        return (isConstant(divisor) ? growth : growth.unlimited()).withSize(1 / growth.size());
+    }
+
+    private boolean isConstant(Scalar value) {
+        Scalar definition = value instanceof Cast cast ? cast.value() : definitions.get(value);
+        return value instanceof Constant || (definition != null && isConstant(definition));
     }
 
     private Growth power(Scalar base, double exponent) {

@@ -2,6 +2,7 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.statistics.Histogram;
 import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ public final class Inquiry {
     private final Findings findings;
     private final Predicate<Scan> isSampled;
     private final boolean wantsAnyLimit;
+    private final Set<Scalar> deciding;
     private final Set<StoredColumn> columns = new LinkedHashSet<>();
     private final Set<StoredColumn> limitedColumns = new LinkedHashSet<>();
     private final Set<Survey> surveys = new LinkedHashSet<>();
@@ -25,7 +27,8 @@ public final class Inquiry {
 
     private final Set<Table.Stored> siteTables = new LinkedHashSet<>();
 
-    Inquiry(Findings findings, Predicate<Scan> isSampled, boolean wantsAnyLimit) {
+    Inquiry(Findings findings, Predicate<Scan> isSampled, boolean wantsAnyLimit, Set<Scalar> deciding) {
+        this.deciding = deciding;
         this.wantsAnyLimit = wantsAnyLimit;
         this.findings = findings;
         this.isSampled = isSampled;
@@ -103,6 +106,11 @@ public final class Inquiry {
     /** Whether even a bound that dwarfs its sum is wanted, where an analyst would be shown an open side. */
     boolean wantsAnyLimit() {
         return wantsAnyLimit;
+    }
+
+    /** Whether the estimate that this bounds may keep a group out of a gauged answer. */
+    boolean decidesBy(Scalar.Aggregate bound) {
+        return deciding.contains(bound.withSide(Scalar.Side.ESTIMATE));
     }
 
     boolean lacksTails() {

@@ -238,7 +238,7 @@ final class RowAggregates {
     }
 
     private BoundAggregates bounds() {
-        return new BoundAggregates(scaling, input.relation(), aggregates);
+        return new BoundAggregates(scaling, input.relation(), aggregates, !keys.isEmpty());
     }
 
     private Read distinctCount(Aggregate count) {
@@ -292,6 +292,7 @@ final class RowAggregates {
                 seen,
                 aggregates.add(SampleAggregates.valuesSeen(once, 1)),
                 bounds().distinct(once.withSide(Side.LOW)),
+                estimate,
                 value.apply(Side.HIGH));
         return new Read(
                 isOfWholeTable()

@@ -75,6 +75,17 @@ record RowKey(List<KeyPart> parts, List<KeyPart> rest, boolean isSampled) {
         return new RowKey(parts, UNKNOWN.rest, isSampled);
     }
 
+    /** The key once each row has a copy for each of some others, which have that key. */
+    RowKey repeatedBy(RowKey other) {
+        return new RowKey(
+                parts,
+                Stream.of(rest, other.parts, other.rest)
+                        .flatMap(List::stream)
+                        .distinct()
+                        .toList(),
+                isSampled);
+    }
+
     RowKey projected(List<Binding> bindings) {
         return map(part -> part.projected(bindings));
     }

@@ -59,6 +59,8 @@ public record Survey(Scan scan, Scalar value, Set<StoredColumn> tails) {
             case Filter filter -> trace(filter.input(), restricted(value, filter.condition()), tails);
             case Project project ->
                 trace(project.input(), Trees.substitute(value, Trees.definitions(project.bindings())), tails);
+            case Relation.Aggregation bySite
+            when !tails.isEmpty() -> trace(FollowTails.ofLoneRows(bySite), value, tails);
             case Join _, Sort _, Windowing _ ->
                 rows.inputs().stream()
                         .flatMap(input -> trace(input, value, tails).stream())

@@ -1,17 +1,30 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Builtin;
+import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
+import io.minitable.sql.statistics.GroupTail;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.type.SqlType;
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/** The components of a {@link io.minitable.sql.statistics.GroupTail}, from the lists of a group's values and weights in the tail. */
-final class TailSums {
+/**
+ * Sums over the lists of a group's values and weights in the tail. Each value is multiplied by the sign, and counts by how far it then exceeds the
+ * sample's extreme. A site's value is an estimate, with a margin of error in place of a weight, and counts only if it exceeds the extreme by more than that.
+ *
+ * @param reachesZero whether an extreme below zero, or none, is taken for zero
+ */
+record TailSums(Scalar values, Scalar weights, Scalar sign, Scalar extreme, boolean reachesZero, boolean isOfSites) {
+    static final List<Scalar> NONE =
+            GroupTail.NONE.numbers().mapToObj(Numbers::real).toList();
+
     private static final String EXCESS = "greatest({2} * r[1] - {3}, 0)";
     private static final Builtin TOTAL = sum("tail total", "r[2] * " + EXCESS, (weight, excess) -> weight * excess);
+    private static final Builtin CERTAIN = sum("tail rows", EXCESS, (_, excess) -> excess);
     private static final Builtin VARIANCE = sum(
             "tail variance",
             "r[2] * (r[2] - 1) * pow(" + EXCESS + ", 2)",
@@ -37,17 +50,48 @@ final class TailSums {
                     .max(Double::compare)
                     .orElse(null));
 
-    private TailSums() {}
+    /** Those of a {@link GroupTail}. */
+    List<Scalar> components() {
+        return List.of(excess(), call(isOfSites ? VARIANCE_OF_SITES : VARIANCE), largest());
+    }
 
-    /** Each value is multiplied by the sign. It counts by how far it then exceeds the sample's extreme, and zero if the sample reaches that. A site's value is an estimate, with a margin of error in place of a weight, and counts only if it exceeds the extreme by more than that. */
-    static List<Scalar> of(
-            Scalar values, Scalar weights, Scalar sign, Scalar extreme, boolean reachesZero, boolean isOfSites) {
-        List<Scalar> operands =
-                List.of(values, weights, sign, reachesZero ? Reals.call("greatest", extreme, Reals.ZERO) : extreme);
-        return List.of(
-                new Call(isOfSites ? TOTAL_OF_SITES : TOTAL, operands, SqlType.DOUBLE),
-                new Call(isOfSites ? VARIANCE_OF_SITES : VARIANCE, operands, SqlType.DOUBLE),
-                Reals.call("coalesce", new Call(EXTREME, List.of(values, sign), SqlType.DOUBLE), extreme));
+    /** Those of several tails, which may show the same rows. */
+    static List<Scalar> componentsOf(List<TailSums> tails) {
+        return tails.isEmpty()
+                ? NONE
+                : IntStream.range(0, NONE.size())
+                        .mapToObj(i -> greatest(tails, tail -> tail.components().get(i)))
+                        .toList();
+    }
+
+    static Scalar greatest(List<TailSums> tails, Function<TailSums, Scalar> sum) {
+        return tails.stream()
+                .map(sum)
+                .reduce((one, other) -> Reals.call("greatest", one, other))
+                .orElseThrow();
+    }
+
+    private Scalar excess() {
+        return call(isOfSites ? TOTAL_OF_SITES : TOTAL);
+    }
+
+    /** That of the tail's own rows, without those that they stand for. */
+    Scalar certainExcess() {
+        return call(isOfSites ? TOTAL_OF_SITES : CERTAIN);
+    }
+
+    /** The total of a group that has no sampled value, and therefore no more than so many. */
+    Scalar totalOfAtMost(Scalar count) {
+        return Reals.call("least", excess(), Reals.times(count, Reals.call("greatest", largest(), Reals.ZERO)));
+    }
+
+    private Scalar largest() {
+        return Reals.call("coalesce", new Call(EXTREME, List.of(values, sign), SqlType.DOUBLE), extreme);
+    }
+
+    private Scalar call(Builtin sum) {
+        Scalar edge = reachesZero ? Reals.call("greatest", extreme, Reals.ZERO) : extreme;
+        return new Call(sum, List.of(values, weights, sign, edge), SqlType.DOUBLE);
     }
 
     private static Builtin sum(String name, String sql, DoubleBinaryOperator term) {

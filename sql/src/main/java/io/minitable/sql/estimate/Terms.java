@@ -1,6 +1,9 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.syntax.Query.SetOperator;
@@ -14,7 +17,6 @@ import io.minitable.sql.tree.Relation.SetOperation;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
-import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.SubqueryKind;
@@ -30,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Traces the estimates that one operator uses to where they are made, and extends its inputs by their bounds. */
 final class Terms {
@@ -46,11 +50,12 @@ final class Terms {
     private final Map<Variable, Term> terms = new HashMap<>();
     private final IdentityHashMap<Relation, AddedAggregates> aggregations = new IdentityHashMap<>();
     private final IdentityHashMap<Relation, SetOperation> unions = new IdentityHashMap<>();
+    private final IdentityHashMap<Relation, Aggregates> windows = new IdentityHashMap<>();
     private final Map<List<Object>, Coarser> totals = new LinkedHashMap<>();
     private final List<Relation> singleRows = new ArrayList<>();
     private final Map<Subquery, Variable> joinedSubqueries = new HashMap<>();
 
-    /** An aggregation by a window's partition, which is joined to the input on the condition. */
+    /** An aggregation of the rows of several groups, which is joined to the input on the condition. */
     private record Coarser(AddedAggregates groups, Scalar condition) {}
 
     Terms(BoundExpressions rewriter, List<Relation> inputs, EstimatedColumns estimated, Variables variables) {
@@ -146,11 +151,14 @@ final class Terms {
         return terms.computeIfAbsent(column, _ -> switch (makers.get(column)) {
             case Relation maker when estimated.usesEstimates(maker) -> Term.open(column);
             case Aggregation groups
-            when values.get(column) instanceof Aggregate aggregate ->
-                added(groups).term(aggregate);
+            when values.get(column) instanceof Aggregate aggregate -> {
+                // Even open bounds of its own spare the aggregation the checks of bare totals.
+                Term own = added(groups).term(aggregate);
+                yield total(aggregate, groups, column).orElse(own);
+            }
             case Windowing windowing
             when values.get(column) instanceof Window window ->
-                total(window, windowing.input()).orElse(Term.open(column));
+                total(window, windowing, column).orElse(Term.open(column));
             case SetOperation union when union.all() && union.operator() == SetOperator.UNION -> ofUnion(union, column);
             case null, default -> Term.open(column);
         });
@@ -195,60 +203,66 @@ final class Terms {
         return rewriter.rewrite(new Project(rows, columns));
     }
 
-    /** A window that adds up all the groups of a partition is the same total, over the rows of that partition. */
-    private Optional<Term> total(Window window, Relation input) {
-        Aggregate sum = window.function();
-        if (inputs.size() != 1
-                || !sum.name().equals("sum")
-                || sum.filter() != null
-                || sum.distinct()
-                || !window.order().isEmpty()
-                || window.frame() != null
-                || !(unfiltered(input) instanceof Aggregation groups
-                        && groups.groupingSets().isEmpty())
-                || !(resolved(sum.arguments().getFirst()) instanceof Variable part
-                        && groups.equals(makers.get(part))
-                        && values.get(part) instanceof Aggregate total
-                        && !total.name().equals("avg")
-                        && added(groups).isLinear(total))) {
+    /** A sum over sites has bounds of its own, since each site is one draw. */
+    private Optional<Term> total(Aggregate sum, Aggregation outer, Variable column) {
+        if (!outer.groupingSets().isEmpty()
+                || padded.contains(column)
+                || Trees.scans(outer).stream().anyMatch(Relation.Scan::isBySite)) {
             return Optional.empty();
         }
-        Map<Variable, Scalar> keys = Trees.definitions(groups.keys());
-        List<Scalar> partition = window.partition().stream()
-                .map(this::resolved)
-                .filter(key -> !(key instanceof Scalar.Constant))
-                .toList();
-        if (!keys.keySet().containsAll(Trees.variables(partition))
-                || !partition.stream().allMatch(Trees::isMovable)) {
-            return Optional.empty();
-        }
-        Coarser coarser = totals.computeIfAbsent(List.of(groups, partition), _ -> {
-            List<Binding> twins = new ArrayList<>();
-            List<Scalar> conditions = new ArrayList<>();
-            for (Scalar key : partition) {
-                twins.add(variables.bind("key", Trees.substitute(key, keys)));
-                conditions.add(FollowTails.same(key, twins.getLast().variable()));
-            }
-            var byPartition = new Aggregation(groups.input(), twins, List.of(), List.of());
-            return new Coarser(new AddedAggregates(byPartition, added(groups), variables), Scalars.and(conditions));
-        });
-        return Optional.of(coarser.groups.term(total).withBoundsOf(window.type()));
+        return sumOfGroups(sum, outer.keys().stream().map(Binding::value).toList(), outer.input())
+                .map(parts -> coarser(parts, Binding.variables(outer.keys()), null)
+                        .term(parts.total())
+                        .withBoundsOf(sum.type()));
     }
 
-    private static Relation unfiltered(Relation rows) {
-        return rows instanceof Project || rows instanceof Windowing
-                ? unfiltered(rows.inputs().getFirst())
-                : rows;
+    /** A window over only some groups of its partition, such as a running total, is a {@link io.minitable.sql.statistics.Subtotal} of them all. */
+    private Optional<Term> total(Window window, Windowing windowing, Variable column) {
+        List<Scalar> keys = new ArrayList<>(window.partition());
+        window.order().forEach(key -> keys.add(key.value()));
+        return sumOfGroups(window.function(), keys, windowing.input())
+                .filter(_ -> SumOfGroups.isByKeys(window.frame()))
+                .map(parts -> {
+                    AddedAggregates partition = coarser(parts, window.partition(), added(parts.groups()));
+                    Term whole = partition.term(parts.total());
+                    if (window.order().isEmpty() && window.frame() == null) {
+                        return whole.withBoundsOf(window.type());
+                    }
+                    Aggregate sumOfSquares =
+                            Scalars.aggregate("sum", added(parts.groups()).add(parts.squares()));
+                    Variable squares = windows.computeIfAbsent(windowing, _ -> new Aggregates(variables))
+                            .add(Aggregates.inPlaceOf(window, sumOfSquares));
+                    Function<Side, Scalar> bound = side -> Formula.SUBTOTAL.call(
+                            side,
+                            Numbers.real(rewriter.rate().fraction().doubleValue()),
+                            List.of(
+                                    column,
+                                    squares,
+                                    partition.add(parts.squares()),
+                                    Reals.minus(whole.side(side), whole.value())));
+                    return new Term(column, bound.apply(Side.LOW), bound.apply(Side.HIGH), null)
+                            .withBoundsOf(window.type());
+                });
     }
 
-    /** Without the names that projections gave it, and without casts that lose nothing. */
-    private Scalar resolved(Scalar scalar) {
-        if (makers.get(scalar) instanceof Project && values.get(scalar) instanceof Variable renamed) {
-            return resolved(renamed);
-        }
-        return scalar instanceof Cast cast && isEstimate(cast) && !BoundArithmetic.rounds(cast)
-                ? resolved(cast.value())
-                : scalar;
+    private Optional<SumOfGroups> sumOfGroups(Aggregate sum, List<Scalar> keys, Relation groups) {
+        return SumOfGroups.of(sum, keys, groups)
+                .filter(parts -> inputs.size() == 1 && added(parts.groups()).isLinear(parts.total()));
+    }
+
+    /** The aggregation of the sum's rows by its first keys, which the input has as these. */
+    private AddedAggregates coarser(SumOfGroups sum, List<? extends Scalar> keys, @Nullable AddedAggregates finer) {
+        return totals.computeIfAbsent(List.of(sum.groups(), sum.rows(), keys), _ -> {
+                    List<Binding> twins = new ArrayList<>();
+                    List<Scalar> conditions = new ArrayList<>();
+                    for (Scalar key : keys) {
+                        twins.add(variables.bind("key", sum.keys().get(twins.size())));
+                        conditions.add(FollowTails.same(key, twins.getLast().variable()));
+                    }
+                    var byKeys = new Aggregation(sum.rows(), twins, List.of(), List.of());
+                    return new Coarser(new AddedAggregates(byKeys, finer, variables), Scalars.and(conditions));
+                })
+                .groups;
     }
 
     /** An input of the operator, with all the columns that the terms have. */
@@ -259,7 +273,8 @@ final class Terms {
         }
         for (Coarser coarser : totals.values()) {
             Relation groups = coarser.groups.over(coarser.groups.aggregation().input());
-            result = new Join(JoinKind.INNER, result, groups, coarser.condition);
+            // A row that an outer join has padded finds no group.
+            result = new Join(padded.isEmpty() ? JoinKind.INNER : JoinKind.LEFT, result, groups, coarser.condition);
         }
         return result;
     }
@@ -272,6 +287,9 @@ final class Terms {
             return added == null ? other : added.over(operator.inputs().getFirst());
         }
         Relation extended = operator.map(this::withAllColumns, scalar -> scalar);
+        if (windows.containsKey(operator)) {
+            return new Windowing(extended, windows.get(operator).bindings());
+        }
         if (!(extended instanceof Project project)) {
             return extended;
         }

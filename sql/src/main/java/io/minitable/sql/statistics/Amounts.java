@@ -21,17 +21,23 @@ public record Amounts(Moments values, double fraction, TableTail table, GroupTai
     /** A side with no tail is drawn in further when values are few, or it would hardly ever be wrong. */
     private static final double BARE_SIDE_SHIFT = 1.2;
 
-    /** With fewer, that shift would take most of one large value's estimate for certain. */
-    private static final double TOO_FEW_TO_SHIFT = 5;
+    /** A value stands out if it makes up more than this share of the variance, as the largest of under five always does. */
+    private static final double STANDS_OUT = 0.2;
+
+    /** What the shift leaves of Z for the values beside one that stands out. */
+    private static final double SHIFTED_Z = 1.3;
+
+    /** Values that are all the same are taken to lack none of over so many times their size, unless a tail says so. */
+    private static final double UNLIKE_THE_SAME = 10;
 
     /** So few values of a long tail look like those of a short one, so the side to which they lean is left open. */
-    private static final double FEW_VALUES = 20;
+    static final double FEW_VALUES = 20;
 
     /** The normal quantile that leaves all 5% on one side. */
     private static final double ONE_SIDED_Z = 1.644854;
 
     /** Three values of a kind are expected before a sample lacks them only 5% of the time. */
-    private static final double LACKING = 3;
+    static final double LACKING = 3;
 
     /** What the score interval of a proportion adds for a kind of value that was seen: half the square of Z. */
     private static final double UNDERCOUNTED = 2;
@@ -71,9 +77,18 @@ public record Amounts(Moments values, double fraction, TableTail table, GroupTai
         double spread = (isLowOpen ? ONE_SIDED_Z : Bounds.Z) * Math.sqrt(values.variance());
         double reach =
                 ownReach(spread, values.centralSkew(), values.max(), step, unseenInAverage(step), values.magnitudes());
+        Bounds rows = Counts.bounds(count, fraction);
+        reach = Math.max(
+                reach,
+                reachWithout(
+                        values.below() * count / Math.max(1, count - 1),
+                        count / rows.high(),
+                        values.variance(),
+                        (count - 1) / Math.max(1, count - 2)));
+        reach = Math.max(reach, table.hiddenBeyond(values.max(), fraction));
         Excess own = group.beyond(values.max(), fraction);
         // The group's own excess is spread over all its rows, which may be fewer than the sample suggests.
-        double dilution = count / (Counts.bounds(count, fraction).low() * fraction) - 1;
+        double dilution = count / (rows.low() * fraction) - 1;
         for (Excess excess : List.of(
                 table.beyond(values.max(), count, fraction),
                 own.with(Math.pow(own.total() * dilution / Bounds.Z, 2)))) {
@@ -82,8 +97,11 @@ public record Amounts(Moments values, double fraction, TableTail table, GroupTai
         return Math.min(values.mean() + reach / count, ceiling());
     }
 
-    /** Values that are all the same, as of a flag that is nearly always set, say nothing of how far others may lie. */
+    /** Values that are all the same, as of a flag that is nearly always set, have only their size to say how far others may lie. */
     private double unseenInAverage(double step) {
+        if (values.min() == values.max() && values.nonZero() >= LACKING * UNLIKE_THE_SAME) {
+            return LACKING * UNLIKE_THE_SAME * Math.abs(values.max());
+        }
         boolean isOpen =
                 values.min() == values.max() || (values.count() < FEW_VALUES && values.above() > values.below());
         return isOpen ? Double.POSITIVE_INFINITY : UnseenValue.IN_AVERAGE.addition(values, step);
@@ -94,12 +112,8 @@ public record Amounts(Moments values, double fraction, TableTail table, GroupTai
         double step = Math.max(0, values.max());
         double spread = Bounds.Z * Math.sqrt(values.squares());
         double reach = ownReach(spread, skew, step, step, UnseenValue.IN_SUM.addition(values, step), widestLimit);
-        if (values.nonZero() < TOO_FEW_TO_SHIFT) {
-            // The source may have as few of the value that pulls most to the other side as of any row that was sampled
-            // once.
-            reach = Math.max(
-                    reach, (1 - fraction * Math.floor(Counts.bounds(1, fraction).low())) * -values.min());
-        }
+        reach = Math.max(reach, reachWithout(-values.min(), fraction, values.squares(), 1));
+        reach = Math.max(reach, table.hiddenBeyond(step, fraction));
         Excess share = table.beyond(step, values.count(), fraction);
         // Each sampled row brings its share of the excess, and the number of rows is a matter of chance too.
         double variance = values.squares() + share.total() / values.count() * (2 * values.sum() + share.total());
@@ -118,6 +132,15 @@ public record Amounts(Moments values, double fraction, TableTail table, GroupTai
         }
         double shiftWeight = step > 0 ? 1 : 1 + BARE_SIDE_SHIFT / Math.sqrt(Math.max(1, values.nonZero()));
         return Math.sqrt(1 - fraction) * Math.max(0, Math.hypot(spread, possible) + shiftWeight * SKEW_SHIFT * skew);
+    }
+
+    /** A value that stands out on the other side, by this pull, may be the source's only one. The shift for skewness would take most of its estimate for certain. The others' variance is multiplied by the last argument. */
+    private double reachWithout(double pull, double sampledShare, double variance, double lostFreedom) {
+        if (pull <= Math.sqrt(STANDS_OUT * variance)) {
+            return 0;
+        }
+        double ofOthers = lostFreedom * Math.max(0, variance - pull * pull);
+        return (1 - sampledShare) * pull + SHIFTED_Z * Math.sqrt((1 - fraction) * ofOthers);
     }
 
     /** A ceiling limits the unseen value, unless all the values lie at it and so leave nothing to scale it by. */

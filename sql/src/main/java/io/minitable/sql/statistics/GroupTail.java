@@ -14,7 +14,7 @@ public record GroupTail(double excess, double variance, double largest) {
     public static final GroupTail NONE = new GroupTail(0, 0, -Double.MAX_VALUE);
 
     /** A sample lacks so many expected values in under 1% of the cases. It limits what a rough account can claim. */
-    private static final double MOST_LACKING = 5;
+    public static final double MOST_LACKING = 5;
 
     public DoubleStream numbers() {
         return DoubleStream.of(excess, variance, largest);

@@ -87,6 +87,22 @@ public final class TableTail {
         return total == 0 ? Excess.NONE : new Excess(total, squares * (fraction + share));
     }
 
+    /**
+     * The most by which a sample's worth of a group may exceed the edge, in values that neither the sample nor the group's own tail shows. It is
+     * large where other groups' values fill the tail. Those of middling size hide best, as the tail draws by the square of size.
+     */
+    public double hiddenBeyond(double edge, double fraction) {
+        if (numbers.length == FIRST_MEAN || Double.isInfinite(certainFrom())) {
+            return 0;
+        }
+        // The sample and the tail are equally likely to have a value of this size.
+        double even = certainFrom() * Math.sqrt(fraction);
+        double value = Math.min(numbers[FIRST_MEAN], edge + Math.hypot(edge, even));
+        return value <= Math.max(0, edge)
+                ? 0
+                : Amounts.LACKING * (1 - fraction) * (value - edge) / (1 + (1 - fraction) * Math.pow(value / even, 2));
+    }
+
     /** A group has no value above this but those that its own tail shows. */
     double certainFrom() {
         return numbers[2];

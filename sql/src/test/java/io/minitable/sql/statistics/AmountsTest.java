@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AmountsTest {
     private static final double FRACTION = 0.01;
@@ -91,14 +95,60 @@ class AmountsTest {
     }
 
     @Test
-    void oneLargeRowIsTrustedNoMoreThanItsCount() {
+    void oneLargeRowCountsOnceInALowBound() {
         var giant = new Amounts(
                 Population.moments(new double[] {1e6}),
                 FRACTION,
                 new Histogram(Population.histogram(digitsAnd(1_000, 0, 0)).bins(), 10).lowerTail(),
                 GroupTail.NONE);
 
-        assertThat(giant.sumLow())
-                .isCloseTo(1e6 * Math.floor(Counts.bounds(1, FRACTION).low()), withinPercentage(1));
+        assertThat(giant.sumLow()).isCloseTo(1e6, withinPercentage(1));
+    }
+
+    /** The sample has the source's one giant. */
+    @ParameterizedTest
+    @CsvSource({"6, 30", "6, 1000", "12, 30", "12, 1000", "25, 30"})
+    void lowBoundsHoldBesideOneLargeRow(int rows, double giant) {
+        var random = new SplittableRandom(rows);
+        TableTail table =
+                new Histogram(Population.histogram(new double[] {0.001, 1}).bins(), 30).lowerTail();
+        int sumsHeld = 0;
+        int meansHeld = 0;
+        for (int trial = 0; trial < 2_000; trial++) {
+            double[] others = DoubleStream.generate(random::nextExponential)
+                    .limit(Math.round(rows / FRACTION))
+                    .toArray();
+            double[] sampled = DoubleStream.concat(
+                            DoubleStream.of(others).filter(_ -> random.nextDouble() < FRACTION), DoubleStream.of(giant))
+                    .sorted()
+                    .toArray();
+            var amounts = new Amounts(Population.moments(sampled), FRACTION, table, GroupTail.NONE);
+            double sum = DoubleStream.of(others).sum() + giant;
+            sumsHeld += amounts.sumLow() <= sum ? 1 : 0;
+            meansHeld += amounts.averageLow() <= sum / (others.length + 1) ? 1 : 0;
+        }
+        assertThat(List.of(sumsHeld, meansHeld)).allMatch(held -> held >= 0.93 * 2_000);
+    }
+
+    /** Other groups' values fill the tail. This one has so many of the size that both the tail and the sample lack them all one time in ten. */
+    @ParameterizedTest
+    @ValueSource(doubles = {100, 3_000, 10_000, 40_000})
+    void highBoundsReachOutliersThatACrowdedTailHides(double size) {
+        double certainFrom = 100_000;
+        double[] values = digitsAnd(1_000, 0, 0);
+        var amounts = new Amounts(
+                Population.moments(values),
+                FRACTION,
+                new Histogram(
+                                Population.histogram(digitsAnd(10_000, 1_000, 60_000))
+                                        .bins(),
+                                certainFrom)
+                        .upperTail(),
+                GroupTail.NONE);
+        double hidden = Math.log(0.1) / Math.log((1 - FRACTION) * (1 - Math.pow(size / certainFrom, 2)));
+        double sum = DoubleStream.of(values).sum() / FRACTION + hidden * size;
+
+        assertThat(amounts.sumHigh()).isGreaterThan(sum);
+        assertThat(amounts.averageHigh()).isGreaterThan(sum / (values.length / FRACTION + hidden));
     }
 }

@@ -3,6 +3,7 @@ package io.minitable.sql.statistics;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.math.Stats;
 import io.minitable.sql.statistics.Measurement.Trial;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +82,15 @@ class IntervalCoverageTest {
                                 population.sum(),
                                 source::sumOfLargestSample)))
                 .allMatch(List::isEmpty);
+
+        double variance = Stats.of(population.values()).populationVariance();
+        for (double rows : List.of(100, 1_000, 10_000)) {
+            Measurement cell = Measurement.of(rows / Population.ROWS, variance, source::variance);
+            System.out.printf("| variance, %s, %.0f rows | %s |%n", distribution, rows, cell);
+            assertThat(cell.misses())
+                    .as("a variance of %s rows: %s", rows, cell)
+                    .doesNotContain(Measurement.Miss.FALSE);
+        }
     }
 
     /** The group has a fifth of the table's rows. */

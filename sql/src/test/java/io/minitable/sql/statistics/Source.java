@@ -7,6 +7,7 @@ import io.minitable.rpc.TailRows;
 import io.minitable.sql.statistics.Histogram.Weighted;
 import io.minitable.sql.statistics.Measurement.Trial;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -142,5 +143,19 @@ final class Source {
                         new Amounts(values, sample.fraction, table.lower, tail.beyond(-values.min(), -1)).averageLow(),
                         new Amounts(values, sample.fraction, table.upper, tail.beyond(values.max(), 1)).averageHigh()),
                 Math.sqrt(variance / values.count()));
+    }
+
+    Trial variance(Sample sample) {
+        double[] sampled = sample.valuesOf(group);
+        Moments values = Population.moments(sampled);
+        Tail tail = tailOf(sample);
+        var spread = new Spread(
+                values,
+                sample.fraction,
+                Arrays.stream(sampled).map(value -> Math.pow(value, 4)).sum(),
+                tail.histograms.get(Sample.LARGEST_FRACTION).certainFrom(),
+                tail.beyond(-values.min(), -1),
+                tail.beyond(values.max(), 1));
+        return new Trial(values.variance() / values.count(), spread.bounds(), Double.NaN);
     }
 }

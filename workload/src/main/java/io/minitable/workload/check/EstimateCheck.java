@@ -1,11 +1,12 @@
 package io.minitable.workload.check;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.minitable.workload.check.Verdict.Fault;
 import io.minitable.workload.history.Event.Estimate;
 import io.minitable.workload.history.Event.Group;
 import io.minitable.workload.history.Event.Stamp;
 import io.minitable.workload.history.Panel;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,6 +29,9 @@ final class EstimateCheck {
 
     /** Servers withhold a distinct count whose bounds are so many times apart. */
     private static final double WITHHELD_SPREAD = 16;
+
+    /** Or whose high bound is so many times the count. */
+    private static final double WITHHELD_EXCESS = 8;
 
     /** They give any count of fewer sampled values, with a notice. */
     private static final int WITHHELD_VALUES = 10;
@@ -172,17 +176,32 @@ final class EstimateCheck {
 
     /** Each value that was seen once may stand for as many as a row does, and by chance there may have been too few of them. */
     private static Bounds distinctBounds(Tally tally, double scale) {
-        BitSet seen = new BitSet();
-        BitSet repeated = new BitSet();
-        tally.values.build().forEach(code -> (seen.get(code) ? repeated : seen).set(code));
-        int values = seen.cardinality();
-        long once = values - repeated.cardinality() + tally.doubtfulRows;
-        double most = values + (once + 3 * Math.sqrt((double) once) + 3) * scale;
+        Multiset<Integer> rowsByValue = HashMultiset.create();
+        tally.values.build().forEach(rowsByValue::add);
+        Multiset<Integer> valuesByRows = HashMultiset.create();
+        rowsByValue.forEachEntry((_, rows) -> valuesByRows.add(rows));
+        int values = valuesByRows.size();
+        double doubtful = (double) tally.doubtfulRows;
+        double once = valuesByRows.count(1) + doubtful;
+        double surelyOnce = Math.max(0, valuesByRows.count(1) - doubtful);
+        double twice = valuesByRows.count(2) + doubtful;
+        double most = values + doubtful + (once + byChance(once)) * scale;
+        double least = values + missed(surelyOnce - byChance(surelyOnce), twice + byChance(twice) + 1, scale);
+        double leastEstimate = Math.floor(values + missed(surelyOnce, twice + 1, scale));
         boolean isOpen = scale > 1
-                && values + tally.doubtfulRows >= WITHHELD_VALUES
-                && once > 0
-                && most > WITHHELD_SPREAD * values;
-        double ifUnique = (double) repeated.cardinality() + (double) once * scale;
+                && values + doubtful >= WITHHELD_VALUES
+                && ((once > 0 && most > WITHHELD_SPREAD * Math.floor(least))
+                        || (once >= WITHHELD_VALUES && most > WITHHELD_EXCESS * leastEstimate));
+        double ifUnique = values - valuesByRows.count(1) + once * scale;
         return new Bounds(values, Math.ceil(ifUnique), tally.rows > 0, isOpen);
+    }
+
+    private static double byChance(double count) {
+        return 2 * Math.sqrt(count) + 3;
+    }
+
+    /** How many values the sample lacks if the rare ones are all equally frequent, which is the fewest. */
+    private static double missed(double once, double twice, double scale) {
+        return once <= 0 ? 0 : once * once / (2 * twice + once / (scale - 1));
     }
 }

@@ -220,6 +220,7 @@ class CheckerTest {
         "DISTINCT_HOSTS, 1, 10, true",
         "DISTINCT_HOSTS, 1, 9, false",
         "DISTINCT_HOSTS, 50, 10, false",
+        "DISTINCT_HOSTS, 1, 300, false",
         "DISTINCT_HOSTS, 100, 10, false",
         "COUNT, 1, 10, false"
     })
@@ -248,7 +249,7 @@ class CheckerTest {
         Panel panel = new Panel(Panel.Dimension.LANG, measure, "deu", null, null, null, null, null, null, 0);
         assertFaults(
                 right ? List.of() : List.of(Fault.WRONG_ESTIMATE),
-                new Event.Estimate(stamp(percent, 18, 19), panel, List.of(new Group("deu", answer))));
+                new Event.Estimate(stamp(percent, 8 + hosts, 9 + hosts), panel, List.of(new Group("deu", answer))));
     }
 
     @ParameterizedTest
