@@ -1,13 +1,15 @@
-# The automatic rate accepted a mean of no sampled rows
+# The automatic rate passed answers that lacked a figure
 
 **Found by** an independent tester (a model).
 
-**How it showed.** A listed group's `avg(ms) FILTER (…)` was NULL for 228.
+**How it showed.** A listed group's `avg(ms) FILTER (…)` was NULL for 228. Review then found more of the kind: a mean that an outer join pads or a `CASE` fills in, a blank sum, and a group that is missing from a breakdown or a top list though one unsampled row makes it the largest.
 
-**Cause.** A blank figure counted only if its column had no other.
+**Cause.** Only the figures of the rows that were there had a margin.
 
-**Fix.** A blank mean, ratio or percentile has an infinite error. One that an outer join pads still passes: its gauge looks like that of the first row of a `lag`.
+**Fix.** A blank mean, ratio or percentile has an infinite error. A blank sum has the bound that its column's tail gives. `UnlistedGroups` joins the tail's groups in full, and every listed bound reaches as far as a missing or dropped group's would. A count that is divided by a column is a ratio, and no longer has a small total's allowance.
 
-**Cost.** A panel with a mean that is NULL in the source too reads the source or is refused.
+**Left.** A group too small to matter beside the others is still missing, with its mean, and `lag` then takes another neighbour. An empty answer passes on the largest sample, with a notice. A condition on a correlated sum can drop its row unmeasured.
 
-**Test.** `AutomaticRateTest.aMeanOfNoSampledRowsIsNotGoodEnough`, and a `@KnownBug` beside it for the join.
+**Cost.** A mean that is NULL in the source too reads the source or is refused. So does a breakdown whose `HAVING` or `LIMIT` would have dropped the group with the giant anyway.
+
+**Test.** `AbsentFiguresTest`, and `AutomaticRateTest.aMeanOfNoSampledRowsIsNotGoodEnough` and `aCountForEachInhabitantIsJudgedByItsOwnSize`.

@@ -10,7 +10,7 @@
 
 **Rejected.** A trial before each plain run would read every sample twice. The two would also need one watermark, which a busy queue makes stale and a changing dimension makes unreadable.
 
-**Cost.** Every refresh under `auto` computes bounds, and one with a sum or a mean is planned anew with its tails. A panel that ends at the source asks the largest sample first. An answer of over 16 MB cannot be judged, so it reads the source or is refused.
+**Cost.** Every refresh under `auto` computes bounds, and one with a sum or a mean is planned anew with its tails. A panel that ends at the source asks the largest sample first. A profile of a repeated sum shows no one hot spot: its tail's 4,000 rows are fed, surveyed, listed and decoded at each refresh.
 
 Together with the stricter rules of the other fixes to `auto`, it refuses much more. This is `bench/questions/run --pages 1000000`, once each, with large scans refused:
 

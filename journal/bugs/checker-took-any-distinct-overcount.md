@@ -8,7 +8,7 @@
 
 **Fix.** A value that was seen once may stand for as many as a row does, and no more. At 100% that is the exact count.
 
-**Left.** The checker still allows a NULL wherever the count could be 16 times the values seen. The servers compare with a higher floor, so some needless NULLs would pass.
+It allowed a NULL wherever the count could be 16 times the values seen. It now compares with the fewest values that the table can have, as the servers do, by a formula of its own that is slightly more lenient.
 
 **Cost.** None.
 

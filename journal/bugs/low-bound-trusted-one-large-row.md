@@ -1,15 +1,15 @@
-# A sum's low bound trusted one large row
+# A low bound trusted one large row
 
 **Found by** an independent tester (a model).
 
-**How it showed.** One sampled row of 88 MB at 1% gave "at least 6,040 MB". For video bytes by host, over 80% of the listed intervals missed.
+**How it showed.** One sampled row of 88 MB at 1% gave "at least 6,040 MB". In a simulation of one giant among 6 or 12 sampled rows, up to 100% of the low bounds of sums missed, and 96% of those of means.
 
-**Cause.** The shift for skewness draws the low side in, and most with few rows. With one, it left 69% of the estimate.
+**Cause.** The shift for skewness draws the low side in, and most with few rows.
 
-**Fix.** With under five values, the largest counts only as often as the low bound of a count of one row.
+**Fix.** A value that makes up over a fifth of the variance counts once, in sums and in means.
 
-**Tried.** Counting it once in every sum. Six heavy-tailed laws then held more often than the target allows, at ten rows.
+**Tried.** A rule for under five values alone, which left the cases above.
 
-**Cost.** Low bounds of a few rows are lower.
+**Cost.** Heavy tails' intervals, which are mostly open above, now hold nearly always at ten rows. `KnownMisses` lists 77 more such cells, and `CoverageThroughSqlTest` one.
 
-**Test.** `AmountsTest.oneLargeRowIsTrustedNoMoreThanItsCount`.
+**Test.** `AmountsTest.lowBoundsHoldBesideOneLargeRow` and `oneLargeRowCountsOnceInALowBound`.

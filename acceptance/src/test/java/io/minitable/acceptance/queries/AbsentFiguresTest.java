@@ -51,6 +51,7 @@ class AbsentFiguresTest {
                 "SELECT avg(w) FROM (SELECT max(weight) w FROM $ GROUP BY crate) t",
                 "SELECT avg(w / n) FROM (SELECT sum(weight) w, count(*) n FROM $ GROUP BY crate) t",
                 "SELECT sum(w) FROM (SELECT sum(weight) w, count(*) n FROM $ GROUP BY crate) t WHERE n > 2",
+                "SELECT n, sum(w) FROM (SELECT sum(weight) w, count(*) n FROM $ GROUP BY crate) t WHERE n > 2 GROUP BY 1",
                 "SELECT kind, sum(weight) FROM $ GROUP BY 1 HAVING sum(weight) > 12000000",
                 "SELECT kind, w FROM (SELECT kind, sum(weight) w, rank() OVER (ORDER BY sum(weight) DESC) FROM $ GROUP BY 1) t WHERE rank <= 2"
             })

@@ -175,13 +175,13 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         if (!isGrouped || !(isSum || decides)) {
             return own;
         }
-        Scalar lack = decides
-                ? UnlistedGroups.lackOfSum(TailSums.greatest(tails, TailSums::certainExcess), magnitudes)
-                : Reals.ZERO;
-        Scalar unlisted = UnlistedGroups.greatest(
-                isSum
-                        ? Numbers.choice(isBlank, ofBlank, lack)
-                        : UnlistedGroups.lackOfMean(lack, values.count(), fraction));
+        Scalar unlisted = TailSums.greatest(tails, tail -> {
+            Scalar lack = decides ? UnlistedGroups.lackOfSum(tail.certainExcess(), magnitudes) : Reals.ZERO;
+            return UnlistedGroups.greatest(
+                    isSum
+                            ? Numbers.choice(isBlank, tail.totalOfAtMost(mostUnsampled), lack)
+                            : UnlistedGroups.lackOfMean(lack, values.count(), fraction));
+        });
         return Formula.WIDENED.call(aggregate.side(), fraction, List.of(own, estimate, unlisted));
     }
 

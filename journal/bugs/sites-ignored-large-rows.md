@@ -1,0 +1,15 @@
+# Bounds across sites ignored the source's largest rows
+
+**Found by** review.
+
+**How it showed.** `auto` passed the mean of each site's largest value, 74% off.
+
+**Cause.** Large sites were looked for only in the sample of rows, which lacks a lone giant too.
+
+**Fix.** The column's tail is followed as if each row were a site, and the bound also reaches what may hide from it.
+
+**Left.** A site's ratio of two amounts has no such tail. At a fixed rate a total across sites can still be 60% off, with a notice and bounds that hold.
+
+**Cost.** The first such query scans the table for the column's tail.
+
+**Test.** The cases by crate in `AbsentFiguresTest`.
