@@ -2,6 +2,7 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.protocol.AlterSettings;
 import io.minitable.protocol.NodeRole;
 import java.time.Duration;
 import java.util.List;
@@ -32,11 +33,17 @@ class LongStopTest {
 
     @Test
     void norThoseOfATableThatWasIdleWhileOnlyTheyWereStopped() {
+        // Cuts are then 10 s apart.
+        scene.world.await(scene.cluster
+                .control()
+                .alterSettings(AlterSettings.newBuilder()
+                        .putSet("tablet.change_log_age", "80s")
+                        .build()));
         scene.put(1);
         scene.world.runFor(Duration.ofMillis(250));
         samples.forEach(SimulatedNode::stop);
 
-        assertNoRowIsSentAfter(() -> scene.runSeconds(40));
+        assertNoRowIsSentAfter(() -> scene.runSeconds(95));
     }
 
     private void stopTheRestForLong() {
