@@ -57,6 +57,9 @@ With that, `BiasTest` has 15 of 879 biased runs answered, and 28 of 912 safe one
 4, 2 and 1 for 3, 6 and 12 groups; 1 + 0.35 sin(πg / 12) for 24; (g + 1)^-0.4 for 22; 1 and 1.6 in turn for 20; and uniform from 0.1 to 1 for 60. With seeds 41 and 43 and 40 queries each, 122 of 468 biased runs were answered, and 189 of 3,372 safe ones refused.
 That is far worse than the 8.3% on the earlier six, which these cannot be compared with. No rule was tuned to them.
 
+Those six are now kept as the `TIED` shapes. With seed 53 and 40 queries each, 35 of 204 biased runs were answered, and 90 of 1,692 safe ones refused. No further rule was tried, and
+`BiasTest.aBiasedMedianOfTiedGroupsIsRefused` is expected to fail.
+
 **Left.** The checks are statistical. Most of those 122 are 11 to 14% off, just over the limit of 10%, or pick among groups that tie on the source. In a `WITH` query that is used twice, groups are told apart only by the columns that it gives.
 
 **Test.** `MisleadingEstimatesTest.theLargestAndSmallestOfEqualGroups` and `theNumberOfEqualGroupsOverABar`, of whose 8 cases 6 failed before. `theFirstOfEqualGroups` and `theLargestOfEqualShares` hold the other forms.

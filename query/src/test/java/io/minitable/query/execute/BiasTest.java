@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.math.Stats;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
+import io.minitable.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,7 +80,8 @@ class BiasTest {
         try (var threads = Executors.newFixedThreadPool(4)) {
             var shapes = Stream.of(GroupedRows.Shape.values())
                     .filter(shape -> shape.name().matches(SHAPES))
-                    .map(shape -> threads.submit(() -> runsOn(shape, directory.resolve(shape.name()))))
+                    .map(shape -> threads.submit(() ->
+                            runsOn(shape, directory.resolve(shape.name()), SEED, queries -> queries.limit(QUERIES))))
                     .toList();
             for (var shape : shapes) {
                 runs.addAll(shape.get());
@@ -107,9 +110,25 @@ class BiasTest {
         assertThat(answered.get(Verdict.SAFE_ON_WELL_FILLED_GROUPS)).isGreaterThan(0.95);
     }
 
-    private static List<Run> runsOn(GroupedRows.Shape shape, Path directory) {
+    @Test
+    @KnownBug(
+            value = "at a fixed rate, the checks miss some bias among groups that tie",
+            failsWith = "biased medians that were answered")
+    void aBiasedMedianOfTiedGroupsIsRefused(@TempDir Path directory) {
+        List<Run> runs = runsOn(
+                GroupedRows.Shape.TIED_TIERS,
+                directory,
+                53,
+                queries -> queries.limit(40).filter(query -> query.contains("percentile_cont")));
+        assertThat(runs)
+                .as("biased medians that were answered")
+                .noneMatch(run -> run.verdict == Verdict.BIASED && run.isAnswered);
+    }
+
+    private static List<Run> runsOn(
+            GroupedRows.Shape shape, Path directory, long seed, UnaryOperator<Stream<String>> choice) {
         var random = new SplittableRandom(
-                SEED * 100 + List.of(GroupedRows.Shape.values()).indexOf(shape));
+                seed * 100 + List.of(GroupedRows.Shape.values()).indexOf(shape));
         GroupedRows table = GroupedRows.of(shape, random);
         List<List<int[]>> samples =
                 Stream.generate(() -> table.sample(random)).limit(SAMPLES).toList();
@@ -128,8 +147,7 @@ class BiasTest {
             List<Boolean> lacksRareGroups = samples.stream()
                     .map(sample -> sample.stream().noneMatch(table::isRare))
                     .toList();
-            return Stream.generate(new NestedQueries(table, random)::next)
-                    .limit(QUERIES)
+            return choice.apply(Stream.generate(new NestedQueries(table, random)::next))
                     .flatMap(query -> runsOf(query, shape, table, tables, lacksRareGroups))
                     .toList();
         }
