@@ -8,7 +8,7 @@
 
 **Fix.** The translation spells out cases and classes as PostgreSQL has them, so all three matchers get the same sets. RE2 gets a word boundary only by a proof on the pattern's structure (`WordBoundaries`), and never finds all matches of a pattern that can match nothing. The rest goes to `PosixPattern`.
 
-**What went wrong on the way.** By its source, RE2 turns `[kK]` back into its own folding, so such a set gets a NUL as a third member. The first run of 3,000 random patterns differed in 50, all because the C library counts foreign digits as letters; that led to the classes. And the fix would have changed [generated columns](upgrade-changed-generated-values.md).
+**What went wrong on the way.** By its source, RE2 turns `[kK]` back into its own folding, so such a set gets a NUL as a third member. The first run of 3,000 random patterns differed in 50, all because the C library counts foreign digits as letters; that led to the classes. And the fix would have changed [generated columns](upgrade-changed-generated-values.md). An independent tester (a model) then found that `[[:print:]]{1,255}` no longer fitted in RE2's memory. A pattern with over 150 wide classes now goes to `PosixPattern`.
 
 **Cost.** Those patterns run in the slower matcher; not timed. `\w` is about a kilobyte longer in the engine's SQL. Of 1,490 random expressions that 0.4.0 took for a generated column, four are refused in a new one, besides those with the flag `g`.
 

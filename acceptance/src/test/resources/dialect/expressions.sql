@@ -81,3 +81,4 @@ to_char(n, 'S9999990.0%'), to_char(n, 'FMS9,999,990.99'), to_char(s, '999S'), to
 s <> 0 and n / s > 1, s = 0 or 100 / s > 3, s > 0 and n > 0 and 7 / (s * n) > 0.1, s <> 0 and 7 % s = 1
 t ~ '^\d{1,4}$' and t::int > 1, s > 0 and ln(s) > 1, s < 0 or sqrt(s) > 2
 tz at time zone (case when id % 2 = 0 then 'utc' else 'europe/PARIS' end), ts at time zone (case when id % 2 = 0 then 'Etc/GMT+3' else 'Asia/Kolkata' end)
+t ~ '^[[:print:]]{1,255}[[:graph:]]{0,255}$', t ~ '^(\w{1,63}\W){0,20}\w{2,63}$', substring(t from '[[:graph:]]{2,255}')

@@ -38,6 +38,10 @@ public final class Regex {
     private static final int MAX_PATTERN_CHARACTERS = 32_768;
     private static final int MIN_WORD_CHARACTERS = 3;
     private static final int MAX_QUICK_TESTS = 3;
+
+    /** Each takes over a thousand of RE2's instructions, and a few hundred fill its memory. */
+    private static final int MAX_WIDE_SETS = 150;
+
     private static final Pattern COLUMN = Pattern.compile("[\\w.\"]+");
     private static final Pattern OPTIONS = Pattern.compile("\\(\\?([a-z]+)\\)");
     private static final Pattern TOKEN = Pattern.compile(
@@ -230,6 +234,11 @@ public final class Regex {
 
     /** RE2 would take a set of just k and K for k in any case, the Kelvin sign included. No text has the NUL that keeps it from that. */
     private String literal(List<String> parts) {
+        if (RegexShape.parse(parts)
+                .filter(shape -> shape.wideSets() > MAX_WIDE_SETS)
+                .isPresent()) {
+            throw Errors.unsupported("so many classes of characters in this regular expression");
+        }
         return Template.text((byLine ? "(?m)" : parts.contains(".") ? "(?s)" : "")
                 + parts.stream()
                         .map(part -> part.matches("\\[[kKsS]+\\]") ? "[\\x00" + part.substring(1) : part)

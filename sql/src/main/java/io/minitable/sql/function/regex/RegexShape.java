@@ -72,6 +72,15 @@ public record RegexShape(List<List<Piece>> alternatives) {
         return alternatives.stream().flatMap(List::stream);
     }
 
+    /** How many sets of all letters, or of hundreds of ranges, it has once its counted repeats are written out. */
+    public double wideSets() {
+        return pieces().mapToDouble(piece -> Math.max(1, Math.max(piece.least(), piece.most()))
+                        * (piece.token().contains("\\pL") || piece.token().length() > 500
+                                ? 1
+                                : piece.group().wideSets()))
+                .sum();
+    }
+
     /** Some runs of plain characters that every match contains, if case matters. */
     public List<String> requiredWords() {
         if (alternatives.size() > 1) {
