@@ -20,18 +20,26 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The three failures that would most easily make a sample drift, on real processes, judged by the checker. The largest sample is 100%,
- * so every mutation is a sample mutation. Samples by site lie beside those of rows.
+ * so every mutation is a sample mutation. Each runs without samples by site, and with them beside those of rows.
  * {@code -Dminitable.size=full} runs them at 20,000 mutations a second.
  */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class FearedFailuresTest {
     private static final boolean FULL = "full".equals(System.getProperty("minitable.size"));
     private static final int ROWS = FULL ? 1_000_000 : 20_000;
     private static final int MUTATIONS_PER_SECOND = FULL ? 20_000 : 300;
     private static final int PAUSE_SECONDS = FULL ? 30 : 6;
     private static final int STALENESS_SECONDS = FULL ? 10 : 4;
+
+    @Parameter
+    private boolean hasSites;
 
     @TempDir
     private Path history;
@@ -65,7 +73,7 @@ class FearedFailuresTest {
             awaitSecondsOfWrites(2);
         }
         cluster.execute("CALL minitable.split_shard('docs', '%s')".formatted(keyInside(4)));
-        finish("splits and moves");
+        finish("splits and moves", 2);
     }
 
     @Test
@@ -102,7 +110,7 @@ class FearedFailuresTest {
                 .until(() -> !FULL || Long.parseLong(onSample("minitable_age_ms()")) < 500);
         awaitWatermarkPassing(newestCommit());
         System.out.printf("fresh again after %d ms%n", (System.nanoTime() - resumedNanos) / 1_000_000);
-        finish("they catch up");
+        finish("they catch up", 2);
     }
 
     @Test
@@ -119,9 +127,10 @@ class FearedFailuresTest {
         String key = keyInside(0);
         LocalNode leader = cluster.node(tabletAt(key, "leader"));
         LocalNode sample = cluster.nodes(RoleName.SAMPLE).getFirst();
-        cluster.execute(
-                "CALL minitable.create_sample('docs', '100%')",
-                "CALL minitable.create_sample('docs', '60%', by => 'site')");
+        cluster.execute("CALL minitable.create_sample('docs', '100%')");
+        if (hasSites) {
+            cluster.execute("CALL minitable.create_sample('docs', '60%', by => 'site')");
+        }
         await().atMost(TestCluster.PATIENCE)
                 .pollInterval(Duration.ofMillis(20))
                 .until(() -> Double.parseDouble(newSample("progress")) > 0);
@@ -136,26 +145,32 @@ class FearedFailuresTest {
                 .until(() -> cluster.value("SELECT bool_and(state = 'ready') FROM minitable.samples")
                         .equals("t"));
         awaitSecondsOfWrites(3);
-        finish("backfill");
+        finish("backfill", 3);
     }
 
     private void start(Map<String, String> settings, String samples) throws Exception {
         cluster = TestCluster.start(FULL ? 6 : 4, 2, settings);
         String options =
-                "--rows %d --rate %d --tablets %d --samples %s --site-samples 5%%,30%% --cover 100%% --analysts %d --refresh-seconds 3"
-                        .formatted(ROWS, MUTATIONS_PER_SECOND, FULL ? 24 : 6, samples, FULL ? 4 : 2);
+                "--rows %d --rate %d --tablets %d --samples %s%s --cover 100%% --analysts %d --refresh-seconds 3"
+                        .formatted(
+                                ROWS,
+                                MUTATIONS_PER_SECOND,
+                                FULL ? 24 : 6,
+                                samples,
+                                hasSites ? " --site-samples 5%,30%" : "",
+                                FULL ? 4 : 2);
         Plan plan = Plan.of((options + " --max-staleness-seconds " + STALENESS_SECONDS).split(" ", -1));
         load = new RecordedLoad(cluster, plan, history);
     }
 
-    private void finish(String phase) throws Exception {
+    private void finish(String phase, int siteSamples) throws Exception {
         load.close();
         report(phase);
         Verdict verdict = load.assertPromisesKept();
         System.out.println(verdict);
-        assertThat(verdict.toString()).contains("rows of samples by site");
+        assertThat(verdict.toString().contains("rows of samples by site")).isEqualTo(hasSites);
         assertThat(cluster.query("SELECT rows_checked > 0, mismatches FROM minitable.audit('docs')"))
-                .hasSameSizeAs(cluster.query("SELECT rate FROM minitable.samples"))
+                .hasSize(2 + (hasSites ? siteSamples : 0))
                 .containsOnly(List.of("t", "0"));
     }
 
