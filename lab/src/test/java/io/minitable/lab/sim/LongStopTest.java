@@ -43,7 +43,12 @@ class LongStopTest {
         scene.world.runFor(Duration.ofMillis(250));
         samples.forEach(SimulatedNode::stop);
 
-        assertNoRowIsSentAfter(() -> scene.runSeconds(95));
+        assertNoRowIsSentAfter(() -> {
+            scene.runSeconds(2);
+            // New leaders log entries, which take the tablets' time past the frontiers.
+            scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::restart);
+            scene.runSeconds(95);
+        });
     }
 
     private void stopTheRestForLong() {
