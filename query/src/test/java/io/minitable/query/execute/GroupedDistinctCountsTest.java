@@ -62,16 +62,14 @@ class GroupedDistinctCountsTest extends OnNumbers {
                 .doesNotContainNull();
     }
 
-    /** A few hundred values with some sampled rows each make the single ones look like more of their kind. */
+    /** Values with a few sampled rows each make the single ones look like more of their kind. The bounds are under 16 times apart. */
     @Test
     void aCountThatMayBeFarTooLowIsNull() {
-        String sql =
-                "SELECT count(DISTINCT CASE WHEN copy %% 4 = 0 THEN copy ELSE -(copy %% %d) END) FROM numbers GROUP BY copy < 0";
-        for (int common = 51; common < 400; common += 10) {
-            double truth = first(sql.formatted(common), null);
-            assertThat(tables.run(sql.formatted(common), "1%", 2))
-                    .as("%s values", truth)
-                    .noneMatch(row -> row.getFirst() instanceof Number count && count.doubleValue() < truth / 8);
-        }
+        String count = "count(DISTINCT CASE WHEN copy % 5 = 0 THEN copy ELSE -(copy % 311) END)";
+        String sql = "SELECT " + count + " FROM numbers GROUP BY copy < 0";
+
+        assertThat(first(sql.replace(" FROM", ", minitable_high(" + count + ") FROM"), "1%"))
+                .isLessThan(first(sql, null) / 8);
+        assertThat(tables.run(sql, "1%", 2).getFirst()).containsOnlyNulls();
     }
 }
