@@ -80,6 +80,11 @@ final class BindContext implements Typing.Session {
         return !relations.isInStoredText() && !(namespace instanceof LoneTable);
     }
 
+    /** Whether this binds a generated column of release 0.4, whose values must not change. */
+    boolean hasFormerMeanings() {
+        return namespace instanceof LoneTable && clusterVersion().equals(ClusterVersion.FIRST);
+    }
+
     Effects effects() {
         return effects;
     }

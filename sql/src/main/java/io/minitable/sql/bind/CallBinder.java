@@ -161,7 +161,8 @@ final class CallBinder {
         Scalar first = arguments.getFirst();
         SqlType result = compared.getFirst().type();
         if (Coercions.category(first.type().kind()) == Coercions.Category.DATETIME
-                && !first.type().equals(result)) {
+                && !first.type().equals(result)
+                && !context.hasFormerMeanings()) {
             // A local time that the clocks skip does not come back from an instant.
             return Scalars.using(
                     first,

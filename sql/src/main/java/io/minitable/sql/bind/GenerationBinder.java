@@ -93,9 +93,7 @@ public final class GenerationBinder {
 
     /** Release 0.4 took {@code N'a '} for plain text. */
     private static String sqlOf(Generation generation) {
-        return generation.hasFormerMeanings()
-                ? generation.sql().replaceAll("(?is)(\\be'(?:[^'\\\\]++|\\\\.)*+'|'[^']*'|\"[^\"]*\")|\\bn(?=')", "$1")
-                : generation.sql();
+        return generation.hasFormerMeanings() ? Parser.withoutNationalPrefixes(generation.sql()) : generation.sql();
     }
 
     private static MinitableException invalid(String message, String hint) {

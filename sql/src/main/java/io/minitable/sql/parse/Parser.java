@@ -132,6 +132,13 @@ public final class Parser {
         return names;
     }
 
+    /** Makes plain literals of those such as {@code N'a '}. */
+    public static String withoutNationalPrefixes(String text) {
+        return replace(
+                text,
+                (token, _) -> Optional.of("").filter(_ -> token.is("bpchar") && token.end() - token.start() == 1));
+    }
+
     /** The replacer is given each token and the one after it. */
     private static String replace(String text, BiFunction<Token, Token, Optional<String>> replacer) {
         var replaced = new StringBuilder();
