@@ -128,6 +128,21 @@ class EndlessSourcesTest extends OnCrawlTables {
         assertThatThrownBy(() -> firstColumn(query.formatted(1500))).hasMessageContaining("division by zero");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH r (n) AS (SELECT * FROM generate_series(1, 5000))",
+                "WITH r (n) AS (SELECT * FROM generate_series(1, 300000))",
+                "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 2500)"
+            })
+    void aLimitInsideCaseTakesTheFirstRow(String source) {
+        assertThat(
+                        firstColumn(
+                                source
+                                        + " SELECT CASE WHEN a < 1200 THEN (SELECT n FROM r WHERE n > a LIMIT 1) END FROM (VALUES (1), (9), (1001), (2400)) v (a)"))
+                .isEqualTo("2 10 1002 null");
+    }
+
     @Test
     void aRandomLimitThatItsGuessDoesNotFillIsRefused() {
         assertThatThrownBy(() -> firstColumn(

@@ -138,20 +138,34 @@ final class GuardSubqueries {
         if (reached.equals(Constant.TRUE) || !canFail(subquery)) {
             return subquery;
         }
-        Relation guarded = Trees.rewrite(subquery.relation(), operator -> {
-            if (operator.scalars().stream().noneMatch(GuardSubqueries::canFail)) {
-                return operator;
-            }
-            return operator.map(
-                    input -> filtered(input, reached),
-                    scalar -> operator instanceof Values ? nullUnless(reached, scalar) : scalar);
-        });
+        Relation guarded = onlyWhere(reached, subquery.relation());
         return subquery.withRelation(mayHaveTooManyRows(subquery) ? filtered(guarded, reached) : guarded);
+    }
+
+    private static Relation onlyWhere(Scalar reached, Relation rows) {
+        if (needsStreamedOrder(rows)) {
+            return rows;
+        }
+        Relation operator = Trees.mapChildren(rows, child -> onlyWhere(reached, child));
+        if (operator.scalars().stream().noneMatch(GuardSubqueries::canFail)) {
+            return operator;
+        }
+        return operator.map(
+                input -> filtered(input, reached),
+                scalar -> operator instanceof Values ? nullUnless(reached, scalar) : scalar);
+    }
+
+    /** Whether it cuts or numbers the rows of a set or a recursion as they come. A guard below would make them correlated, and scramble them. */
+    private static boolean needsStreamedOrder(Relation rows) {
+        return (rows instanceof Relation.Windowing || (rows instanceof Limit limit && !(limit.input() instanceof Sort)))
+                && Trees.contains(rows, part -> part instanceof Relation.Unnest || part instanceof Relation.Recursion)
+                && Trees.outerVariables(rows).isEmpty();
     }
 
     /** The filter goes under a sort, whose order it would not keep. */
     static Relation filtered(Relation relation, Scalar condition) {
         return switch (relation) {
+            case Limit _ when needsStreamedOrder(relation) -> new Filter(relation, condition);
             case Project _, Sort _, Limit _ -> relation.map(input -> filtered(input, condition), scalar -> scalar);
             case Filter filter when filter.condition().equals(condition) -> filter;
             default -> new Filter(relation, condition);
