@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
+import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +43,8 @@ class AbsentFiguresTest {
     @ValueSource(
             strings = {
                 "SELECT kind, sum(weight) FROM $ WHERE # GROUP BY 1",
+                "SELECT kind, avg(weight) * count(*) FROM $ WHERE # GROUP BY 1",
+                "SELECT kind, avg(weight) FROM $ WHERE # GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
                 "SELECT kind, sum(-weight), sum(id) FROM $ WHERE # GROUP BY 1",
                 "SELECT kind, pg_size_pretty(sum(weight) FILTER (WHERE #)) FROM $ GROUP BY 1",
                 "SELECT k, coalesce(w, 0) FROM generate_series(0, 2) k LEFT JOIN (SELECT kind, sum(weight) w FROM $ WHERE # GROUP BY 1) t ON kind = k",
@@ -72,6 +76,18 @@ class AbsentFiguresTest {
             })
     void aBlankDoesNotPassForAFigureThatMayBeLarge(String sql) throws SQLException {
         assertThat(noticeOf(sql)).contains("sample=off");
+    }
+
+    @Test
+    @KnownBug(
+            value = "a percentile has no tail to show the groups that the sample lacks",
+            failsWith = "the top percentile")
+    void theGroupWithTheTopPercentileIsNotLeftOut() throws SQLException {
+        assertThat(
+                        noticeOf(
+                                "SELECT kind, percentile_cont(0.9) WITHIN GROUP (ORDER BY weight) FROM freight WHERE # GROUP BY 1 ORDER BY 2 DESC LIMIT 1"))
+                .as("the top percentile")
+                .contains("sample=off");
     }
 
     private static String noticeOf(String sql) throws SQLException {

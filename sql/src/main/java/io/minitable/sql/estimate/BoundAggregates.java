@@ -172,6 +172,12 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         Scalar ofBlank = TailSums.greatest(tails, tail -> tail.totalOfAtMost(mostUnsampled));
         Scalar isBlank = Scalars.call("is null", values.max());
         Scalar own = isSum ? Numbers.choice(isBlank, Reals.plus(estimate, Reals.times(sign, ofBlank)), bound) : bound;
+        if (isGrouped && !isSum) {
+            Scalar farthest = Reals.call("greatest", values.max(), Reals.minus(Reals.ZERO, values.min()));
+            Scalar absent = TailSums.greatest(
+                    tails, tail -> UnlistedGroups.lackOfOutlyingMean(isBlank, tail.largest(), farthest));
+            own = Formula.WIDENED.call(aggregate.side(), fraction, List.of(own, estimate, absent));
+        }
         if (!isGrouped || !(isSum || decides)) {
             return own;
         }

@@ -85,7 +85,7 @@ record TailSums(Scalar values, Scalar weights, Scalar sign, Scalar extreme, bool
         return Reals.call("least", excess(), Reals.times(count, Reals.call("greatest", largest(), Reals.ZERO)));
     }
 
-    private Scalar largest() {
+    Scalar largest() {
         return Reals.call("coalesce", new Call(EXTREME, List.of(values, sign), SqlType.DOUBLE), extreme);
     }
 

@@ -53,6 +53,17 @@ final class UnlistedGroups {
                 Reals.ZERO);
     }
 
+    /** Infinite if a group with no sampled value has one in the tail that is over twice as large as any other group's, and otherwise zero. */
+    static Scalar lackOfOutlyingMean(Scalar isBlank, Scalar largestInTail, Scalar largestSampled) {
+        Scalar ofAbsent = greatest(Numbers.choice(isBlank, largestInTail, Reals.ZERO));
+        Scalar ofOthers =
+                greatest(Numbers.choice(isBlank, Reals.ZERO, Reals.call("greatest", largestInTail, largestSampled)));
+        return Numbers.choice(
+                Reals.compare(ofAbsent, ">", Reals.plus(ofOthers, ofOthers)),
+                Numbers.real(Double.POSITIVE_INFINITY),
+                Reals.ZERO);
+    }
+
     /** Stands for the greatest value over all the groups of the sample and of the tail. In one that only the tail has, the sample's aggregates are NULL. */
     static Scalar greatest(Scalar ofGroup) {
         return new Call(MARKER, List.of(ofGroup), SqlType.DOUBLE);
