@@ -14,3 +14,4 @@ That run's logs were not kept. Stopping a server as it logs the removal of a mer
 **What is left.** While any table has had a force, such a log is still listed. It might be that of a forced tablet's child which nobody reported, and a needless file is better than a hidden one.
 
 **Test.** `NeedlessFilesTest.theLogOfAMergedTabletIsNotListedAfterAStopAmidItsRemoval`.
+`NeedlessFilesTest.norIsItAfterAForceOfAnotherTablet` is the `@KnownBug` test of what is left.

@@ -18,3 +18,4 @@ A second tester found two faults in the first version. The old table's watermark
 An `ALTER` during the filling fails the commit with `40001`. Speed was not measured.
 
 **Tests.** `InterruptedWritesTest.aGatewayThatDiesDuringAReloadLeavesTheOldRows`, and the two of reloads in `BufferedBlocksTest`.
+`ReloadedSamplesTest.theyStayFreshWhileTheSuccessorFills` is the `@KnownBug` test of the watermark that stands still.

@@ -17,3 +17,4 @@ With half of the servers silent, a backup or a missing file gives "unavailable" 
 **What is left.** If every server that has the share is silent, and most servers share one other disk, nothing tells that disk from the real one. Only that warning shows it.
 
 **Test.** `FaultyStoresTest` and `AgreementTest`.
+`AgreementTest.serversWithoutTheShareDoNotVouchForABackupWhileThoseWithItAreSilent` is the `@KnownBug` test of what is left.

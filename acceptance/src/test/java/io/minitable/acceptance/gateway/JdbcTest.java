@@ -132,9 +132,15 @@ class JdbcTest {
         assertThat(pick(data.getExportedKeys(null, "public", TABLE), "FK_NAME")).isEmpty();
         assertThat(pick(data.getProcedures(null, "public", "%"), "PROCEDURE_NAME"))
                 .isEmpty();
-        // Other tests make functions on the same cluster.
+        // Other tests make functions on the same cluster. Those of users, and no others, are in SQL.
+        sql.run("CREATE FUNCTION j_one() RETURNS int RETURN 1");
+        List<List<String>> ofUsers = TestCluster.query(
+                sql.connection(),
+                "SELECT proname FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang WHERE lanname = 'sql'");
         assertThat(pick(data.getFunctions(null, "public", "%"), "FUNCTION_NAME"))
-                .doesNotContainAnyElementsOf(pick(data.getFunctions(null, "pg_catalog", "%"), "FUNCTION_NAME"));
+                .contains("j_one")
+                .containsExactlyInAnyOrderElementsOf(
+                        ofUsers.stream().map(List::getFirst).toList());
         assertThat(pick(data.getSchemas(), "TABLE_SCHEM")).contains("public", "minitable");
         assertThat(pick(data.getCatalogs(), "TABLE_CAT")).contains("minitable");
         assertThat(pick(data.getTypeInfo(), "TYPE_NAME")).contains("int8", "timestamptz");

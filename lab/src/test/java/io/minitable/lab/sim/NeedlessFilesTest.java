@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.core.Key;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.rpc.methods.TabletAdminMethods;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,34 @@ class NeedlessFilesTest {
     /** A replica's rows go before its log, so a restart can bring the log back with no machine to say what it has applied. */
     @Test
     void theLogOfAMergedTabletIsNotListedAfterAStopAmidItsRemoval() {
+        SimulatedNode server = stopAmidTheRemovalOfAMergedTablet();
+
+        assertThat(server.disks().aside().keySet())
+                .as("the log was set aside, and no operator is told")
+                .anyMatch(name -> name.contains(".writes"))
+                .noneMatch(name -> name.endsWith(".writes"));
+        finishWithoutFiles(server);
+    }
+
+    @Test
+    @KnownBug(value = "after any force, every log without rows is suspect", failsWith = "files listed after the merge")
+    void norIsItAfterAForceOfAnotherTablet() {
+        scene.replicas(FIRST).subList(0, 2).forEach(SimulatedNode::crash);
+        scene.force(FIRST, false);
+        scene.cluster.heal();
+        scene.cluster.await("whole tablets", () -> Simulation.staysWhole(scene.cluster));
+        assertThat(scene.replicas(LAST).stream().flatMap(node -> node.disks().aside().keySet().stream()))
+                .as("files that the force left")
+                .noneMatch(name -> name.endsWith(".writes"));
+
+        SimulatedNode server = stopAmidTheRemovalOfAMergedTablet();
+
+        assertThat(server.disks().aside().keySet())
+                .as("files listed after the merge")
+                .noneMatch(name -> name.endsWith(".writes"));
+    }
+
+    private SimulatedNode stopAmidTheRemovalOfAMergedTablet() {
         SimulatedNode server = scene.replicas(LAST).stream()
                 .filter(scene.replicas(MIDDLE)::contains)
                 .findFirst()
@@ -69,12 +98,7 @@ class NeedlessFilesTest {
         server.stop();
         server.revive();
         scene.runSeconds(30);
-
-        assertThat(server.disks().aside().keySet())
-                .as("the log was set aside, and no operator is told")
-                .anyMatch(name -> name.contains(".writes"))
-                .noneMatch(name -> name.endsWith(".writes"));
-        finishWithoutFiles(server);
+        return server;
     }
 
     private void finishWithoutFiles(SimulatedNode server) {
