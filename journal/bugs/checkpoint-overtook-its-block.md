@@ -23,3 +23,4 @@ A reload did not wait for a total, and now counts as an erasure.
 **Cost.** A block that repeats a key in several rounds folds its rows twice, and others can see the earlier value. Speed was not measured.
 
 **Tests.** `HalfwayCommitsTest` stops each commit at a tablet without a majority. It replaces a test in `FailedCommitsTest` that compared timestamps, which a row that is written twice no longer passes.
+`HalfwayCommitsTest.soDoesACheckpointThatIsComputedFromItsRow` is the `@KnownBug` test of what is left.

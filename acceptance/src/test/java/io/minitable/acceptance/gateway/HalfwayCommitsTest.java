@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.google.common.base.Splitter;
 import io.minitable.acceptance.TestCluster;
+import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** What stays of a buffered block whose commit is stopped by a write to {@code stuck}, a table whose tablet has lost its majority. */
@@ -72,6 +74,36 @@ class HalfwayCommitsTest {
         return cases.stream()
                 .map(each -> dynamicTest(each.block(), () -> check(each)))
                 .toList();
+    }
+
+    @Test
+    @KnownBug(
+            value = "a computed UPDATE overtakes the deletes of a table that its block has read",
+            failsWith = "the checkpoint of a delete that was not made")
+    void soDoesACheckpointThatIsComputedFromItsRow() throws Exception {
+        cluster.execute("""
+                CREATE TABLE stuck (id int PRIMARY KEY, n int); INSERT INTO stuck VALUES (1, 1);
+                CREATE TABLE progress (id int PRIMARY KEY, n int); INSERT INTO progress VALUES (0, 0)""");
+        List<List<String>> majority = cluster.query("""
+                SELECT server FROM (SELECT table_name, unnest(replicas) AS server FROM minitable.tablets) r
+                GROUP BY server HAVING bool_or(table_name = 'stuck') ORDER BY count(*), server LIMIT 2""");
+        try (var session = new Wire(cluster)) {
+            // After the upsert the deletes have no condition, so the commit's checks do not read the tablet.
+            session.send(query("""
+                    SET minitable.transactions = buffered; BEGIN;
+                    SELECT * FROM stuck; %s; DELETE FROM stuck WHERE id = 1; DELETE FROM stuck WHERE id = 2;
+                    UPDATE progress SET n = n + 1""".formatted(STOP)));
+            assertThat(session.readThrough('Z')).doesNotContainPattern("\\d{2}");
+            for (List<String> server : majority) {
+                cluster.kill(cluster.node(server.getFirst()));
+            }
+            session.send(query("COMMIT"));
+            assertThat(session.readThrough('Z')).containsPattern("^\\d{2}");
+        }
+
+        assertThat(cluster.value("SELECT n FROM progress"))
+                .as("the checkpoint of a delete that was not made")
+                .isEqualTo("0");
     }
 
     private Case begin(String suffix, List<String> parts) throws SQLException, IOException {
