@@ -40,7 +40,7 @@ class BadMachineTest {
 
     @Test
     void aSlowDiskHoldsTheWatermarkOnlyUntilItsLeadersHaveLeft() {
-        bad.process().setMaxWorkTime(Duration.ofMillis(400));
+        bad.process().setMaxWorkTime(Duration.ofMillis(800));
         // The followers close an idle tablet's time, so only a write waits for the leader's disk.
         for (long millis = 0; millis < NOTICED_WITHIN.plus(WATCHED).toMillis(); millis += 250) {
             world.schedule(
