@@ -32,6 +32,5 @@ None of it was timed. A read of over 64 KiB takes one or two more round trips, a
 ## Left
 
 - Sizes are estimates, which is why the account has only half of the heap.
-- Idle cursors keep the large rows that they stand on. A few hundred of them make others' large rows wait, and then fail with `53000`.
 - A page of a partial query or of DuckDB is counted when it has arrived, not before. The candidates of a top list, and the rows of system tables, are not counted.
 - A sample server's groups, caches and broadcasts keep their own budgets, as do a tablet server's writes and pins, and a gateway's kept sides and its client.

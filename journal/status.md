@@ -58,18 +58,23 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 | 400 million rows in 20 shards | no miss, age p99 250 ms, dashboard p99 500 | **missed, and worse than before.** [One run](twenty-shards.md) with G1, answers unchecked: 5 of 3,000 missed, and an age p99 of 5 to 10 s. With ZGC, on other machines, 22c18646 had no miss and 680 ms. The collector is the likely cause, and the first thing to test |
 | 1,000 servers and 20,000 tablets | no miss, age p99 250 ms | **no miss, but the ages miss.** [One run of 175 s](a-thousand-servers.md) (a3761f88): age p99 2.3 s when calm, about 1 s under faults, and 4.2 s at a zone's return. Write p50 1.3 s. `check` passed. Simulated with 60,000 tablets, the controllers' loop is [36% busy](../docs/scale.md#simulated), where the target is 25% |
 | intervals | hold 93% of the time | [the design notes](../docs/internals/intervals.md) have each case. By site they hold 94.5% or more over six laws together, and 91.7% in the worst single one |
-| useful answers; far off | two thirds; a tenth | **missed:** 26 and 2 of [100 questions](a-hundred-questions.md) on a million pages, just before b1ac9088, where the earlier rule gave 54 and 3. On 3 million pages 4c5c3a65 had 69 and 2, which has not been run again |
+| useful answers; far off | two thirds; a tenth | **missed:** 27 of [100 questions](a-hundred-questions.md) were useful on a million pages, around 0787455b, where the rule of 0.4.0 gave 54. On 3 million pages 4c5c3a65 had 69 and 2, which has not been run again |
 | dashboards at `auto` | those for reads | **missed.** [59% refused, 145 misses and a dashboard p99 of 65 s](automatic-rate.md), in one run of the fifth set on 10 million rows (ebc373cb). Joins' look-ups wait for the source, which has no test |
 
 ## Open
 
 The [README](../README.md#known-issues) lists the open bugs. These have no test yet:
 
-- Controllers that return from a copy made during a restore drop the restored table. A tablet that is forced during a restore goes unreported. `salvage` cannot read writes that are filed under table 0. A restore unpins split points.
-- A buffered block's checkpoint can land before its deletes, **which 0.4.0 did not do.** A block also keeps a dropped temporary table's name, and does not check its defaults' functions at the commit. A `search_path` in capitals is not folded.
-- A top list of distinct counts on 48 shards and heaps of 512 MB timed out after 62 s, **where 0.4.0 answered in 7 s.** The likely cause is `Round.MAX_BYTES`, past which all groups are fetched.
+- Old replicas serve a client that a force took for stopped, or one with old routes after a restore of their servers. The gaps before `finish_upgrade`, and those of 0.4's views, schedules and increments.
+- A function that is created as a restore begins. A hung bucket on a small heap. The collations of `name` and `pg_c_utf8`.
+- Totals across sites at a fixed rate. Under `auto`: `lag` over a missing group, conditions on correlated sums, empty answers and sites' ratios.
 
-**Independent testers (models) tried 0.4.0 and the first fixes after it.** They have not tried the fixes from 814f12f4 on, nor those of imports, certificates, restored owners, schedules, S3 and the Java client. The tests of 48428aec and b1ac9088 were not seen to fail without their code. No simulator seeds have run since 0.4.0 but those of CI.
+**Worse than 0.4.0:** a computed checkpoint can land before its block's deletes, a reload holds its table's watermark, and a few of 0.4's views no longer bind.
+
+**No independent tester (a model) has tried** 869e5e7a, f7e64318, 1c111d09, e30860e5, 960ec91c, 36dce776, 7331616e, 14a0d9e3, or any fix from f6231c8f on. Most new tests of 3ec4cb08, 856e6362 and 31ca0ec0 were not seen to fail without their code, nor were those of the starting worker and of `import`'s notes.
+Since 0.4.0 the simulator has run only CI's seeds and batches of 100 to 300. The fixes after 4a614863 have not been timed.
+
+**Two tests failed once each on a crowded machine, and are not mended.** In `SuspectQueryTest` the second server got the query unmarked. The likely cause is that a silent server's query is hedged before its connection breaks, which would be a gap in the product. `KeptMemoryTest` found 34 MB alive where it allows 27, for a reason that is not known.
 
 Dashboards:
 
@@ -86,7 +91,7 @@ Dashboards:
 Estimates:
 
 - Under `auto`, each column's headline must meet `max_error` on the largest sample, but not every figure. It refuses far more than 0.4.0, and a repeated panel takes [3.4 times as long](cost-of-the-fixes.md#after-the-fourth-release).
-- While samples are stuck, a read of the source under `auto` has no watermark, so a later read of a sample can be older.
+- While samples are stuck, a read of the source under `auto` has no watermark, so another connection's later read of a sample can be older.
 - A percentile of rows across sites has no bounds, and `auto` passed one that was 25% off. Sums with heavy tails do not use the source's tails in their estimates.
 - A backfill or an audit by small or scattered sites reads the whole table. Samples by site have not run above 3 million pages, and cost batches about 9% of their throughput. The checker covers their rows, not their estimates.
 - A new leader scans its tablet again for a column's limits, and a query waits at most 15 s for that. By extrapolation, a first window that ends at `max(ts)` is refused above 30 million rows a server.
@@ -96,26 +101,21 @@ The cluster:
 - At 1,008 servers writes took seconds, which was not traced. The first return of a zone still has code compiled again.
 - At 1,000 simulated servers the tick stays at 50 ms. Applying `CREATE`, `TRUNCATE` and `DROP` is one task for a whole table, and small tables that are made on an empty cluster spread over all teams.
 - A tablet that refuses writes for 30 s can leave a statement half written.
-- 5,698 of 5,700 new seeds passed at c338605c, where 20,000 are wanted. In two, [writes took over 5 s to resume](bugs/slow-way-round-a-cut-from-all-servers.md), which is new and has no test. 40 real servers with 20,000 tablets and one sample went through a zone's pause and a controller's death with no miss, and ages of up to 9.4 s.
-- Controllers set aside only the log entries that they know to be suspect, and `salvage` does not read those ([the door](one-door.md)).
+- 5,698 of 5,700 new seeds passed at c338605c, where 20,000 are wanted. In two, [writes took over 5 s to resume](bugs/slow-way-round-a-cut-from-all-servers.md), which has been mended since. 40 real servers with 20,000 tablets and one sample went through a zone's pause and a controller's death with no miss, and ages of up to 9.4 s.
 
 [Upgrades](rolling-upgrades.md), [backups](backups-as-jobs.md) and [settings](live-settings.md):
 
-- Nothing forces a new field or setting to be gated. `finish_upgrade` is untested under faults. `RollingUpgradeTest` upgrades the load's own gateway beforehand, since a restart ends its sessions.
-- Backups have not run above 2 million rows. In one run a full one took 1.8 s where it took 1.3, and a restore 14 to 15 s where it took 13. CI has no increment on S3.
+- `finish_upgrade` has no test under faults, though an independent tester (a model) has tried that. `RollingUpgradeTest` upgrades the load's own gateway beforehand, since a restart ends its sessions.
+- Backups have not run above 2 million rows. In one run a full one took 1.8 s where it took 1.3, and a restore 14 to 15 s where it took 13.
 - Several changes of admission and priority have no test, and the tests of upgrades were not seen to fail without their code.
 
 A reviewer who wrote none of them found these tests weaker than before:
 
-- `RestoreTest` restarts its killed gateway before the restore ends, and no longer shows that a repeated restore drops leftovers.
-- `FearedFailuresTest` always has samples by site, and takes the number of audits from the system.
-- `BufferedBlocksTest` lost its case of a commit that is forced to stop halfway. `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
-- `CancellingSumsTest` lost two cases. `CountedValuesTest` and `PlanCacheTest` are below.
+- `KnownMisses` exempts 77 more cells as too cautious, and `CoverageThroughSqlTest` exempts `avg(links)`. The wider low bounds caused both. The floor of 93% is unchanged.
+- `FailedCommitsTest` has one block only as a stopped commit. `ChainTest` has a heap of 64 MB where it had 32. `TwoClocksTest` holds back relayed calls. `SpoolsTest` has no rival reader.
+- `EvolvingSinkTest` asserts the refusals. `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
 
-`StalledLeaderTest` no longer covers the onset of a slow disk. Some planted bugs' remembered seeds are stale, which costs CI minutes.
-
-Other tests: scripted simulator scenes keep the 50 ms tick, though quick ticks are the default. `CountedValuesTest` allows 6.8 bytes an id, where it allowed 4.7. `PlanCacheTest` wants a kept plan at the fourth refresh, not the third, and no longer for every rehearsed panel.
-`InPlaceTest` lacks the exhaustive `LIKE` check of 129 characters. Six planted bugs' remembered seeds are not among those that run without a bug.
+`PlanCacheTest` wants two of its plans only at the fourth refresh, and none for one rehearsed panel. Many planted bugs' remembered seeds are stale, which costs CI minutes.
 
 Loaders: `ALTER TABLE` in a buffered block is refused. `pg_dump` stops at an unknown setting. [`bench/features`](../docs/performance.md#the-other-features) has run again, and its worst gaps are not mended: small exact sums, small imports and scattered batches. Exact scans are two to three times as slow as [in the first release](earlier-figures.md#the-other-features), on another machine.
 
