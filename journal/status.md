@@ -113,6 +113,7 @@ A reviewer who wrote none of them found these tests weaker than before:
 
 - `KnownMisses` exempts 77 more cells as too cautious, and `CoverageThroughSqlTest` exempts `avg(links)`. The wider low bounds caused both. The floor of 93% is unchanged.
 - `FailedCommitsTest` has one block only as a stopped commit. `ChainTest` has a heap of 64 MB where it had 32. `TwoClocksTest` holds back relayed calls. `SpoolsTest` has no rival reader.
+- `BadMachineTest`'s slow disk takes up to 800 ms, since 400 no longer raised the age, for a reason that is not known. It needs a case at 400 ms again. `DroppedWritesTest.aForceListsItForGood` no longer ages its file. 891a4d3c tests one set of data in the place of 35.
 - `EvolvingSinkTest` asserts the refusals. `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
 
 `PlanCacheTest` wants two of its plans only at the fourth refresh, and none for one rehearsed panel. Many planted bugs' remembered seeds are stale, which costs CI minutes.
