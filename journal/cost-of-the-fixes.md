@@ -74,3 +74,12 @@ These follow from the design of the fixes. The changelog has each one's step.
 | 400 repeats of a count and a sum under `auto` | 4.5 (4.3–4.9) | **15.7** (15.6–16.2) |
 
 The last row has not been profiled.
+
+28dbf41c ran in the same way, with smaller loads. The machine was noisy, and only the last row's ranges are apart.
+
+| seconds | 47cfcb9a | 28dbf41c |
+| --- | --- | --- |
+| insert 300,000 rows | 6.8 (5.9–11.5) | 6.3 (5.7–8.0) |
+| 1,000 single updates | 5.4 (5.4–16.8) | 6.0 (4.9–8.0) |
+| 30 buffered blocks of 2,000 rows | 1.7 (1.7–4.1) | 2.3 (2.0–2.6) |
+| 200 repeats of a grouped count and sum under `auto` | 5.5 (5.4–9.8) | **15.0** (13.3–16.9) |
