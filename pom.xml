@@ -412,7 +412,7 @@
           <argLine>-Xmx${test.heap} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-modules=jdk.incubator.vector</argLine>
           <!-- Tests start nodes with their own class path, so it has to be a plain one. -->
           <useManifestOnlyJar>false</useManifestOnlyJar>
-          <!-- The longest tests, in acceptance.control, then start first, and not beside the shared cluster. -->
+          <!-- The longest tests, in acceptance.control, then start first. -->
           <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <minitable.root>${maven.multiModuleProjectDirectory}</minitable.root>

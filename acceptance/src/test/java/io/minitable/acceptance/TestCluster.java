@@ -44,12 +44,19 @@ public final class TestCluster implements AutoCloseable {
         this.cluster = cluster;
     }
 
-    /** One cluster for all the tests in this JVM that do it no harm. Give tables names of their own, and never close it. */
+    /** One cluster for all the tests of a class that do it no harm. Give tables names of their own, and never close it. */
     public static synchronized TestCluster shared() {
         if (shared == null) {
             shared = start(3, 2, Map.of());
         }
         return shared;
+    }
+
+    static synchronized void closeShared() {
+        if (shared != null) {
+            shared.close();
+            shared = null;
+        }
     }
 
     /** A cluster of the test's own, of up to 30 tablet servers. */
