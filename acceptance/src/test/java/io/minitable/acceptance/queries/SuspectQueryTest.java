@@ -34,8 +34,7 @@ class SuspectQueryTest {
                 LocalNode first = await().atMost(TestCluster.PATIENCE)
                         .until(
                                 () -> servers.stream()
-                                        .filter(server ->
-                                                TestCluster.metric(server, "minitable_sample_queries_open") > 0)
+                                        .filter(server -> !fallbacks(server).isEmpty() && !hasSuspect(server))
                                         .toList(),
                                 busy -> !busy.isEmpty())
                         .getFirst();
@@ -44,14 +43,17 @@ class SuspectQueryTest {
                 cluster.kill(first);
 
                 await().atMost(TestCluster.PATIENCE)
-                        .until(() -> !fallbacks(second).isEmpty());
-                assertThat(fallbacks(second)).anyMatch(line -> line.contains("suspect"));
+                        .until(() -> hasSuspect(second));
                 statement.cancel();
                 assertThat(running).failsWithin(TestCluster.PATIENCE);
                 assertThat(TestCluster.query(analyst, "SELECT count(*) FROM numbers"))
                         .containsExactly(List.of("10000"));
             }
         }
+    }
+
+    private static boolean hasSuspect(LocalNode server) {
+        return fallbacks(server).stream().anyMatch(line -> line.contains("suspect"));
     }
 
     private static List<String> fallbacks(LocalNode server) {
