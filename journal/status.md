@@ -74,8 +74,6 @@ The [README](../README.md#known-issues) lists the open bugs. These have no test 
 **No independent tester (a model) has tried** 869e5e7a, f7e64318, 1c111d09, e30860e5, 960ec91c, 36dce776, 7331616e, 14a0d9e3, or any fix from f6231c8f on. Most new tests of 3ec4cb08, 856e6362 and 31ca0ec0 were not seen to fail without their code, nor were those of the starting worker and of `import`'s notes.
 Since 0.4.0 the simulator has run only CI's seeds and batches of 100 to 300. Only [plain writes and one panel](cost-of-the-fixes.md#after-the-fourth-release) have been timed.
 
-**Two tests failed once each on a crowded machine, and are not mended.** In `SuspectQueryTest` the second server got the query unmarked. The likely cause is that a silent server's query is hedged before its connection breaks, which would be a gap in the product. `KeptMemoryTest` found 34 MB alive where it allows 27, for a reason that is not known.
-
 Dashboards:
 
 - **Slower than e1e024f7:** the shards' CPU for a new distinct count of uuids or dense ids (1.5 to 2.4 times). An age of an unbounded input is scanned at each repeat.

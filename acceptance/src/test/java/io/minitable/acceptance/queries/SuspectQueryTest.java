@@ -42,8 +42,7 @@ class SuspectQueryTest {
 
                 cluster.kill(first);
 
-                await().atMost(TestCluster.PATIENCE)
-                        .until(() -> hasSuspect(second));
+                await().atMost(TestCluster.PATIENCE).until(() -> hasSuspect(second));
                 statement.cancel();
                 assertThat(running).failsWithin(TestCluster.PATIENCE);
                 assertThat(TestCluster.query(analyst, "SELECT count(*) FROM numbers"))

@@ -261,7 +261,8 @@ public final class SampleFetcher {
                     .setSubscription(subscription)
                     .setUser(view.requester().user())
                     .setSession(view.requester().session())
-                    .setIsSuspect(mayBuild && (!running.isEmpty() || view.work().isSuspect().get()))
+                    .setIsSuspect(mayBuild
+                            && (!running.isEmpty() || view.work().isSuspect().get()))
                     .setNoBuild(!mayBuild)
                     .setBeginWithinMillis(view.work().terms().beginWithin().toMillis())
                     .setWaitMillis(untried.isEmpty() ? LAST_WAIT_MILLIS : BRIEF_WAIT_MILLIS);

@@ -152,7 +152,9 @@ class SilentReplicasTest {
             return silent.contains(one.server);
         };
         CompletableFuture<Integer> answers = CompletableFuture.supplyAsync(this::ask, Thread::startVirtualThread);
-        await().forever().until(() -> answers.isDone() || meters.counter("minitable.gateway.sample.failovers").count() > 0);
+        await().forever()
+                .until(() -> answers.isDone()
+                        || meters.counter("minitable.gateway.sample.failovers").count() > 0);
         ofLateShard().getFirst().turn.complete(null);
 
         assertThat(answers.join()).isEqualTo(SHARDS);

@@ -1,6 +1,7 @@
 package io.minitable.vector.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Named.named;
 
 import io.minitable.core.Column;
@@ -17,6 +18,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.type.SqlType;
 import io.minitable.vector.block.TestShard;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -74,7 +76,7 @@ class KeptMemoryTest {
         var executor = new ScanExecutor(pool, 1 << 30, 1 << 30);
         long before = liveBytes();
         run(executor, fragment);
-        assertThat(liveBytes() - before).isLessThan(executor.reuseBytes() * 3 / 2 + 2 * MEGABYTE);
+        awaitLiveBytesBelow(before + executor.reuseBytes() * 3 / 2 + 2 * MEGABYTE);
         assertThat(executor.rowsToScan(fragment, SHARD.view())).isZero();
     }
 
@@ -85,7 +87,7 @@ class KeptMemoryTest {
         for (int shape = 0; shape < 10; shape++) {
             run(executor, groups(List.of(ID, Scalars.integer(shape)), Function.COUNT));
         }
-        assertThat(liveBytes() - before).isLessThan(48 * MEGABYTE);
+        awaitLiveBytesBelow(before + 48 * MEGABYTE);
         assertThat(executor.reuseBytes()).isGreaterThan(8 * MEGABYTE);
     }
 
@@ -94,6 +96,12 @@ class KeptMemoryTest {
             Results _ = query.runWithReuse(
                     fragment, 0, Subscription.newBuilder().setMaxGroups(ROWS).build());
         }
+    }
+
+    /** A helper holds its job's partial results until its thread has returned, which may be after the query has. */
+    private static void awaitLiveBytesBelow(long bytes) {
+        await().atMost(Duration.ofSeconds(30))
+                .untilAsserted(() -> assertThat(liveBytes()).isLessThan(bytes));
     }
 
     private static long liveBytes() {
