@@ -7,11 +7,10 @@ That run's logs were not kept. Stopping a server as it logs the removal of a mer
 
 **Cause.** A removal destroys the rows first and the log last. After a stop between the two, the log is back with no machine, so all its entries count as unapplied. The controllers end such a replica by the order that a force uses, which marked its entries as suspect.
 
-**Fix.** Without a force, that replica leaves as any other does. Its entries still go to a file, which stays unlisted for seven days, and is listed if a loss or a force comes to concern it.
+**Fix.** Unless a force has given up its own tablet, that replica leaves as any other does. Its entries still go to a file, which stays unlisted for seven days, and is listed if a loss or a force comes to concern it.
 
 **Cost.** None in speed or format.
 
-**What is left.** While any table has had a force, such a log is still listed. It might be that of a forced tablet's child which nobody reported, and a needless file is better than a hidden one.
+**A first fix** listed such a log after a force of any tablet, for fear of a forced tablet's child which nobody had reported. But a force gives up every planned child by its id.
 
-**Test.** `NeedlessFilesTest.theLogOfAMergedTabletIsNotListedAfterAStopAmidItsRemoval`.
-`NeedlessFilesTest.norIsItAfterAForceOfAnotherTablet` is the `@KnownBug` test of what is left.
+**Test.** `NeedlessFilesTest.theLogOfAMergedTabletIsNotListedAfterAStopAmidItsRemoval` and `norIsItAfterAForceOfAnotherTablet`.

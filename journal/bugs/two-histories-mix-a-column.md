@@ -7,15 +7,18 @@
 **Cause.** A cell is stored under the position of its column. One server of the table was witness enough for a new column, even one that had missed the last.
 
 **Fix.** A column is added only while half of the table's servers are up, and waits for them to save it. After a break of the controllers, over half must have [confirmed their history](old-restore-job-drops-the-live-table.md).
-So a place is given out twice only if most of those servers never knew the first column, as when their disks went back too. The table then still leaves service, and is recovered with a `bytea` column.
+That left servers which take a column's cells without hearing of it. So each tablet also reports the most cells that it has had, and a place that any has used is refused.
+If no node remembers the column, the operator adds `_mixed_N bytea` there, which shows its values.
+
+A place that no tablet has used is given out. When a node brings the forgotten column, the later one stays, provided that every tablet has a leader that has logged it. The forgotten one and its views are listed, and the samples are rebuilt.
+Without that proof the tablets may be back on the other history's disks, so the table leaves service, and is recovered with a `bytea` column.
 
 **Taken back.** For a while such a table was recovered with the later column. Review found that this is just the case in which its cells may be either's, so it could show wrong values.
 
 **Rejected.** Column ids that are never reused, which would change every stored row. Asking all servers, which would refuse `ADD COLUMN` after the loss of one machine.
+Having a tablet take a cell only once its log has the column: if the controllers failed just after `ADD COLUMN`, a gateway's writes would stop until their return.
 
-**Cost.** `ADD COLUMN` gives `55000` while too few of the table's servers are up.
+**Cost.** `ADD COLUMN` gives `55000` while too few of the table's servers are up. After a break of the controllers it does so too while a tablet has not reported to their present leader.
+A node that remembers a rival column waits 8 s to be accepted.
 
-**What is left.** Servers that lose the controllers in the seconds before a column is added, and never hear from them again before the rollback, can take its cells without knowing of it. That is why the table still leaves service.
-Not yet tried: having a tablet take a cell only once its log has that column.
-
-**Test.** `OneHistoryTest.noColumnIsAddedOnTheWordOfAServerThatMissedTheLastOne`. `theColumnsOfTwoHistoriesStayApart` is marked `@KnownBug`.
+**Test.** `ForgottenColumnTest`, and in `OneHistoryTest` `noColumnIsAddedOnTheWordOfAServerThatMissedTheLastOne` and `theColumnsOfTwoHistoriesStayApart`.

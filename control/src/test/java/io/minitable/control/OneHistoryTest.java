@@ -29,7 +29,6 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.BackupMethods;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.TabletAdminMethods;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -176,32 +175,34 @@ class OneHistoryTest {
     }
 
     @Test
-    void aTableWhoseNewColumnTookAForgottenOnesPlaceLeavesServiceWhenAWitnessReturns() {
+    void aTableWhoseNewColumnTookAForgottenOnesPlaceLeavesServiceUnlessItsTabletsShowWhichTheyHave() {
         cluster.createTable("docs", 1);
         long id = cluster.table("docs").getId();
 
         ControlClient fresh = addAColumnInEachHistory();
+        List<Node> silent = loseMajority(cluster.await(fresh.listTablets()).getFirst());
 
         cluster.runUntil(() -> catalog().table("docs").isEmpty());
+        silent.forEach(Node::restart);
+        cluster.runSeconds(5);
         cluster.await(fresh.recoverTable(id, "docs"));
         assertThat(columns()).containsExactly("id", "_mixed_2");
     }
 
     @Test
-    @KnownBug(
-            value = "a column is known by its position, which is given out again if no server has saved it",
-            failsWith = "_mixed_2")
     void theColumnsOfTwoHistoriesStayApart() {
         cluster.createTable("docs", 1);
-        long id = cluster.table("docs").getId();
 
         ControlClient fresh = addAColumnInEachHistory();
 
         cluster.runSeconds(30);
-        if (catalog().table("docs").isEmpty()) {
-            cluster.await(fresh.recoverTable(id, "docs"));
-        }
-        assertThat(columns()).contains("clicks");
+        assertThat(columns()).containsExactly("id", "clicks");
+        assertThat(catalog().views().all()).isEmpty();
+        assertThat(cluster.await(fresh.listKeptData()))
+                .extracting(KeptData::getName)
+                .containsExactly("view pay", "column docs.salary");
+        assertThat(cluster.node("witness").agent.catalog().version())
+                .isEqualTo(catalog().version());
     }
 
     @Test
@@ -235,6 +236,13 @@ class OneHistoryTest {
         memories.remove(witness);
         Runnable goBack = copyControllers();
         addColumn("salary");
+        ViewDescriptor.Builder view = ViewDescriptor.newBuilder().setName("pay").setSql("table docs");
+        view.addSourcesBuilder()
+                .setWrittenName("docs")
+                .setName("docs")
+                .addAllColumns(List.of("id", "salary"))
+                .addReadColumns(1);
+        cluster.await(client.createView(view.build(), false));
         cluster.runSeconds(2);
         cluster.nodes.values().forEach(Node::crash);
         memories.forEach((node, memory) -> node.memory = memory);

@@ -7,6 +7,7 @@ import io.minitable.control.state.SplitKeys;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.CreateTable;
@@ -44,6 +45,7 @@ final class CatalogOperations {
     private final CatalogWaits waits;
     private final CatalogSpread spread;
     private final Fences fences;
+    private final ColumnPlaces places;
     private final Set<Long> placing = new HashSet<>();
     private final ByRequest<Long> arrivalNanos = new ByRequest<>();
 
@@ -69,6 +71,7 @@ final class CatalogOperations {
         this.waits = new CatalogWaits(term, nodes, tablets, lifecycle, spread);
         this.spread = spread;
         this.fences = fences;
+        this.places = new ColumnPlaces(term, tablets);
     }
 
     CompletableFuture<Operation> begin(long requestId, CatalogChange change) {
@@ -87,11 +90,17 @@ final class CatalogOperations {
         if (change.hasAddColumn()) {
             // Whatever cannot be decoded has to fail here, because in the state machine it would halt every controller.
             var _ = Messages.column(change.getAddColumn().getColumn());
-            requireWitnesses(change.getAddColumn().getTable(), true);
+            requireWitnesses(
+                    requestId,
+                    change.getAddColumn().getTable(),
+                    List.of(change.getAddColumn().getColumn()));
         }
         if (change.hasAlterTable()) {
             var _ = Messages.schema(change.getAlterTable().getAfter());
-            requireWitnesses(change.getAlterTable().getTable(), CatalogWaits.addsColumn(change));
+            List<ColumnDescriptor> added = change.getAlterTable().getAfter().getColumnsList().stream()
+                    .skip(change.getAlterTable().getBefore().getColumnsCount())
+                    .toList();
+            requireWitnesses(requestId, change.getAlterTable().getTable(), added);
         }
         boolean renamesNothing =
                 change.hasRename() && !isInUse(change.getRename().getName());
@@ -246,13 +255,17 @@ final class CatalogOperations {
         }
     }
 
-    private void requireWitnesses(String table, boolean addsColumn) {
+    private void requireWitnesses(long requestId, String name, List<ColumnDescriptor> added) {
         if (!nodes.hasHeardEveryone()) {
             throw term.tryAgain();
         }
-        long tableId = term.state().catalog().requireTable(table).id();
-        if (!term.witnesses().allowAltering(term.directory().table(tableId).orElseThrow(), addsColumn, nodes::isUp)) {
+        Catalog.Table table = term.state().catalog().requireTable(name);
+        if (!term.witnesses()
+                .allowAltering(term.directory().table(table.id()).orElseThrow(), !added.isEmpty(), nodes::isUp)) {
             throw term.tryAgain();
+        }
+        if (!added.isEmpty()) {
+            places.requireUnused(requestId, table, added);
         }
     }
 

@@ -2,8 +2,6 @@ package io.minitable.control.leader;
 
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.Reminder;
-import io.minitable.core.KeyRange;
-import io.minitable.core.KeyRangeMap;
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
@@ -13,7 +11,6 @@ import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletReport;
 import io.minitable.rpc.Futures;
-import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
@@ -38,12 +35,14 @@ final class Reminders {
 
     private final Term term;
     private final TabletTracker tablets;
+    private final ColumnPlaces places;
     private final Deadline nextAnnouncement = new Deadline();
     private final Map<Long, Long> firstAskedNanosByTable = new HashMap<>();
 
     Reminders(Term term, TabletTracker tablets) {
         this.tablets = tablets;
         this.term = term;
+        this.places = new ColumnPlaces(term, tablets);
     }
 
     /** The barrier keeps a deposed leader, which is only behind, from taking itself for one that went back. */
@@ -72,6 +71,7 @@ final class Reminders {
         remembered.getTablesList().stream()
                 .filter(table -> withDroppedColumn(table).isPresent())
                 .forEach(table -> firstAskedNanosByTable.putIfAbsent(table.getId(), term.nowNanos()));
+        command.addAllRivalTableIds(places.tablesThatOverrule(remembered));
         remembered.getTablesList().stream()
                 .filter(this::hasDroppedEverywhere)
                 .forEach(table -> command.addAlteredTableIds(table.getId()));
@@ -100,11 +100,9 @@ final class Reminders {
             return false;
         }
         List<TabletReport> reports = tablets.reportsOf(remembered.getId());
-        KeyRangeMap<Boolean> reported = new KeyRangeMap<>();
-        reports.forEach(report -> reported.put(Messages.range(report.getTablet().getKeys()), true));
         long known = Reminder.dropsVersion(remembered, present.get());
         boolean noneLacksIt = reports.stream().allMatch(report -> report.getAlteredVersion() >= known);
-        boolean everywhere = noneLacksIt && reported.gaps(KeyRange.ALL).isEmpty();
+        boolean everywhere = noneLacksIt && ColumnPlaces.coverAllKeys(reports);
         long waitedNanos = term.nowNanos() - firstAskedNanosByTable.getOrDefault(remembered.getId(), term.nowNanos());
         if (!everywhere && waitedNanos < (noneLacksIt ? START_PATIENCE : REPORT_PATIENCE).toNanos()) {
             throw term.tryAgain();

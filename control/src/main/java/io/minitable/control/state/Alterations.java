@@ -137,6 +137,10 @@ final class Alterations {
                 altered.putColumnsRenamedMicros(added, freeMicros);
             }
         }
+        if (schema.getColumnsCount() > before.getColumnsCount()
+                && store.catalog().clusterVersion().isAtLeast(RivalColumns.SINCE)) {
+            altered.putColumnsAddedVersion(before.getColumnsCount(), store.nextVersion());
+        }
         views.dropWithReaders(lostViews);
         put(SampleBands.fitted(altered.setSchema(schema).build()).toBuilder());
     }

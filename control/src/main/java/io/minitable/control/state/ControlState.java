@@ -383,7 +383,7 @@ public final class ControlState {
             case SKIP_LOST_HISTORY -> skipLostHistory();
             case FORCE_CONTROLLERS -> forceControllers(command.getForceControllers());
             case RECALL -> forgotten.recall(new Reminder(new Catalog(command.getRecall()), Optional.empty(), false));
-            case RECALL_CATALOG -> forgotten.recall(Reminder.of(command.getRecallCatalog()));
+            case RECALL_CATALOG -> forgotten.recall(command.getRecallCatalog());
             case RESTORE_TABLE -> result.setId(forgotten.restore(command.getRestoreTable()));
             case DISCARD_TABLE -> forgotten.discard(command.getDiscardTable().getTableId());
             case OPEN_ORDER -> {

@@ -18,14 +18,35 @@ final class ForgottenChanges {
     }
 
     void list(List<ViewDescriptor> leftOut, List<Subjects.Difference> doubts) {
-        List<ForgottenChange> found = new ArrayList<>();
-        leftOut.forEach(view -> found.add(entry(
-                "view " + view.getName(),
-                "it was left out, since it would no longer read what it read; it was " + view.getSql())));
+        List<ForgottenChange> found = entriesOf(leftOut);
         doubts.forEach(doubt -> found.add(entry(
                 doubt.name(),
                 "the controllers cannot tell whether a history that they forgot changed it later; there it was "
                         + doubt.describeTheirs())));
+        add(found);
+    }
+
+    void listRivals(List<RivalColumns> overruled, List<ViewDescriptor> theirReaders) {
+        List<ForgottenChange> found = entriesOf(theirReaders);
+        for (RivalColumns rivals : overruled) {
+            rivals.columns().stream()
+                    .filter(column -> !column.getDropped())
+                    .forEach(column -> found.add(entry(
+                            "column " + rivals.remembered().getName() + "." + column.getName(),
+                            "it was left out, since no tablet had values of it, and a later column has its place")));
+        }
+        add(found);
+    }
+
+    private static List<ForgottenChange> entriesOf(List<ViewDescriptor> leftOut) {
+        List<ForgottenChange> found = new ArrayList<>();
+        leftOut.forEach(view -> found.add(entry(
+                "view " + view.getName(),
+                "it was left out, since it would no longer read what it read; it was " + view.getSql())));
+        return found;
+    }
+
+    private void add(List<ForgottenChange> found) {
         List<ForgottenChange> listed = new ArrayList<>(listed());
         found.removeAll(listed.stream()
                 .map(entry -> entry.toBuilder().clearId().build())

@@ -1,7 +1,5 @@
 package io.minitable.control.state;
 
-import io.minitable.core.Column;
-import io.minitable.core.ColumnType;
 import io.minitable.core.Expiry;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
@@ -14,6 +12,7 @@ import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -51,6 +50,34 @@ final class ForgottenHistory {
         this.directory = directory;
         this.forces = forces;
         this.unmerged = new ForgottenChanges(store);
+    }
+
+    void recall(ControlCommand.RecallCatalog command) {
+        Reminder whole = Reminder.of(command);
+        if (store.accountsFor(whole.catalog().version())) {
+            return;
+        }
+        List<RivalColumns> overruled = whole.catalog().tables().stream()
+                .filter(table -> command.getRivalTableIdsList().contains(table.id()))
+                .flatMap(table -> store
+                        .catalog()
+                        .table(table.id())
+                        .flatMap(present -> RivalColumns.of(table.descriptor(), present.descriptor()))
+                        .stream())
+                .toList();
+        Reminder rest = whole;
+        for (RivalColumns rivals : overruled) {
+            rest = rest.without(rivals);
+        }
+        recall(rest);
+
+        List<ViewDescriptor> leftOut = new ArrayList<>(whole.catalog().views().all());
+        leftOut.removeAll(Set.copyOf(rest.catalog().views().all()));
+        unmerged.listRivals(overruled, leftOut);
+        // A sample server of that history may have stored the defaults of its columns.
+        overruled.forEach(rivals -> store.catalog()
+                .table(rivals.remembered().getId())
+                .ifPresent(table -> store.put(SampleBands.rebuilt(table.descriptor(), store::nextId))));
     }
 
     void recall(Reminder reminder) {
@@ -281,7 +308,7 @@ final class ForgottenHistory {
                         ((column.getDropped() ? mayDrop : isNewer && !known.getDropped()) ? column : known)
                                 .toBuilder().setNotNull(column.getNotNull() && known.getNotNull()));
             } else if (!schema.getKeyColumnsList().contains(position)) {
-                schema.setColumns(position, Messages.of(Column.of("_mixed_" + (position + 1), ColumnType.BYTEA)));
+                schema.setColumns(position, RivalColumns.mixedAt(position));
             }
         }
         Set<String> names = new HashSet<>();

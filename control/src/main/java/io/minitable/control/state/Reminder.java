@@ -16,6 +16,10 @@ import java.util.stream.IntStream;
  * @param followsKeptTables false for the commands of older logs
  */
 public record Reminder(Catalog catalog, Optional<List<Long>> alteredTableIds, boolean followsKeptTables) {
+    Reminder without(RivalColumns rivals) {
+        return new Reminder(rivals.removeFrom(catalog), alteredTableIds, followsKeptTables);
+    }
+
     static Reminder of(ControlCommand.RecallCatalog command) {
         return new Reminder(
                 new Catalog(command.getCatalog()),

@@ -100,7 +100,7 @@ class DroppedWritesTest {
         scene.runSeconds(10);
 
         scene.force(KEY, false);
-        leader.setDateError(Duration.ofDays(8));
+        age(Duration.ofDays(8));
         scene.runSeconds(10);
 
         assertThat(files(leader)).singleElement().asString().endsWith(".writes");

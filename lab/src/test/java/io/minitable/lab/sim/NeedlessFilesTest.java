@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.core.Key;
 import io.minitable.protocol.HistoryReport;
 import io.minitable.rpc.methods.TabletAdminMethods;
-import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +67,6 @@ class NeedlessFilesTest {
     }
 
     @Test
-    @KnownBug(value = "after any force, every log without rows is suspect", failsWith = "files listed after the merge")
     void norIsItAfterAForceOfAnotherTablet() {
         scene.replicas(FIRST).subList(0, 2).forEach(SimulatedNode::crash);
         scene.force(FIRST, false);

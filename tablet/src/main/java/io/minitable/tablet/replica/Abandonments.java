@@ -50,7 +50,6 @@ public final class Abandonments {
     private final AsideFolder aside;
     private final Worker writer;
     private Consumer<List<LostWrites>> lossListener = _ -> {};
-    private boolean knowsOfAForce;
 
     public Abandonments(
             Environment environment,
@@ -71,13 +70,11 @@ public final class Abandonments {
         for (Replica replica : replicas.all()) {
             StoredTablets.abandonment(keeper.store(), replica.id()).ifPresent(request -> withdraw(replica, request));
         }
-        cluster.onCatalog(environment.loop(), catalog -> {
-            List<Long> forced = catalog.tables().stream()
-                    .flatMap(table -> table.descriptor().getAbandonedTabletIdsList().stream())
-                    .toList();
-            forced.forEach(replicas::fence);
-            knowsOfAForce = !forced.isEmpty();
-        });
+        cluster.onCatalog(
+                environment.loop(),
+                catalog -> catalog.tables().stream()
+                        .flatMap(table -> table.descriptor().getAbandonedTabletIdsList().stream())
+                        .forEach(replicas::fence));
         new Recounts(environment.loop(), new ControllerChannel(environment, cluster), writer, aside).start();
         DroppedWrites dropped = new DroppedWrites(environment, cluster, writer, aside, keeper::isDiskFull);
         dropped.start();
@@ -115,12 +112,12 @@ public final class Abandonments {
     }
 
     /**
-     * A log also outlives its rows if the node stops amid an ordinary removal, as after a merge. So it is suspect only after a force. Any
-     * force counts, since the replica cannot say whose it is, and may be a forced tablet's unreported child.
+     * A log also outlives its rows if the node stops amid an ordinary removal, as after a merge. So it is suspect only if a force has
+     * given its tablet up. That covers a forced tablet's unreported children, since all that were planned go with it.
      */
     private void endEmpty(ReplicatedGroup<List<WriteResult>> group) {
         Supplier<CompletableFuture<Void>> salvage = () -> keepLog(group.id(), group.entries());
-        if (knowsOfAForce) {
+        if (replicas.isFenced(group.id())) {
             host.withdraw(group.id(), salvage);
         } else {
             host.leave(group.id(), salvage);

@@ -15,6 +15,7 @@ import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.state.RowWidth;
 import io.minitable.tablet.state.WriteResult;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells the controllers what has changed on this node: about one small message a second, whatever it holds. */
 public final class Reporter {
     private static final ClusterVersion BEHIND_SINCE = new ClusterVersion(5);
+    private static final ClusterVersion ROW_WIDTH_SINCE = new ClusterVersion(5);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration AFTER_CHANGE = Duration.ofMillis(20);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -155,10 +157,19 @@ public final class Reporter {
 
     private Picture picture() {
         Picture picture = new Picture(new TreeMap<>(), new TreeMap<>());
-        replicas.elected().forEach(replica -> picture.led().put(replica.id(), loads.report(replica)));
+        replicas.elected().forEach(replica -> picture.led().put(replica.id(), describeLed(replica)));
         host.groups().forEach(group -> picture.held().put(group.id(), describe(group)));
         leaderlessSinceNanos.keySet().retainAll(picture.held().keySet());
         return picture;
+    }
+
+    private TabletReport describeLed(Replica replica) {
+        TabletReport report = loads.report(replica);
+        return cluster.version().isAtLeast(ROW_WIDTH_SINCE)
+                ? report.toBuilder()
+                        .setRowWidth(RowWidth.of(replica.tablet().record()))
+                        .build()
+                : report;
     }
 
     private TabletReplicaReport describe(ReplicatedGroup<?> group) {

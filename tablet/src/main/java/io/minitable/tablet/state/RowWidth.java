@@ -13,13 +13,13 @@ import io.minitable.protocol.WriteRequest;
  * slower gateway's upsert of all the columns that it knows must then keep that value. So the tablet goes by the widest mutation in its
  * own log. Rows from before it counted are no wider than any present writer's, since all writers restart at an upgrade.
  */
-final class RowWidth {
+public final class RowWidth {
     /** For the entries of earlier releases. */
     static final int UNKNOWN = Integer.MAX_VALUE;
 
     private RowWidth() {}
 
-    static int of(TabletRecord record) {
+    public static int of(TabletRecord record) {
         SchemaDescriptor logged = record.getColumns().getSchema();
         return Math.max(record.getMostCells(), logged.getColumnsCount() - logged.getKeyColumnsCount());
     }
