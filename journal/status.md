@@ -67,7 +67,7 @@ The [README](../README.md#known-issues) lists the open bugs. These have no test 
 
 - Old replicas serve a client that a force took for stopped, or one with old routes after a restore of their servers. The gaps before `finish_upgrade`, and those of 0.4's views, schedules and increments.
 - A function that is created as a restore begins. A hung bucket on a small heap. The collations of `name` and `pg_c_utf8`.
-- Totals across sites at a fixed rate. Under `auto`: `lag` over a missing group, conditions on correlated sums, empty answers and sites' ratios.
+- Totals across sites at a fixed rate.
 
 **Worse than 0.4.0:** a computed checkpoint can land before its block's deletes, a reload holds its table's watermark, and a few of 0.4's views no longer bind.
 
@@ -90,7 +90,7 @@ Estimates:
 
 - Under `auto`, each column's headline must meet `max_error` on the largest sample, but not every figure. It refuses far more than 0.4.0, and a repeated panel takes [3.4 times as long](cost-of-the-fixes.md#after-the-fourth-release).
 - While samples are stuck, a read of the source under `auto` has no watermark, so another connection's later read of a sample can be older.
-- A percentile of rows across sites has no bounds, and `auto` passed one that was 25% off. Sums with heavy tails do not use the source's tails in their estimates.
+- A percentile of rows across sites has no bounds, so `auto` takes none from a sample. Sums with heavy tails do not use the source's tails in their estimates.
 - A backfill or an audit by small or scattered sites reads the whole table. Samples by site have not run above 3 million pages, and cost batches about 9% of their throughput. The checker covers their rows, not their estimates.
 - A new leader scans its tablet again for a column's limits, and a query waits at most 15 s for that. By extrapolation, a first window that ends at `max(ts)` is refused above 30 million rows a server.
 

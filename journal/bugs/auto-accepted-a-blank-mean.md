@@ -8,7 +8,7 @@
 
 **Fix.** A blank mean, ratio or percentile has an infinite error. A blank sum has the bound that its column's tail gives. `UnlistedGroups` joins the tail's groups in full, and every listed bound reaches as far as a missing or dropped group's would. A count that is divided by a column is a ratio, and no longer has a small total's allowance.
 
-**Left.** A group with no sampled row is noticed only by a large sum, or by a mean whose values dwarf all others'. Otherwise it is missing, even if its percentile, deviation or priced count would be the largest (a `@KnownBug`), and `lag` takes another neighbour. An empty answer passes on the largest sample, with a notice. A condition on a correlated sum can drop its row unmeasured.
+**Left.** [Other absent groups](auto-ignored-absent-groups.md).
 
 **Cost.** A mean that is NULL in the source too reads the source or is refused. So does a breakdown whose `HAVING` or `LIMIT` would have dropped the group with the giant anyway.
 

@@ -12,7 +12,7 @@ The read's timestamp still binds its connection and its `REPEATABLE READ` block,
 
 **Left.** Another connection, or a pooler's client that moves to one, can read an older sample, as after any exact query. The source keeps no old versions, so it cannot be read at the stuck watermark. To keep the order, either it must be refused, which was this bug, or everyone's reads of the samples must be, though they are within `max_staleness` or ask for marked answers.
 
-A query with figures that the source has not answered before still fails, since only a sample can say that it needs the source.
+At first a query with figures still failed unless the source had answered it before. Now any query that finds its samples stuck or gone reads the source, within the scan limit, which costs the tablet servers those scans.
 
 **Cost.** Until the samples have been stuck for `max_staleness`, such a read waits that long and then runs twice.
 

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
-import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,14 +42,20 @@ class AbsentFiguresTest {
             strings = {
                 "SELECT kind, sum(weight) FROM $ WHERE # GROUP BY 1",
                 "SELECT kind, avg(weight) * count(*) FROM $ WHERE # GROUP BY 1",
-                "SELECT kind, avg(weight) FROM $ WHERE # GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
+                "SELECT kind, avg(weight) FROM $ WHERE # GROUP BY 1 ORDER BY 2 DESC LIMIT 10",
+                "SELECT kind, stddev(weight) FROM $ WHERE # GROUP BY 1",
+                "SELECT kind, percentile_cont(0.9) WITHIN GROUP (ORDER BY weight) FROM $ WHERE # GROUP BY 1",
+                "SELECT k FROM generate_series(0, 2) k WHERE (SELECT sum(weight) FROM $ WHERE kind = k) > 12000000",
+                "SELECT k, (SELECT sum(weight) FROM $ WHERE kind = k) FROM generate_series(0, 2) k ORDER BY 2 DESC LIMIT 1",
+                "SELECT k, w FROM generate_series(0, 2) k, LATERAL (SELECT sum(weight) w FROM $ WHERE kind = k) t WHERE w > 12000000",
+                "SELECT kind, stddev(weight) FROM $ GROUP BY 1 HAVING count(*) > 1000 ORDER BY 2 DESC LIMIT 1",
                 "SELECT kind, sum(-weight), sum(id) FROM $ WHERE # GROUP BY 1",
                 "SELECT kind, pg_size_pretty(sum(weight) FILTER (WHERE #)) FROM $ GROUP BY 1",
                 "SELECT k, coalesce(w, 0) FROM generate_series(0, 2) k LEFT JOIN (SELECT kind, sum(weight) w FROM $ WHERE # GROUP BY 1) t ON kind = k",
                 "SELECT k, (SELECT sum(weight) FROM $ WHERE # AND kind = k) FROM generate_series(0, 2) k",
                 "WITH t AS (SELECT kind, sum(weight) w FROM $ WHERE # GROUP BY 1) SELECT kind, a.w, b.w FROM t a JOIN t b USING (kind)",
                 "SELECT kind, sum(weight) FROM $ GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
-                "SELECT kind, avg(weight) FROM $ GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
+                "SELECT kind, avg(weight) FROM $ GROUP BY 1 HAVING count(*) > 1000 ORDER BY 2 DESC LIMIT 1",
                 "SELECT avg(w) FROM (SELECT max(weight) w FROM $ GROUP BY crate) t",
                 "SELECT avg(w / n) FROM (SELECT sum(weight) w, count(*) n FROM $ GROUP BY crate) t",
                 "SELECT sum(w) FROM (SELECT sum(weight) w, count(*) n FROM $ GROUP BY crate) t WHERE n > 2",
@@ -78,16 +82,57 @@ class AbsentFiguresTest {
         assertThat(noticeOf(sql)).contains("sample=off");
     }
 
-    @Test
-    @KnownBug(
-            value = "a percentile has no tail to show the groups that the sample lacks",
-            failsWith = "the top percentile")
-    void theGroupWithTheTopPercentileIsNotLeftOut() throws SQLException {
-        assertThat(
-                        noticeOf(
-                                "SELECT kind, percentile_cont(0.9) WITHIN GROUP (ORDER BY weight) FROM freight WHERE # GROUP BY 1 ORDER BY 2 DESC LIMIT 1"))
-                .as("the top percentile")
-                .contains("sample=off");
+    /** The giant's row is the only one of its kind, and no tail shows that its {@code id} is the least. {@code $} is where a floor may stand. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT kind, percentile_cont(0.9) WITHIN GROUP (ORDER BY id) FROM freight WHERE # GROUP BY 1 $ ORDER BY 2 LIMIT 1",
+                "SELECT kind, avg(60000 - id) FROM freight WHERE # GROUP BY 1 $ ORDER BY 2 DESC LIMIT 1",
+                "SELECT kind, count(*) * power(1000, kind * kind) FROM freight WHERE # GROUP BY 1 $ ORDER BY 2 DESC LIMIT 1",
+                "SELECT kind, count(*) FROM freight WHERE # GROUP BY 1 $ ORDER BY 2 LIMIT 1",
+                "SELECT kind, sum(-id) FROM freight WHERE # GROUP BY 1 $ ORDER BY 2 DESC LIMIT 1",
+                "SELECT kind, rank() OVER (ORDER BY avg(id)) FROM freight WHERE # GROUP BY 1 $",
+                "SELECT * FROM (SELECT kind, avg(id) m FROM freight WHERE # GROUP BY 1 $) t WHERE m < 40000",
+                "SELECT * FROM (SELECT kind, count(*) n FROM freight WHERE # GROUP BY 1 $) t WHERE n < 40000",
+                "SELECT k, lag(count(*)) OVER (ORDER BY k) FROM (SELECT kind * 2 % 3 k FROM freight WHERE #) t GROUP BY 1 $",
+                "SELECT k, lead(count(*)) OVER (ORDER BY k) FROM (SELECT md5(kind::text) k FROM freight WHERE #) t GROUP BY 1 $",
+                "SELECT kind, first_value(count(*)) OVER (ORDER BY kind DESC) FROM freight WHERE # GROUP BY 1 $"
+            })
+    void anAbsentGroupThatCouldChangeOtherRowsMustBeShutOutByAFloor(String sql) throws SQLException {
+        assertThat(noticeOf(sql.replace("$", ""))).contains("sample=off");
+        assertThat(noticeOf(sql.replace("$", "HAVING count(*) >= 1000"))).contains("sample=30%");
+        assertThat(noticeOf(sql.replace("$", "HAVING minitable_sample_rows() >= 30")))
+                .contains("sample=30%");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT kind, percentile_cont(0.9) WITHIN GROUP (ORDER BY weight) FROM freight WHERE # GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
+                "SELECT avg(w / i) FROM (SELECT sum(weight::float8) w, sum(id + 60000) i FROM freight GROUP BY crate) t"
+            })
+    void aGiantThatNoBoundAllowsForIsNotOverlooked(String sql) throws SQLException {
+        assertThat(noticeOf(sql)).contains("sample=off");
+    }
+
+    /** Each is a key of consecutive groups. {@code $} is a time that is in another month for each kind. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "kind",
+                "date '2026-01-01' + kind",
+                "date_trunc('month', $)",
+                "date_trunc('month', $)::date",
+                "extract(month FROM $)",
+                "date_bin('31 days', $, '2026-01-01')",
+                "floor(extract(epoch FROM $) / 2678400) * 2678400"
+            })
+    void aNeighbourIsKnownIfNoKeyFitsBetween(String key) throws SQLException {
+        String sql = "SELECT k, lag(n) OVER (ORDER BY k) FROM (SELECT "
+                + key.replace("$", "timestamptz '2026-01-05' + kind * interval '31 days'")
+                + " k, count(*) n FROM freight WHERE kind <> %d GROUP BY 1) t";
+        assertThat(noticeOf(sql.formatted(3))).contains("sample=30%");
+        assertThat(noticeOf(sql.formatted(1))).contains("sample=off");
     }
 
     private static String noticeOf(String sql) throws SQLException {

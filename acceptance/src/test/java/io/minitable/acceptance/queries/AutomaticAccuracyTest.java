@@ -126,7 +126,7 @@ class AutomaticAccuracyTest {
                 "SELECT 'all', json_agg(t ORDER BY lang) FROM (SELECT lang, sum(bytes) FROM $ GROUP BY 1) t",
                 "SELECT 'all', ARRAY(SELECT sum(bytes) FROM $ GROUP BY lang ORDER BY lang)",
                 "SELECT 'all', max(total) FROM (SELECT sum(bytes) total FROM $ GROUP BY lang) t",
-                "SELECT lang, lag(sum(bytes)) OVER (ORDER BY lang) FROM $ GROUP BY 1",
+                "SELECT lang, lag(sum(bytes)) OVER (ORDER BY lang) FROM $ GROUP BY 1 HAVING count(*) > 1000",
                 "SELECT lang, 100.0 * sum(bytes) / sum(sum(bytes)) OVER () FROM $ GROUP BY 1",
                 "SELECT 'pages', 20000 * count(*) FROM $ UNION ALL SELECT 'bytes', sum(bytes) FROM $",
                 "SELECT family, sum(bytes) FROM $ JOIN fetch_types USING (type) GROUP BY 1",

@@ -311,6 +311,20 @@ class AutomaticRateTest {
     }
 
     @Test
+    void anEmptyAnswerOfFiguresIsNotBelieved() throws SQLException {
+        String rare =
+                "SELECT kind, count(*) FROM numbers WHERE id * id = %1$d * %1$d GROUP BY 1".formatted(unsampledId());
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, "SET minitable.max_staleness = '1h'")) {
+            analyst.assertFails(rare, "0A000", "the answer is empty");
+            assertThat(analyst.run(rare + " LIMIT 0")).isEmpty();
+            assertThat(analyst.run("SELECT * FROM (" + rare + ") t WHERE 1 = 0"))
+                    .isEmpty();
+            analyst.run(ALLOW);
+            assertThat(analyst.run(rare)).hasSize(1);
+        }
+    }
+
+    @Test
     void aSamplesRowsAreListedWithAWarning() throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
             for (String listed : List.of("*", "DISTINCT id / 10", "id, (SELECT count(*) FROM numbers)")) {
@@ -337,9 +351,12 @@ class AutomaticRateTest {
             long first = analyst.number(written);
             cluster.execute("UPDATE numbers SET kind = kind WHERE id = 11");
             assertThat(analyst.number(written)).isEqualTo(first);
+            assertThat(analyst.number(TOTAL)).isEqualTo(ROWS);
+            analyst.run("SET LOCAL minitable.allow_large_scans = off");
             analyst.assertFails(TOTAL, "72000", "has not reached the watermark asked for");
             analyst.run("ROLLBACK");
             analyst.run("SET minitable.on_stale = 'refuse'");
+            analyst.run("SET minitable.allow_large_scans = off");
             analyst.run("SET minitable.max_staleness = '1h'");
             analyst.assertFails(TOTAL, "72000", "another table or the source");
         } finally {

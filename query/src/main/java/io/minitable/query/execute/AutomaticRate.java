@@ -151,12 +151,12 @@ final class AutomaticRate {
         try {
             return (isNarrow ? fromSource(Answerer.FEW_KEYS) : Optional.<Answer>empty()).orElseGet(this::climb);
         } catch (MinitableException failure) {
-            // A panel that the source answers does not depend on its samples.
             boolean areSamplesOut = failure.is(SqlState.TOO_STALE) || failure.is(SqlState.UNAVAILABLE);
-            if (!areSamplesOut || hasAskedSource || lastAnswerer() != Answerer.SOURCE) {
+            if (!areSamplesOut || hasAskedSource) {
                 throw failure;
             }
-            return fromSource(Answerer.SOURCE).orElseThrow(() -> failure);
+            // Nothing is learnt, so the panel goes back to its sample as soon as that can be read.
+            return unlessRefused(this::readSource).orElseThrow(() -> failure);
         }
     }
 
@@ -239,6 +239,13 @@ final class AutomaticRate {
             answer.note(
                     "only the leading figures meet minitable.max_error by their own size, and smaller counts and sums by the size of those; see minitable_low() and minitable_high()");
         }
+        if (precision.kind() == Precision.Kind.MEASURED
+                && !rate.isWhole()
+                && answer.estimates().mayLackRows()
+                && !gauged.get().gauges().stream().allMatch(GaugedQuery.Gauge::isTotal)) {
+            answer.note(
+                    "groups that are too rare to be sampled are missing, however large their means, ratios or percentiles may be");
+        }
         if (omitsRows) {
             answer.warn("these are only the rows of the %s sample, since the source is too large or too slow to read"
                     .formatted(rate));
@@ -283,14 +290,16 @@ final class AutomaticRate {
         }
     }
 
+    private Answer readSource() {
+        if (!hasTestedKeys && lastAnswerer() == Answerer.SAMPLES) {
+            boolean _ = areKeysFew();
+        }
+        hasAskedSource = true;
+        return reads.source();
+    }
+
     private Optional<Answer> fromSource(Answerer answerer) {
-        Optional<Answer> answer = unlessRefused(() -> {
-            if (!hasTestedKeys && lastAnswerer() == Answerer.SAMPLES) {
-                boolean _ = areKeysFew();
-            }
-            hasAskedSource = true;
-            return reads.source();
-        });
+        Optional<Answer> answer = unlessRefused(this::readSource);
         Rate next = answerer == Answerer.FEW_KEYS
                 ? key.rates().getFirst()
                 : key.rates().getLast();

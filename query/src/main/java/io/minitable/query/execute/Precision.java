@@ -5,6 +5,8 @@ import io.minitable.sql.estimate.Estimates;
 import io.minitable.sql.estimate.GaugedQuery;
 import io.minitable.sql.estimate.LoneGroups;
 import io.minitable.sql.estimate.Refusal;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Limit;
@@ -68,6 +70,11 @@ record Precision(
         for (GaugedQuery.Gauge gauge : gauged.gauges()) {
             if (!estimates.estimatedColumns().contains(gauged.positionOf(gauge.value()))) {
                 continue;
+            } else if (answer.rowsAhead() == 0 && !Trees.contains(query, Precision::asksForNoRows)) {
+                return new Precision(
+                        Kind.SHORT,
+                        Double.POSITIVE_INFINITY,
+                        "the answer is empty, and a sample cannot tell that the source's is");
             } else if (!answer.computeAll()) {
                 return new Precision(
                         Kind.MEASURED,
@@ -100,6 +107,13 @@ record Precision(
                         .map(Caveat::notice)
                         .findFirst()
                         .orElse(null));
+    }
+
+    /** Tools do that to learn a query's columns. */
+    private static boolean asksForNoRows(Relation operator) {
+        return (operator instanceof Limit limit && limit.count() == 0)
+                || (operator instanceof Relation.Filter filter
+                        && Scalars.conjuncts(filter.condition()).stream().anyMatch(Conditions::neverHolds));
     }
 
     private static double worst(List<FigureErrors> columns, ToDoubleFunction<FigureErrors> error) {

@@ -39,4 +39,12 @@ class UnsettledTest extends OnNumbers {
             assertThat(outcome.hint()).contains("minitable.sample");
         });
     }
+
+    @Test
+    void aConstantSortKeyDecidesNothing() {
+        assertThat(first("SELECT id FROM (SELECT 2 a, id FROM numbers ORDER BY 1, 2 DESC LIMIT 1) q", null))
+                .isEqualTo(ROWS - 1);
+        assertThat(first("SELECT (SELECT 7 FROM numbers ORDER BY 1 LIMIT 1)", "10%"))
+                .isEqualTo(7);
+    }
 }

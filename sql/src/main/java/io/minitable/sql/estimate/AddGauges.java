@@ -9,8 +9,10 @@ import io.minitable.sql.function.Percentiles;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.CommonUse;
+import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
+import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
@@ -85,6 +87,16 @@ record AddGauges(Figures figures, Variables variables) {
                         new Project(input.rows, both(project.bindings(), Binding.passThrough(input.columns()))),
                         input.gauges);
             }
+            case Limit limit
+            when limit.count() < TopLists.MOST_PLACES
+                    && limit.input() instanceof Sort sort
+                    && !contestsIn(sort).isEmpty() ->
+                withRivals(
+                                over(sort.scalars(), columns -> of(sort.input(), Sets.union(wanted, columns))),
+                                contestsIn(sort))
+                        .under(sort)
+                        .under(limit);
+            case Filter filter when !contestsIn(filter.scalars(), filter).isEmpty() -> contested(filter, wanted);
             case Sort _, Limit _, Unnest _ ->
                 over(valuesIn(rows), columns -> of(rows.inputs().getFirst(), Sets.union(wanted, columns)))
                         .under(rows);
@@ -99,6 +111,50 @@ record AddGauges(Figures figures, Variables variables) {
             case Aggregation groups -> grouped(groups, shown);
             default -> measuredColumns(new Gauged(rows, List.of()), shown);
         };
+    }
+
+    /** The figures in these values by which an operator's rows compete. The bounds of groups' totals allow for the losers themselves. */
+    private List<Figure> contestsIn(List<? extends Scalar> values, Relation operator) {
+        return values.stream()
+                .flatMap(figures::in)
+                .filter(figure -> figures.isArithmetic(figure.value())
+                        && (!figures.isTotal(figure.value()) || hasCorrelatedGroups(operator)))
+                .distinct()
+                .toList();
+    }
+
+    /** Later estimates only break ties. */
+    private List<Figure> contestsIn(Sort sort) {
+        return contestsIn(
+                sort.scalars().stream().filter(figures::isEstimate).limit(1).toList(), sort);
+    }
+
+    private static boolean hasCorrelatedGroups(Relation rows) {
+        return Trees.operators(rows).stream()
+                .anyMatch(operator -> operator instanceof Aggregation
+                        && !Trees.outerVariables(operator).isEmpty());
+    }
+
+    /** Only the rows that pass the other conditions compete. */
+    private Gauged contested(Filter filter, Set<Variable> wanted) {
+        List<Scalar> contests = new ArrayList<>();
+        List<Scalar> others = new ArrayList<>();
+        Scalars.conjuncts(filter.condition())
+                .forEach(part -> (contestsIn(List.of(part), filter).isEmpty() ? others : contests).add(part));
+        return withRivals(of(Conditions.filter(filter.input(), others), wanted), contestsIn(contests, filter))
+                .under(new Filter(filter.input(), Scalars.and(contests)));
+    }
+
+    /** A row that loses is not there to be judged, though it may have lost by its error. So each row gets the widest margin of them all. */
+    private Gauged withRivals(Gauged input, List<Figure> contests) {
+        Gauged own = measured(new Gauged(input.rows, List.of()), contests);
+        List<Gauge> gauges = new ArrayList<>(input.gauges);
+        List<Binding> widest = new ArrayList<>();
+        for (Gauge gauge : own.gauges) {
+            widest.add(variables.bind("margin", UnlistedGroups.ofRivals(gauge.margin())));
+            gauges.add(new Gauge(gauge.value(), widest.getLast().variable(), gauge.isTotal()));
+        }
+        return widest.isEmpty() ? input : new Gauged(new Windowing(own.rows, widest), gauges);
     }
 
     /** A call that returns a set has its elements' type but is no single value, so its arguments stand for it. */
@@ -251,7 +307,7 @@ record AddGauges(Figures figures, Variables variables) {
             }
         }
         Gauged input = over(orders, columns -> of(windowing.input(), Sets.union(wanted, columns)));
-        return folded(input, windowing.windows(), others, Windowing::new);
+        return folded(withRivals(input, contestsIn(orders, windowing)), windowing.windows(), others, Windowing::new);
     }
 
     private Gauged grouped(Aggregation groups, List<Variable> shown) {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.DoubleFunction;
+import java.util.function.Function;
 
 /**
  * Turns {@code minitable_low}, {@code minitable_high} and {@code count(DISTINCT)} over sampled rows into a formula on
@@ -64,11 +65,26 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
             case "count" -> aggregate.distinct() ? distinct(aggregate) : count(aggregate);
             case "sum" ->
                 Numbers.isNumber(aggregate.type())
-                        ? moments(aggregate, scaling.inquiry().wantsAnyLimit() ? Formula.LIMITED_SUM : Formula.SUM)
+                        ? moments(aggregate, scaling.inquiry().isGauged() ? Formula.LIMITED_SUM : Formula.SUM)
                         : open;
-            case "avg" -> Numbers.isNumber(aggregate.type()) ? moments(aggregate, Formula.AVERAGE) : open;
-            case String name when Aggregates.SPREADS.contains(name) -> spread(aggregate);
-            default -> Aggregates.quantileOf(aggregate).isPresent() ? quantile(aggregate) : open;
+            case "avg" ->
+                Numbers.isNumber(aggregate.type())
+                        ? unlessOutdone(
+                                moments(aggregate, Formula.AVERAGE),
+                                aggregate,
+                                aggregate.arguments().getFirst())
+                        : open;
+            case String name
+            when Aggregates.SPREADS.contains(name) ->
+                unlessOutdone(
+                        spread(aggregate), aggregate, aggregate.arguments().getFirst());
+            default ->
+                Aggregates.quantileOf(aggregate).isPresent()
+                        ? unlessOutdone(
+                                quantile(aggregate),
+                                aggregate,
+                                aggregate.order().getFirst().value())
+                        : open;
         };
     }
 
@@ -127,10 +143,11 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         }
         if (hasTail && isOfWholeSites) {
 
-            if (scaling.inquiry().findings().tailsOf(ofRow.columns()).size()
-                    < ofRow.columns().size()) {
+            Growth.Reach ofOneRow =
+                    ofRow.columns().isEmpty() ? Growth.Reach.NONE : isLow ? ofRow.below() : ofRow.above();
+            if (!hasTails(ofRow) || ofOneRow == Growth.Reach.UNKNOWN) {
                 return withoutTail(aggregate);
-            } else if (!ofRow.columns().isEmpty() && (isLow ? ofRow.below() : ofRow.above()) == Growth.Reach.KNOWN) {
+            } else if (ofOneRow == Growth.Reach.KNOWN) {
                 own.add(groupTail(aggregate, extreme, isSum, false));
                 hiddenInRows = surveyOfRows.map(survey -> hidden(survey, aggregate.side(), extreme));
             }
@@ -148,7 +165,7 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
                     scaling.fraction(),
                     List.of(bound, Reals.over(values.sum(), divisor), Reals.over(hiddenInRows.get(), divisor)));
         }
-        if (scaling.inquiry().wantsAnyLimit()) {
+        if (scaling.inquiry().isGauged()) {
             bound = forAllGroups(bound, aggregate, values, own, reach == Growth.Reach.NONE ? 0 : growth.size());
         }
         bound = Numbers.stored(bound, aggregate.type());
@@ -172,12 +189,6 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         Scalar ofBlank = TailSums.greatest(tails, tail -> tail.totalOfAtMost(mostUnsampled));
         Scalar isBlank = Scalars.call("is null", values.max());
         Scalar own = isSum ? Numbers.choice(isBlank, Reals.plus(estimate, Reals.times(sign, ofBlank)), bound) : bound;
-        if (isGrouped && !isSum) {
-            Scalar farthest = Reals.call("greatest", values.max(), Reals.minus(Reals.ZERO, values.min()));
-            Scalar absent = TailSums.greatest(
-                    tails, tail -> UnlistedGroups.lackOfOutlyingMean(isBlank, tail.largest(), farthest));
-            own = Formula.WIDENED.call(aggregate.side(), fraction, List.of(own, estimate, absent));
-        }
         if (!isGrouped || !(isSum || decides)) {
             return own;
         }
@@ -189,6 +200,31 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
                             : UnlistedGroups.lackOfMean(lack, values.count(), fraction));
         });
         return Formula.WIDENED.call(aggregate.side(), fraction, List.of(own, estimate, unlisted));
+    }
+
+    /** A gauged bound of a figure that does not grow with its group. It is open if the tail shows an absent group whose values dwarf all others'. */
+    private Scalar unlessOutdone(Scalar bound, Aggregate figure, Scalar value) {
+        if (!isGrouped || !scaling.inquiry().isGauged()) {
+            return bound;
+        }
+        Aggregate mean =
+                Aggregates.call("avg", figure.filter(), SqlType.DOUBLE, value).withSide(figure.side());
+        Growth growth = growthOf(mean);
+        if (growth.columns().isEmpty()
+                || !hasTails(growth)
+                || (figure.side() == Side.LOW ? growth.below() : growth.above()) != Growth.Reach.KNOWN) {
+            return bound;
+        }
+        Function<String, Scalar> sampled = extreme ->
+                aggregates.add(Aggregates.call(extreme, figure.filter(), SqlType.DOUBLE, Numbers.asDouble(value)));
+        Scalar least = sampled.apply("min");
+        Scalar most = sampled.apply("max");
+        Scalar isOutdone = UnlistedGroups.areOutdone(
+                Scalars.call("is null", most),
+                groupTail(mean, figure.side() == Side.LOW ? least : most, false, false)
+                        .largest(),
+                Reals.call("greatest", most, Reals.minus(Reals.ZERO, least)));
+        return Numbers.choice(isOutdone, new Constant(null, bound.type()), bound);
     }
 
     /** The inputs are the components of a {@link io.minitable.sql.statistics.Spread}. */
@@ -226,6 +262,10 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
                 .mapToObj(Numbers::real)
                 .forEach(inputs::add);
         return Formula.HIDDEN.call(Side.HIGH, scaling.fraction(), inputs);
+    }
+
+    private boolean hasTails(Growth growth) {
+        return scaling.inquiry().findings().tails().keySet().containsAll(growth.columns());
     }
 
     private Growth growthOf(Aggregate aggregate) {

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 record CheckFilters(Scaling scaling, ScalarReader reader) {
     Lineage apply(List<Scalar> conditions) {
         Lineage rows = reader.input();
+        scaling.absentGroups().checkConditions(conditions, reader);
         List<Scalar> rewritten = new ArrayList<>();
         List<Scalar> contests = new ArrayList<>();
         List<Scalar> rising = new ArrayList<>();

@@ -99,6 +99,12 @@ record CheckJoins(Estimator estimator) {
                         left.support() == null ? right.support() : left.support())
                 .withMeanings(isLateral && !left.key().isUniqueOn(List.of()) ? perGroup(right) : right.meanings());
         ScalarReader reader = estimator.reader(joined).picking(conditions);
+        estimator.scaling().absentGroups().checkConditions(conditions, reader);
+        if ((join.kind() == JoinKind.LEFT && left.shape() == Shape.COMPLETE)
+                || (join.kind() == JoinKind.RIGHT && right.shape() == Shape.COMPLETE)) {
+            // An absent group leaves a blank in its row, which is judged there.
+            estimator.scaling().absentGroups().noteNoneAmong(joined);
+        }
         List<Read> parts = conditions.stream().map(reader::readCondition).toList();
         List<Scalar> census =
                 new CheckDecisions(reader).censusOf(conditions, () -> pairs(left, right, conditions, reader));

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * that some row exists is sound only if it succeeds, so the variant supplies the row.
  */
 record Cuts(Scaling scaling, Lineage input) {
-    private static final Set<String> ORDERINGS = Set.of("<", "<=", ">", ">=");
+    static final Set<String> ORDERINGS = Set.of("<", "<=", ">", ">=");
 
     /** A comparison, with its operands swapped if need be so that the estimate comes first. */
     private record Test(Read estimate, String operator, Read bar) {

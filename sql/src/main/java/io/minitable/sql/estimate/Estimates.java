@@ -108,7 +108,7 @@ public record Estimates(
             Predicate<Scan> isSampled,
             Findings findings,
             boolean isGauged) {
-        var inquiry = new Inquiry(findings, isSampled, isGauged, isGauged ? Uses.decidingAggregates(query) : Set.of());
+        var inquiry = new Inquiry(query, findings, isSampled, isGauged);
         var scaling = new Scaling(variables, rate, inquiry, true);
         Lineage result = new Estimator(scaling, isSampled).visit(query);
         if (scaling.wouldRoundTwice()) {

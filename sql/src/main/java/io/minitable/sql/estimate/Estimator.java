@@ -21,6 +21,7 @@ import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,12 +66,19 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
                         isAggregated || !aggregation.aggregates().isEmpty());
                 yield new ScaleAggregates(scaling, reader(below.inputOf(aggregation))).apply(aggregation);
             }
+            case Windowing margins
+            when UnlistedGroups.areOfRivals(margins) -> UnlistedGroups.withRivals(margins, visit(margins.input()));
             case Windowing windowing -> new ScaleWindows(scaling, reader(inputOf(windowing))).apply(windowing);
             case Join join -> new CheckJoins(this).join(join);
             case SetOperation operation -> new CheckJoins(this).setOperation(operation);
             case Limit limit
             when limit.input() instanceof Project project && isSorted(project) ->
                 rewrite(new Project(new Limit(project.input(), limit.count(), limit.offset()), project.bindings()));
+            case Limit(Sort sort, long count, long offset)
+            when sort.keys().getFirst().value() instanceof Scalar.Constant -> {
+                List<SortKey> rest = sort.keys().subList(1, sort.keys().size());
+                yield rewrite(new Limit(rest.isEmpty() ? sort.input() : new Sort(sort.input(), rest), count, offset));
+            }
             case Limit limit -> limit(limit, visit(limit.input()));
             case Sort sort -> sameRows(sort, inputOf(sort));
             case Unnest unnest -> unnest(unnest, visit(unnest.input()));
@@ -90,7 +98,7 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
         if (limit.count() == 1 && limit.input() instanceof Sort sort) {
             scaling.kinds().declareFirstRow(sort, input);
         }
-        return new CheckLimits(scaling).apply(limit, input);
+        return scaling.absentGroups().limited(limit, new CheckLimits(scaling).apply(limit, input), reader(input));
     }
 
     private Lineage inputOf(Relation operator) {

@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import com.google.common.collect.Sets;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
@@ -215,7 +216,8 @@ final class Figures {
         List<Scalar> operands = operandsOf(figure);
         return switch (figure) {
             case Aggregate _, Window _ ->
-                ScaleAggregates.TOTALS.contains(Aggregates.functionOf(figure).name());
+                Sets.union(ScaleAggregates.TOTALS, Set.of(ScaleAggregates.SAMPLE_ROWS))
+                        .contains(Aggregates.functionOf(figure).name());
             case Call call
             when call.name().equals("/") ->
                 isTotal(call.arguments().getFirst(), visited)

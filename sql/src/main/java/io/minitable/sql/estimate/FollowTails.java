@@ -99,7 +99,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         if (inquiry.columns().isEmpty() && inquiry.siteTables().isEmpty()) {
             return query;
         }
-        Relation measured = inquiry.wantsAnyLimit() ? Trees.rewrite(query, this::withUnlistedGroups) : query;
+        Relation measured = inquiry.isGauged() ? Trees.rewrite(query, this::withUnlistedGroups) : query;
         return Trees.rewrite(
                 measured, operator -> operator instanceof Aggregation groups ? joined(groups, Map.of()) : operator);
     }

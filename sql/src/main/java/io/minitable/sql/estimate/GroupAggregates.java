@@ -57,6 +57,13 @@ record GroupAggregates(ScalarReader reader) {
                 && Trees.isMovable(aggregate)
                 && !carriesLabel(aggregate)
                 && partition.stream().allMatch(Trees::isMovable);
+        if (isExtreme) {
+            reader.nested()
+                    .scaling()
+                    .absentGroups()
+                    .checkExtreme(
+                            aggregate.arguments().getFirst(), aggregate.name().equals("max"), reader);
+        }
         return isExtreme
                 ? new TopLists(reader.input(), reader.nested().scaling())
                         .underExtreme(

@@ -1,6 +1,8 @@
 package io.minitable.sql.estimate;
 
+import com.google.common.base.Suppliers;
 import io.minitable.sql.statistics.Histogram;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Table;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * What the bounds of one query ask about the outliers of its tables, and its distinct counts about their values. A query is rewritten once to learn the questions, and
@@ -17,8 +20,9 @@ import java.util.function.Predicate;
 public final class Inquiry {
     private final Findings findings;
     private final Predicate<Scan> isSampled;
-    private final boolean wantsAnyLimit;
+    private final boolean isGauged;
     private final Set<Scalar> deciding;
+    private final Supplier<Figures> figures;
     private final Set<StoredColumn> columns = new LinkedHashSet<>();
     private final Set<StoredColumn> limitedColumns = new LinkedHashSet<>();
     private final Set<Survey> surveys = new LinkedHashSet<>();
@@ -27,9 +31,10 @@ public final class Inquiry {
 
     private final Set<Table.Stored> siteTables = new LinkedHashSet<>();
 
-    Inquiry(Findings findings, Predicate<Scan> isSampled, boolean wantsAnyLimit, Set<Scalar> deciding) {
-        this.deciding = deciding;
-        this.wantsAnyLimit = wantsAnyLimit;
+    Inquiry(Relation query, Findings findings, Predicate<Scan> isSampled, boolean isGauged) {
+        this.deciding = isGauged ? Uses.decidingAggregates(query) : Set.of();
+        this.figures = Suppliers.memoize(() -> new Figures(query));
+        this.isGauged = isGauged;
         this.findings = findings;
         this.isSampled = isSampled;
     }
@@ -72,6 +77,10 @@ public final class Inquiry {
         return Optional.ofNullable(findings.fewValues().get(survey));
     }
 
+    Figures figures() {
+        return figures.get();
+    }
+
     Findings findings() {
         return findings;
     }
@@ -103,9 +112,9 @@ public final class Inquiry {
         return Optional.ofNullable(findings.histograms().get(survey));
     }
 
-    /** Whether even a bound that dwarfs its sum is wanted, where an analyst would be shown an open side. */
-    boolean wantsAnyLimit() {
-        return wantsAnyLimit;
+    /** Whether the query is a {@link GaugedQuery}. Then even a bound that dwarfs its sum is wanted, where an analyst would be shown an open side. */
+    boolean isGauged() {
+        return isGauged;
     }
 
     /** Whether the estimate that this bounds may keep a group out of a gauged answer. */

@@ -78,6 +78,8 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
         EARNED_PLACES_IN_HALVES(Variant.FIRST_HALF, Variant.SECOND_HALF),
         /** The groups do not nearly all have one sampled key. */
         SEVERAL_KEYS,
+        /** No group that the sample lacks could take the place of one of these. */
+        NO_ABSENT_RIVAL,
         /** There are groups. */
         NOT_EMPTY,
         /** The same, under a test of stability. */
@@ -245,6 +247,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
                     PASSERS_STAND_OUT_IN_HALVES,
                     EARNED_PLACES,
                     EARNED_PLACES_IN_HALVES -> "the groups that are picked stand out by more than noise";
+            case NO_ABSENT_RIVAL -> "no group that the sample lacks could change the answer";
             case ENOUGH_SITES -> "enough sites are sampled";
             case NO_GIANT -> "no site makes most of a sum";
             case SEVERAL_KEYS -> "the groups hold several keys";
@@ -287,6 +290,7 @@ public record Probe(Test test, Relation rows, Scalar bucket, List<Scalar> totals
             case STATISTICS_STAND_OUT_IF_TESTED, PASSERS_STAND_OUT_IN_HALVES ->
                 Optional.of(Refusal.CLOSE_RIVALS)
                         .filter(_ -> Rivals.areClose(whole, allHalves.get(), !isConditional()));
+            case NO_ABSENT_RIVAL -> Optional.of(Refusal.ABSENT_GROUP).filter(_ -> AbsentGroups.matter(whole));
             case EARNED_PLACES -> TopLists.judge(whole, List.of());
             case EARNED_PLACES_IN_HALVES -> TopLists.judge(whole, allHalves.get());
             case ENOUGH_SITES -> Optional.of(Refusal.FEW_SITES).filter(_ -> whole.total(0) + 1 < ThinGroups.ROWS);

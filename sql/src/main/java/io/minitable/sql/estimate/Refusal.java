@@ -41,6 +41,9 @@ public enum Refusal {
     CLOSE_RIVALS(
             "the groups are so nearly equal that sampling noise decides which are the largest, the smallest or over a threshold",
             "List the groups with their bounds, use a larger sample or coarser groups"),
+    ABSENT_GROUP(
+            "a group that is too rare to be sampled could be the first, meet the condition, or be another's neighbour",
+            "Drop the rare groups first, as by HAVING count(*) >= 10000, give the query a fixed rate"),
     NO_WITNESS(
             "no sampled row matches, and a sample cannot tell that none exists",
             "List the count with minitable_high(count(...)), use a larger sample"),

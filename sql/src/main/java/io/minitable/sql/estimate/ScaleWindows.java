@@ -79,9 +79,12 @@ record ScaleWindows(Scaling scaling, ScalarReader reader) {
         }
         columns.addAll(Binding.passThrough(
                 Optional.ofNullable(input.support()).stream().toList()));
+        Relation groups = doubted(written);
+        for (Window window : written) {
+            groups = scaling.absentGroups().under(window, groups, reader);
+        }
         Relation rows = new Project(
-                withLoneKeysTested(withPartitionsDoubted(new Windowing(doubted(written), windows), written), windows),
-                columns);
+                withLoneKeysTested(withPartitionsDoubted(new Windowing(groups, windows), written), windows), columns);
         for (Binding binding : windowing.windows()) {
             rows = probed(rows, binding.variable(), (Window) binding.value());
         }

@@ -48,6 +48,7 @@ final class Scaling {
     private final Set<Variable> uniform = new HashSet<>();
 
     private final NullsInLists nullsInLists = new NullsInLists();
+    private final AbsentGroups absentGroups = new AbsentGroups(this);
     private final Kinds kinds;
     private final Borrowed borrowed;
     private boolean addsTotals;
@@ -66,6 +67,10 @@ final class Scaling {
 
     Kinds kinds() {
         return kinds;
+    }
+
+    AbsentGroups absentGroups() {
+        return absentGroups;
     }
 
     NullsInLists nullsInLists() {

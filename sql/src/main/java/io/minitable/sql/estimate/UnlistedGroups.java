@@ -1,6 +1,8 @@
 package io.minitable.sql.estimate;
 
+import com.google.common.collect.Maps;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
@@ -37,7 +39,33 @@ final class UnlistedGroups {
     /** The mean of fewer sampled rows is far off whatever the tail has. */
     private static final int ROWS_OF_A_MEAN = 30;
 
+    private static final String OF_RIVALS = "widest margin";
+
     private UnlistedGroups() {}
+
+    /** The widest of the margins of all the rows. Unlike a maximum of estimates, it needs no checks. */
+    static Window ofRivals(Variable margin) {
+        return new Window(Aggregates.call(OF_RIVALS, null, SqlType.DOUBLE, margin), List.of(), List.of(), null);
+    }
+
+    static boolean areOfRivals(Windowing margins) {
+        return margins.windows().stream()
+                .anyMatch(margin -> Aggregates.functionOf(margin.value()).name().equals(OF_RIVALS));
+    }
+
+    /** The rewritten input of such windows, with their columns. */
+    static Lineage withRivals(Windowing margins, Lineage input) {
+        List<Binding> widest = Binding.mapAll(
+                margins.windows(),
+                margin -> overAll(Aggregates.functionOf(margin).arguments().getFirst()));
+        return input.with(new Windowing(input.relation(), widest))
+                .withMeanings(Maps.toMap(Binding.variables(widest), _ -> Meaning.STATISTIC))
+                .withSupportLast();
+    }
+
+    private static Window overAll(Scalar value) {
+        return new Window(Scalars.aggregate("max", value), List.of(), List.of(), null);
+    }
 
     /** What a group's sum lacks, if that is enough to have cost it its place. Both are in terms of the source. */
     static Scalar lackOfSum(Scalar excess, Scalar magnitudes) {
@@ -53,15 +81,12 @@ final class UnlistedGroups {
                 Reals.ZERO);
     }
 
-    /** Infinite if a group with no sampled value has one in the tail that is over twice as large as any other group's, and otherwise zero. */
-    static Scalar lackOfOutlyingMean(Scalar isBlank, Scalar largestInTail, Scalar largestSampled) {
+    /** Whether a group with no sampled value has one in the tail that is over twice as large as any other group's. */
+    static Scalar areOutdone(Scalar isBlank, Scalar largestInTail, Scalar largestSampled) {
         Scalar ofAbsent = greatest(Numbers.choice(isBlank, largestInTail, Reals.ZERO));
         Scalar ofOthers =
                 greatest(Numbers.choice(isBlank, Reals.ZERO, Reals.call("greatest", largestInTail, largestSampled)));
-        return Numbers.choice(
-                Reals.compare(ofAbsent, ">", Reals.plus(ofOthers, ofOthers)),
-                Numbers.real(Double.POSITIVE_INFINITY),
-                Reals.ZERO);
+        return Reals.compare(ofAbsent, ">", Reals.plus(ofOthers, ofOthers));
     }
 
     /** Stands for the greatest value over all the groups of the sample and of the tail. In one that only the tail has, the sample's aggregates are NULL. */
@@ -91,10 +116,7 @@ final class UnlistedGroups {
         List<Binding> windows = new ArrayList<>();
         markers.forEach((marker, column) -> {
             if (!Collections.disjoint(Trees.variables(marker), join.right().columns())) {
-                windows.add(new Binding(
-                        column,
-                        new Window(
-                                Scalars.aggregate("max", marker.children().getFirst()), List.of(), List.of(), null)));
+                windows.add(new Binding(column, overAll(marker.children().getFirst())));
             }
         });
         if (windows.isEmpty()) {

@@ -1,0 +1,228 @@
+package io.minitable.sql.estimate;
+
+import io.minitable.sql.estimate.Meaning.Kind;
+import io.minitable.sql.estimate.ScalarReader.Read;
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Aggregates;
+import io.minitable.sql.rewrite.Conditions;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.statistics.GroupTail;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Limit;
+import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Relation.Windowing;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.tree.SortKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Refuses a gauged query whose answer a group with no sampled row could change. No sample shows that there is none. All that is known of
+ * such a group is that its totals are small, since {@link UnlistedGroups} allows for the exceptions. Its key and its other figures may be anything.
+ *
+ * <p>So a listing may lack its row, but it must not be able to win a contest or to be another's {@linkplain Neighbours neighbour}. A
+ * <em>floor</em> on the groups' size shuts it out of all that follows.
+ */
+final class AbsentGroups {
+    private final Scaling scaling;
+
+    /** The supports of the groups that have passed a floor. */
+    private final Set<Variable> floored = new HashSet<>();
+
+    /** A comparison of each group's own estimate with a bar. */
+    private record Hurdle(Scalar figure, boolean isMinimum, Scalar bar) {}
+
+    AbsentGroups(Scaling scaling) {
+        this.scaling = scaling;
+    }
+
+    private boolean mayBeAmong(Lineage groups) {
+        return scaling.inquiry().isGauged()
+                && !scaling.rate().isWhole()
+                && groups.shape().isGroups()
+                && !floored.contains(groups.support());
+    }
+
+    void noteNoneAmong(Lineage groups) {
+        Optional.ofNullable(groups.support()).ifPresent(floored::add);
+    }
+
+    /** For those of a filter or a join. */
+    void checkConditions(List<Scalar> conditions, ScalarReader reader) {
+        if (!mayBeAmong(reader.input())) {
+            return;
+        }
+        if (conditions.stream().anyMatch(condition -> isFloor(condition, reader))) {
+            noteNoneAmong(reader.input());
+        } else if (conditions.stream().anyMatch(condition -> isContest(condition, reader))) {
+            throw Refusal.ABSENT_GROUP.error();
+        }
+    }
+
+    private boolean isFloor(Scalar condition, ScalarReader reader) {
+        return hurdleIn(condition, reader)
+                .filter(hurdle -> {
+                    Meaning meaning = reader.read(hurdle.figure).meaning();
+                    if (meaning.kind() == Kind.RANK) {
+                        return !hurdle.isMinimum;
+                    }
+                    double least = meaning.oneRow() == null
+                            ? Double.MIN_NORMAL
+                            : GroupTail.MOST_LACKING * meaning.oneRow().onSample();
+                    return hurdle.isMinimum
+                            && isSize(hurdle.figure, reader)
+                            && Thresholds.number(Conditions.unwidened(hurdle.bar))
+                                            .orElse(least)
+                                    >= least;
+                })
+                .isPresent();
+    }
+
+    /** Whether a rare group may pass it where common ones fail. Places were checked with their windows. */
+    private boolean isContest(Scalar condition, ScalarReader reader) {
+        if (Logic.isCall(condition, "and") || Logic.isCall(condition, "or")) {
+            return condition.children().stream().anyMatch(part -> isContest(part, reader));
+        } else if ((Logic.isCall(condition, "not")
+                        && Logic.isCall(condition.children().getFirst(), "is null"))
+                || (Logic.isCall(condition, "<>") && BoundArithmetic.testsForNothing(condition))) {
+            return false;
+        }
+        return Trees.variables(condition).stream().anyMatch(column -> isFigure(column, reader))
+                && hurdleIn(condition, reader)
+                        .filter(hurdle -> isSize(hurdle.figure, reader)
+                                && (hurdle.isMinimum
+                                        || Thresholds.number(Conditions.unwidened(hurdle.bar))
+                                                        .orElse(0)
+                                                < 0))
+                        .isEmpty();
+    }
+
+    private Optional<Hurdle> hurdleIn(Scalar condition, ScalarReader reader) {
+        if (!(condition instanceof Call test && Cuts.ORDERINGS.contains(test.name()))) {
+            return Optional.empty();
+        }
+        Scalar left = test.arguments().getFirst();
+        Scalar right = test.arguments().getLast();
+        boolean isLeftLarger = test.name().startsWith(">");
+        return Stream.of(new Hurdle(left, isLeftLarger, right), new Hurdle(right, !isLeftLarger, left))
+                .filter(hurdle -> !isOwnEstimate(hurdle.bar, reader) && isOwnEstimate(hurdle.figure, reader))
+                .findFirst();
+    }
+
+    private boolean isOwnEstimate(Scalar value, ScalarReader reader) {
+        Read read = reader.read(value);
+        return read.meaning().kind().isEstimate() && !scaling.isUniform(read.scalar());
+    }
+
+    private boolean isFigure(Scalar value, ScalarReader reader) {
+        Kind kind = reader.read(value).meaning().kind();
+        return (kind == Kind.TOTAL || kind == Kind.STATISTIC) && isOwnEstimate(value, reader);
+    }
+
+    /** Whether it is near zero in a group that the sample lacks. */
+    private boolean isSize(Scalar figure, ScalarReader reader) {
+        return scaling.inquiry().figures().isTotal(figure)
+                && !reader.read(figure).meaning().favoursThinGroups(true);
+    }
+
+    /** The key that decides an order, unless no figure has a part in it. */
+    private Optional<SortKey> figureIn(List<Scalar> partition, List<SortKey> order, ScalarReader reader) {
+        List<Scalar> before = new ArrayList<>(partition);
+        for (SortKey key : order) {
+            if (reader.input().key().isUniqueOn(before)) {
+                break;
+            } else if (isFigure(key.value(), reader)) {
+                return Optional.of(key);
+            }
+            before.add(key.value());
+        }
+        return Optional.empty();
+    }
+
+    /** Whether a group comes before every absent one in this order. */
+    private Scalar leads(SortKey key, ScalarReader reader) {
+        return scaling.inquiry().figures().isTotal(key.value())
+                        && Numbers.isNumber(key.value().type())
+                ? Logic.not(Logic.test(
+                        "is true", Reals.compare(reader.read(key.value()).scalar(), key.descending() ? "<" : ">", 0)))
+                : Logic.truth(false);
+    }
+
+    private boolean isByCount(SortKey key, ScalarReader reader) {
+        return key.descending()
+                && isSize(key.value(), reader)
+                && reader.read(key.value()).meaning().oneRow() != null;
+    }
+
+    /** The groups that a limit has kept of the reader's. If it has room for them all, they are a listing. */
+    Lineage limited(Limit limit, Lineage kept, ScalarReader reader) {
+        if (!mayBeAmong(reader.input())
+                || !(limit.input() instanceof Sort sort)
+                || limit.count() >= TopLists.MOST_PLACES) {
+            return kept;
+        }
+        Optional<SortKey> contest = figureIn(List.of(), sort.keys(), reader);
+        contest.filter(key -> key.descending() && isSize(key.value(), reader)).ifPresent(_ -> noteNoneAmong(kept));
+        return contest.filter(key -> !isByCount(key, reader))
+                .map(key ->
+                        kept.with(tested(kept.relation(), leads(key, reader), limit.offset() > 0 ? 0 : limit.count())))
+                .orElse(kept);
+    }
+
+    /** The input of a window. A place in an order of keys only numbers the listed rows. */
+    Relation under(Window window, Relation groups, ScalarReader reader) {
+        boolean isPlace = Figures.PLACES.contains(window.function().name());
+        if (!mayBeAmong(reader.input())
+                || !(isPlace || Neighbours.areUsedBy(window))
+                || reader.input().key().isUniqueOn(window.partition())) {
+            return groups;
+        }
+        Optional<SortKey> contest = figureIn(window.partition(), window.order(), reader);
+        if (contest.isPresent()) {
+            return isByCount(contest.get(), reader) ? groups : tested(groups, leads(contest.get(), reader), 0);
+        } else if (isPlace) {
+            return groups;
+        }
+        var windows = new Aggregates(scaling.variables());
+        Scalar hasNoGap = Neighbours.haveNoGap(window, groups, windows::add).orElseThrow(Refusal.ABSENT_GROUP::error);
+        return Carried.dropped(tested(new Windowing(groups, windows.bindings()), hasNoGap, 0), groups);
+    }
+
+    /** For the largest or the smallest of the groups' figures. */
+    void checkExtreme(Scalar figure, boolean isLargest, ScalarReader reader) {
+        if (mayBeAmong(reader.input())
+                && isFigure(figure, reader)
+                && !(isLargest && isSize(figure, reader))
+                && !new Noise(reader.input().relation(), scaling).isModelled(figure)) {
+            throw Refusal.ABSENT_GROUP.error();
+        }
+    }
+
+    /** Asks that all the groups are safe, if there are at least so many. No probe can run for each row of an outer query. */
+    private static Relation tested(Relation groups, Scalar isSafe, long fewest) {
+        if (!Trees.outerVariables(groups).isEmpty()) {
+            throw Refusal.ABSENT_GROUP.error();
+        }
+        return Probe.of(
+                        Probe.Test.NO_ABSENT_RIVAL,
+                        groups,
+                        List.of(),
+                        List.of(Scalars.integer(1), Numbers.indicator(isSafe)),
+                        List.of(Numbers.real((double) fewest)))
+                .attached();
+    }
+
+    /** Judges what {@link #tested} asks. */
+    static boolean matter(Summary summary) {
+        return summary.total(1) < summary.total(0) && summary.total(0) >= summary.total(2);
+    }
+}
