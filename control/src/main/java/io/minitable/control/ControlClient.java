@@ -1,5 +1,6 @@
 package io.minitable.control;
 
+import io.minitable.control.state.DefaultCalls;
 import static io.minitable.control.Requests.ATTEMPT_TIMEOUT;
 import static io.minitable.control.Requests.TIMEOUT;
 
@@ -243,6 +244,15 @@ public final class ControlClient {
     public CompletableFuture<String> createView(ViewDescriptor view, boolean replace) {
         return change(CatalogChange.newBuilder()
                 .setCreateView(CreateView.newBuilder().setView(view).setReplace(replace)));
+    }
+
+    /** Unless it replaces another, it fails with 40001 if any default that may call it is not in the catalog that was checked. */
+    public CompletableFuture<String> createFunction(ViewDescriptor function, boolean replace, Catalog checked) {
+        CreateView.Builder request = CreateView.newBuilder().setView(function).setReplace(replace);
+        if (cluster.version().isAtLeast(DefaultCalls.SINCE)) {
+            request.getCheckedDefaultsBuilder().addAllFingerprints(DefaultCalls.fingerprints(checked, function));
+        }
+        return change(CatalogChange.newBuilder().setCreateView(request));
     }
 
     public CompletableFuture<String> dropViews(List<String> names, boolean cascade) {

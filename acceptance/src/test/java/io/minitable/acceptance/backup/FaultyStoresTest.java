@@ -1,5 +1,11 @@
 package io.minitable.acceptance.backup;
 
+import io.minitable.protocol.Empty;
+import io.minitable.rpc.methods.ControlMethods;
+import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.net.ProcessEnvironment;
+import java.util.Optional;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -108,6 +114,77 @@ class FaultyStoresTest {
                 Stream<Path> shared = Files.walk(share)) {
             assertThat(Stream.concat(own, shared)).noneMatch(Files::isRegularFile);
         }
+    }
+
+    @Test
+    void serversWithoutTheShareDecideNothingWhileTheOneWithItIsSilent() throws Exception {
+        Path share = folder.resolve("share-of-the-silent");
+        for (int server = 1; server <= SERVERS; server++) {
+            mount(server, share);
+        }
+        awaitDescribedByAll(share);
+        cluster.kill(cluster.node("tablet-3"));
+        try {
+            cluster.execute("CALL minitable.backup('" + SHARE + "/old')");
+            mount(1, folder.resolve("disk-of-the-others"));
+            mount(2, folder.resolve("disk-of-the-others"));
+
+            for (String call : List.of("backup('%s/new')", "verify_backup('%s/old')", "drop_backup('%s/old')")) {
+                assertThatThrownBy(() -> cluster.execute("CALL minitable." + call.formatted(SHARE)), "%s", call)
+                        .hasMessageContaining("tablet-3 is silent");
+            }
+            assertThat(cluster.value("SELECT state FROM minitable.backup_history WHERE kind = 'backup' AND location = '"
+                            + SHARE + "/old' ORDER BY ended_at DESC LIMIT 1"))
+                    .isEqualTo("done");
+        } finally {
+            cluster.restart();
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> cluster.query("SELECT 1 FROM minitable.nodes WHERE state IN ('down', 'gone')").isEmpty());
+        }
+    }
+
+    private static void awaitDescribedByAll(Path share) throws IOException {
+        String inode = "inode " + Files.getAttribute(share, "unix:ino");
+        try (ProcessEnvironment client = ProcessEnvironment.startClient(Optional.empty())) {
+            var controllers = new ControllerChannel(client.loop(), client.rpc(), cluster.local().layout().controllerAddresses());
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> controllers
+                            .call(ControlMethods.LIST_NODES, Empty.getDefaultInstance(), TestCluster.PATIENCE)
+                            .join()
+                            .getNodesList()
+                            .stream()
+                            .filter(node -> node.getNode().getBackupDisksOrDefault(SHARE, "").endsWith(inode))
+                            .count() == SERVERS);
+        }
+    }
+
+    @Test
+    void aRenamedBaseGoesAfterItsIncrement() throws Exception {
+        Path base = folder.resolve("monday");
+        Path increment = folder.resolve("tuesday");
+        cluster.execute(
+                "CALL minitable.backup('" + base + "')",
+                "CALL minitable.backup('" + increment + "', incremental_from => '" + base + "')");
+        Path renamed = Files.move(base, folder.resolve("renamed"));
+
+        cluster.execute("CALL minitable.drop_backup('" + increment + "')", "CALL minitable.drop_backup('" + renamed + "')");
+
+        assertThat(renamed).doesNotExist();
+    }
+
+    @Test
+    void anIncrementWhoseFolderWasRenamedLetsGoOnceItIsDroppedUnderBothNames() throws Exception {
+        String dropBase = "CALL minitable.drop_backup('" + folder + "/full')";
+        cluster.execute(
+                "CALL minitable.backup('" + folder + "/full')",
+                "CALL minitable.backup('" + folder + "/daily/1', incremental_from => '" + folder + "/full')");
+        Files.move(folder.resolve("daily"), folder.resolve("former"));
+        cluster.execute("CALL minitable.drop_backup('" + folder + "/former/1')");
+        assertThatThrownBy(() -> cluster.execute(dropBase)).hasMessageContainingAll("daily/1", "call drop_backup");
+
+        cluster.execute("CALL minitable.drop_backup('" + folder + "/daily/1')", dropBase);
+
+        assertThat(folder.resolve("full")).doesNotExist();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.minitable.control.agent;
 
+import java.util.Map;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.clock.NodeClock;
@@ -432,6 +433,12 @@ public final class NodeAgent implements Cluster, Role {
     @Override
     public void countAsSilentFor(Supplier<Duration> diskHungFor) {
         hungFor = diskHungFor;
+    }
+
+    @Override
+    public void describeBackupDisks(Map<String, String> disksByFolder) {
+        environment.loop().execute(() -> description = description.toBuilder()
+                .clearBackupDisks().putAllBackupDisks(disksByFolder).build());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.minitable.control.backup;
 
+import java.util.List;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.plugin.Confirmation;
 import io.minitable.control.plugin.ControlContext;
@@ -125,7 +126,7 @@ public final class BackupKeeper implements ControlPlugin {
             BackupRecords.Builder change = BackupRecords.newBuilder();
             // Any one server may be the last to remember that a schedule was ended, and expiry is in no hurry.
             boolean mayExpire = !ledger.schedules().isEmpty() && context.confirmation() == Confirmation.ALL;
-            for (BackupSchedule schedule : ledger.schedules()) {
+            for (BackupSchedule schedule : schedules()) {
                 var scheduler =
                         new Scheduler(ledger, schedule, now, context.clock().getUnmeasuredMicros());
                 if (mayExpire) {
@@ -136,6 +137,12 @@ public final class BackupKeeper implements ControlPlugin {
             }
             return change.build();
         });
+    }
+
+    private List<BackupSchedule> schedules() {
+        return ledger.schedules().stream()
+                .map(stored -> Schedules.asMeant(stored, context.catalog().state().getScheduleChangesList()))
+                .toList();
     }
 
     /** Each decision is made on the ledger as all the earlier ones have left it, and is given the cluster's time. */
@@ -254,7 +261,7 @@ public final class BackupKeeper implements ControlPlugin {
     private BackupRecords list() {
         return BackupRecords.newBuilder()
                 .addAllJobs(ledger.jobs().stream().map(this::withProgress).toList())
-                .addAllSchedules(ledger.schedules())
+                .addAllSchedules(schedules())
                 .build();
     }
 

@@ -1,5 +1,6 @@
 package io.minitable.control.backup;
 
+import io.minitable.protocol.KnownIncrements;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupRef;
@@ -64,11 +65,32 @@ public final class Jobs {
         return bases;
     }
 
+    /** All finished increments among the jobs, since a base may have been renamed. Its claims say which are its own. */
+    public static KnownIncrements incrementsIn(List<BackupJob> jobs) {
+        KnownIncrements.Builder known = KnownIncrements.newBuilder();
+        for (BackupJob job : jobs) {
+            if (job.getBase().isEmpty() || !hasSucceeded(job)) {
+                continue;
+            }
+            if (job.getMarks().getDropped()) {
+                known.addDroppedIds(job.getBackupId());
+            } else {
+                known.addKeptIds(job.getBackupId());
+            }
+        }
+        return known.build();
+    }
+
     /** The first of the schedule's times that it has yet to begin a backup for. Of those that it has missed, one is made up for. */
     public static long nextBackupAt(BackupSchedule schedule) {
         long periods =
                 Math.floorDiv(schedule.getLastStartedAt() - schedule.getStartingAt(), schedule.getEveryMicros()) + 1;
         return schedule.getStartingAt() + Math.max(0, periods) * schedule.getEveryMicros();
+    }
+
+    /** No span of so many months is longer, wherever in the calendar it begins. */
+    public static long mostDaysIn(int months) {
+        return months < 0 ? 28L * months : 366L * (months / 12) + 31L * (months % 12);
     }
 
     /** When a job of the schedule that failed at this time may be tried again. */

@@ -45,8 +45,9 @@ final class Scheduler {
     }
 
     void addDueBackup(BackupRecords.Builder change, LongSupplier ids) {
+        BackupSchedule stored = ledger.schedule(schedule.getLocation()).orElseThrow();
         dueBackup()
-                .ifPresent(backup -> change.addSchedules(schedule.toBuilder().setLastStartedAt(now))
+                .ifPresent(backup -> change.addSchedules(stored.toBuilder().setLastStartedAt(now))
                         .addJobs(begun(backup, ids)));
     }
 

@@ -92,6 +92,17 @@ final class Schedules {
         return present.equals(Optional.of(wanted)) ? BackupRecords.getDefaultInstance() : put(ledger, wanted);
     }
 
+    /** A schedule that the catalog does not list may be from release 0.4, which stored each month of its keep as 30 days. */
+    static BackupSchedule asMeant(BackupSchedule stored, List<ScheduleChange> listed) {
+        if (listed.stream().anyMatch(change -> change.getLocation().equals(stored.getLocation()))) {
+            return stored;
+        }
+        int months = Math.toIntExact(TimeUnit.MICROSECONDS.toDays(stored.getKeepMicros()) / 30);
+        return stored.toBuilder()
+                .setKeepMicros(stored.getKeepMicros() + TimeUnit.DAYS.toMicros(Jobs.mostDaysIn(months) - 30L * months))
+                .build();
+    }
+
     private static void requireSensible(BackupSchedule schedule) {
         if (schedule.getEveryMicros() < Micros.PER_SECOND) {
             throw SqlState.INVALID_PARAMETER_VALUE.error("every must be a second or more");

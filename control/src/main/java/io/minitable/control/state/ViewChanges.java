@@ -31,6 +31,7 @@ final class ViewChanges {
         Optional<ViewDescriptor> old = request.getReplace() ? existing(view.getName()) : Optional.empty();
         if (old.isEmpty()) {
             store.requireFreeName(view.getName());
+            DefaultCalls.requireChecked(request, store.catalog());
         }
         old.ifPresent(replaced -> requireSameColumns(replaced, view));
         Set<String> above = views().withReaders(List.of(view.getName()));

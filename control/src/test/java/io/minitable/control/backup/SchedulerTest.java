@@ -1,5 +1,6 @@
 package io.minitable.control.backup;
 
+import io.minitable.protocol.ScheduleChange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -98,6 +99,16 @@ class SchedulerTest {
         assertThat(shape()).isEqualTo("FiiiiiiFii");
         assertThat(ledger.jobs()).hasSizeLessThanOrEqualTo(JobRules.MAX_HISTORY + stored.size() + 1);
         assertThat(health()).isEqualTo(new BackupHealth(0, 0));
+    }
+
+    @Test
+    void aYearThatTheLastReleaseStoredLastsAYear() {
+        BackupSchedule year = DAILY.toBuilder().setKeepMicros(360 * DAY).build();
+        ScheduleChange setSince = ScheduleChange.newBuilder().setLocation("/b").setSchedule(year).build();
+
+        assertThat(Schedules.asMeant(year, List.of()).getKeepMicros()).isEqualTo(366 * DAY);
+        assertThat(Schedules.asMeant(year, List.of(setSince))).isEqualTo(year);
+        assertThat(Schedules.asMeant(DAILY, List.of())).isEqualTo(DAILY);
     }
 
     @Test

@@ -88,11 +88,6 @@ final class BackupCalls {
         return Result.done("CALL");
     }
 
-    /** No span of so many months is longer, wherever in the calendar it begins. */
-    static long mostDaysIn(int months) {
-        return months < 0 ? 28L * months : 366L * (months / 12) + 31L * (months % 12);
-    }
-
     Result unschedule() {
         backups.unschedule(location, context.cancellation());
         return Result.done("CALL");

@@ -1,5 +1,6 @@
 package io.minitable.gateway.admin;
 
+import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.Schema;
@@ -45,15 +46,18 @@ final class Functions {
                             }
                         },
                         () -> requireSameDefaults(catalog, function));
-        context.awaitChange(rights.controllers().createView(function, create.replace()));
+        // No default was checked for a replacement, and what it replaces may be dropped first.
+        Catalog checked = catalog.views().named(function.getName()).isEmpty() ? catalog : Catalog.EMPTY;
+        context.awaitChange(rights.controllers().createFunction(function, create.replace(), checked));
     }
 
     private void requireSameDefaults(Catalog catalog, ViewDescriptor function) {
+        var names = new SessionNamespace(context.services(), context.session(), catalog, context.cancellation());
         // To supply a default's function is to set that default.
-        CallingDefault.awaiting(function.getFunction().getName(), catalog, context.namespace())
+        CallingDefault.awaiting(function.getFunction().getName(), catalog, names)
                 .forEach(each -> rights.requireOwned(each.table().name()));
-        for (CallingDefault each : CallingDefault.all(catalog, context.namespace())) {
-            if (each.isChangedBy(function, context.namespace())) {
+        for (CallingDefault each : CallingDefault.all(catalog, names)) {
+            if (each.isChangedBy(function, names)) {
                 throw Errors.unsupported(
                         "a function that would take a call in " + each, "Cast the arguments of that call.");
             }

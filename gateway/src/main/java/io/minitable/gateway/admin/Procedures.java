@@ -1,5 +1,6 @@
 package io.minitable.gateway.admin;
 
+import io.minitable.control.backup.Jobs;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 
@@ -256,7 +257,7 @@ public final class Procedures {
         return backups()
                 .schedule(
                         duration(1).orElseThrow(),
-                        duration(2, BackupCalls::mostDaysIn),
+                        duration(2, Jobs::mostDaysIn),
                         duration(3),
                         optional(4, Instant.class));
     }

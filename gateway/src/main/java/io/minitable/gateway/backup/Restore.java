@@ -145,7 +145,7 @@ final class Restore implements Work {
                 backup.sumUp(data);
             }
             try {
-                finish(sources, finish);
+                finish(sources, functions, finish);
                 if (job.hasTable()) {
                     definitions
                             .getViewsList()
@@ -167,9 +167,11 @@ final class Restore implements Work {
     }
 
     /** Fails with 40001 if loaded rows may be gone again, as after a force, or if tablet servers went back in time. */
-    private void finish(List<Source> sources, FinishRestore.Builder finish) {
+    private void finish(List<Source> sources, FunctionsOfDefaults functions, FinishRestore.Builder finish) {
         Cancellation cancellation = run.job().getCommitting() ? run.tenure() : run.cancellation();
         Catalog catalog = cancellation.await(cluster.refreshCatalog().exceptionally(_ -> cluster.catalog()));
+        // Before cluster version 5 the controllers take a function that was under way as the tables were staged.
+        functions.compareWith(catalog, run::notice);
         for (int i = 0; i < sources.size(); i++) {
             Catalog.Table staged = staged(catalog, sources, i);
             long saved = sources.get(i).data().getRangesList().stream()

@@ -28,6 +28,13 @@ final class Retries {
         }
     }
 
+    void run(Runnable attempt) {
+        boolean _ = get(() -> {
+            attempt.run();
+            return true;
+        });
+    }
+
     /** Throws the failure if it will not pass, or if the first was too long ago. */
     void pauseAfter(MinitableException failure) {
         if (!failing.isRunning()) {

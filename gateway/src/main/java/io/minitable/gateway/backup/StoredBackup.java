@@ -1,5 +1,7 @@
 package io.minitable.gateway.backup;
 
+import io.minitable.protocol.BackupJob;
+import io.minitable.core.ClusterVersion;
 import io.minitable.control.backup.Jobs;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -21,6 +23,7 @@ import java.util.function.Supplier;
 /** The finished backup at a job's location, which the job verifies, restores or drops. */
 final class StoredBackup {
     private static final int SHARES_A_SERVER = 4;
+    private static final ClusterVersion INCREMENTS_ARE_TOLD = new ClusterVersion(5);
 
     private final Run run;
     private final TabletServers servers;
@@ -61,7 +64,8 @@ final class StoredBackup {
         sumUp(manifest.getTablesList());
     }
 
-    void drop(Supplier<CompletableFuture<BackupRecords>> records) {
+    void drop(Supplier<CompletableFuture<BackupRecords>> records, ClusterVersion version) {
+        List<BackupJob> jobs = new Retries(run.cancellation()).get(() -> run.cancellation().await(records.get())).getJobsList();
         List<BackupRef> bases = List.of();
         // Even if the backup is known, this finds a server that sees it, which then gets the next tasks.
         try {
@@ -72,18 +76,18 @@ final class StoredBackup {
                 throw failure;
             }
             run.save(job -> job.setIdentified(true));
-            bases = Jobs.basesOf(
-                    run.job().getBackupId(),
-                    run.cancellation().await(records.get()).getJobsList());
+            bases = Jobs.basesOf(run.job().getBackupId(), jobs);
         }
         run.cancellation().check();
         run.job().getAbandonedBackupIdsList().forEach(id -> servers.discard(id, run.tenure()));
-        var _ = servers.runOnAny(
-                BackupTask.newBuilder()
-                        .setBackupId(run.job().getBackupId())
-                        .addAllBases(bases)
-                        .setDelete(Empty.getDefaultInstance()),
-                run.tenure());
+        BackupTask.Builder task = BackupTask.newBuilder()
+                .setBackupId(run.job().getBackupId())
+                .addAllBases(bases)
+                .setDelete(Empty.getDefaultInstance());
+        if (version.isAtLeast(INCREMENTS_ARE_TOLD)) {
+            task.setIncrements(Jobs.incrementsIn(jobs));
+        }
+        var _ = servers.runOnAny(task, run.tenure());
     }
 
     /** Whether the failure shows that a backup is gone or damaged, and not just out of reach. */

@@ -1,5 +1,6 @@
 package io.minitable.gateway.backup;
 
+import io.minitable.protocol.NodeDescription;
 import com.google.common.base.Suppliers;
 import io.minitable.control.ControlClient;
 import io.minitable.core.MinitableException;
@@ -52,6 +53,7 @@ final class TabletServers {
 
     private volatile List<String> addresses = List.of();
     private volatile Set<String> down = Set.of();
+    private volatile List<NodeDescription> described = List.of();
     private volatile String lastToAnswer = "";
 
     private record Silence(MinitableException failure, long noticedNanos) {}
@@ -93,6 +95,9 @@ final class TabletServers {
                     .filter(node -> node.getState().equals("down"))
                     .map(node -> node.getNode().getNode().getAddress())
                     .collect(Collectors.toSet());
+            described = nodes.stream()
+                    .map(NodeListing::getNode)
+                    .toList();
             addresses = listed;
             return listed;
         });
@@ -147,6 +152,7 @@ final class TabletServers {
         for (int turn = first; ; turn++) {
             List<String> known = retries.get(() -> addresses(cancellation));
             if (miss != null && missing.isReachedAmong(known, down)) {
+                retries.run(() -> requireDiskOfTheSilent(missing, known, cancellation));
                 throw miss;
             }
             String address = known.get(turn % known.size());
@@ -182,6 +188,7 @@ final class TabletServers {
                 if (!seeing.isReachedAmong(known, down)) {
                     throw failures.getFirst();
                 }
+                requireDiskOfTheSilent(seeing, known, cancellation);
                 return known.stream()
                         .filter(address -> !seeing.includes(address))
                         .toList();
@@ -196,6 +203,22 @@ final class TabletServers {
             // Only a server that sees the files can clean up.
             lastToAnswer = writer;
         }
+    }
+
+    private void requireDiskOfTheSilent(Agreement agreement, List<String> known, Cancellation cancellation) {
+        List<NodeDescription> silent = described.stream()
+                .filter(server -> !agreement.includes(server.getNode().getAddress()))
+                .toList();
+        new LastDisks(silent)
+                .requireAmong(known.stream()
+                        .filter(agreement::includes)
+                        .map(address -> disksOf(address, cancellation))
+                        .iterator());
+    }
+
+    private Map<String, String> disksOf(String address, Cancellation cancellation) {
+        BackupTask.Builder task = BackupTask.newBuilder().setTaskId(randomId()).setLocate(Empty.getDefaultInstance());
+        return runOn(address, task, cancellation, _ -> {}).getBackupDisksMap();
     }
 
     /** Gives the failure, if it may pass. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.SqlState;
 import io.minitable.rpc.NoAnswerException;
-import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -26,20 +25,6 @@ class AgreementTest {
 
         agreement.add("c");
         assertThat(agreement.isReachedAmong(SERVERS, Set.of())).isTrue();
-    }
-
-    @Test
-    @KnownBug(
-            value = "nothing tells the share from another disk that most servers have",
-            failsWith = "a plan that is not on the share is accepted")
-    void serversWithoutTheShareDoNotVouchForABackupWhileThoseWithItAreSilent() {
-        List<String> withoutTheShare = List.of("a", "b", "c");
-        withoutTheShare.forEach(agreement::add);
-        silence("d");
-
-        assertThat(agreement.isReachedAmong(SERVERS, Set.of()))
-                .as("a plan that is not on the share is accepted")
-                .isFalse();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.minitable.rpc.cluster;
 
+import java.util.Map;
 import io.minitable.core.ClusterVersion;
 import io.minitable.rpc.Loop;
 import java.time.Duration;
@@ -48,6 +49,9 @@ public interface Cluster {
 
     /** Has the controllers treat this node as silent for as long as its disk has hung. Any thread must be able to ask that. */
     void countAsSilentFor(Supplier<Duration> hungFor);
+
+    /** Has the controllers remember what this server has mounted at each folder for backups. */
+    default void describeBackupDisks(Map<String, String> disksByFolder) {}
 
     /** Keeps a drain of this node from ending while the condition holds. Any thread must be able to ask it. */
     void holdDrainWhile(BooleanSupplier maySetMoreAside);

@@ -33,10 +33,8 @@ public enum Use {
     OUTPUT("the rows to be sent", 8, 256 << 10),
     /** What a server answers to reads, until it is sent. */
     REPLIES("replies", 4, 0, 40 << 20),
-    /** The files that backups and verifications read and write. */
-    BACKUPS("backups", 4, 0),
-    /** Those that restores read, and their rows. */
-    RESTORES("restores", 4, 0);
+    /** The files that backups, verifications and restores read and write, and their rows. */
+    BACKUPS("backups", 2, 0);
 
     final String what;
     final int smallBytes;

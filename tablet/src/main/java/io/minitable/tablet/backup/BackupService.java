@@ -11,7 +11,7 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Cluster;
-import io.minitable.rpc.memory.Use;
+import io.minitable.tablet.backup.TaskMemory.Lane;
 import io.minitable.rpc.methods.BackupMethods;
 import io.minitable.tablet.api.LocalTablets;
 import io.minitable.tablet.api.TabletView;
@@ -27,6 +27,8 @@ public final class BackupService {
     private static final int MAX_TASKS = 256;
     private static final int THREADS = 4;
     private static final ClusterVersion CLAIMS_ARE_ENDED = new ClusterVersion(5);
+    private static final ClusterVersion DISKS_ARE_DESCRIBED = new ClusterVersion(5);
+    private static final Duration BETWEEN_LOOKS_AT_DISKS = Duration.ofMillis(500);
 
     private final Environment environment;
     private final Cluster cluster;
@@ -35,7 +37,7 @@ public final class BackupService {
     private final Pace pace;
     private final PartLoader loader;
 
-    /** A bucket that hangs takes no thread from a folder, nor a folder from a bucket. */
+    /** A bucket that hangs takes no threads or memory from a folder, nor a folder from a bucket. */
     private final Workers forFolders;
 
     private final Workers forBuckets;
@@ -46,12 +48,12 @@ public final class BackupService {
     private final Map<Long, Running> tasks = new HashMap<>();
 
     /** Neither restores nor the short tasks wait behind those that go at a pace. */
-    private record Workers(Worker brief, Worker paced, Worker restoring) {
+    private record Workers(Worker brief, Worker paced, Worker restoring, Lane pacedLane, Lane restoringLane) {
         Workers(Environment environment, String stores) {
             this(
                     environment.newWorker("backup-" + stores, THREADS),
                     environment.newBackgroundWorker("backup-parts-" + stores, THREADS),
-                    environment.newBackgroundWorker("restore-parts-" + stores, THREADS));
+                    environment.newBackgroundWorker("restore-parts-" + stores, THREADS), new Lane(), new Lane());
         }
     }
 
@@ -65,9 +67,10 @@ public final class BackupService {
         Running(BackupTask task) {
             this.task = task;
             boolean restores = task.getReadRange().hasTable();
+            Lane lane = restores ? workers().restoringLane() : workers().pacedLane();
             tally = new Tally(
                     restores ? _ -> {} : bytes -> pace.await(bytes, cancellation),
-                    new TaskMemory(environment.memory(), restores ? Use.RESTORES : Use.BACKUPS, cancellation),
+                    new TaskMemory(environment.memory(), lane, cancellation),
                     cancellation);
             if (task.hasWriteRange()) {
                 result = writeRange(task.getWriteRange());
@@ -148,6 +151,19 @@ public final class BackupService {
         var service = new BackupService(environment, cluster, tablets);
         environment.rpc().serve(BackupMethods.RUN_TASK, service::answer);
         environment.loop().every(HOLD, service::giveUpForsaken);
+        if (service.locations.hasFolders()) {
+            service.watchDisks(environment.newWorker("backup-disks", 1));
+        }
+    }
+
+    /** Once this server is silent, its description speaks for it. */
+    private void watchDisks(Worker worker) {
+        worker.run(() -> {
+                    if (cluster.version().isAtLeast(DISKS_ARE_DESCRIBED)) {
+                        cluster.describeBackupDisks(locations.disks());
+                    }
+                })
+                .whenComplete((_, _) -> environment.loop().schedule(BETWEEN_LOOKS_AT_DISKS, () -> watchDisks(worker)));
     }
 
     private CompletableFuture<BackupTaskResult> answer(BackupTask request) {
@@ -180,7 +196,12 @@ public final class BackupService {
         BackupTaskResult.Builder result = BackupTaskResult.newBuilder();
         BackupFiles files = chain.own();
         switch (task.getTaskCase()) {
-            case LOCATE -> result.setLocation(locations.canonical(task.getLocation()));
+            case LOCATE -> {
+                result.setLocation(locations.canonical(task.getLocation()));
+                if (cluster.version().isAtLeast(DISKS_ARE_DESCRIBED)) {
+                    result.putAllBackupDisks(locations.disksAbove(result.getLocation()));
+                }
+            }
             case BEGIN -> files.begin();
             case CLAIM_BASE ->
                 result.setManifest(
@@ -191,7 +212,7 @@ public final class BackupService {
             case READ_PLAN -> files.findPlan().ifPresent(result::setPlan);
             case FINISH -> files.finish(task.getFinish());
             case DISCARD -> chain.discard();
-            case DELETE -> chain.delete();
+            case DELETE -> chain.delete(task.getIncrements());
             case READ_MANIFEST -> result.setManifest(files.readManifest());
             case WRITE_RANGE, READ_RANGE, TASK_NOT_SET ->
                 throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown task of a backup");

@@ -1,5 +1,6 @@
 package io.minitable.tablet.backup;
 
+import io.minitable.protocol.KnownIncrements;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupManifest;
@@ -72,13 +73,17 @@ final class Chain {
                 .getBasesList();
     }
 
-    /** Deletes only files that bear this backup's id, and its manifest. Fails with 2BP01 if an increment needs them. */
     void delete() {
+        delete(KnownIncrements.getDefaultInstance());
+    }
+
+    /** Deletes only files that bear this backup's id, and its manifest. Fails with 2BP01 if an increment needs them. */
+    void delete(KnownIncrements known) {
         var claims = new Claims(archives, own);
-        claims.requireNone();
+        claims.requireNone(known);
         List<BackupRef> named = basesInManifest();
         own.manifest().delete();
-        claims.requireNone();
+        claims.requireNone(known);
         endClaims(named.isEmpty() ? bases : named);
         discard();
         claims.delete();

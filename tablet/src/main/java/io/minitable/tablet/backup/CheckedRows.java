@@ -17,6 +17,7 @@ final class CheckedRows implements Closeable {
     private final LayeredRows versions;
     private final RowsChecksum checksum = new RowsChecksum();
     private final String location;
+    private final int batchesInFlight;
 
     /** A share of a range has no checksum of its own, beside those of its files. */
     private final boolean isWhole;
@@ -29,7 +30,8 @@ final class CheckedRows implements Closeable {
         List<BackupPart> parts = LayeredRows.within(
                 Messages.range(request.getKeys()), chain.own().partsOf(request.getRange()));
         long bytesToRead = LayeredRows.bytesToRead(parts);
-        long bytesToRestore = bytesToRead + PartLoader.MAX_HELD_BYTES;
+        this.batchesInFlight = PartLoader.batchesIn(tally.memory().laneBytes() - bytesToRead);
+        long bytesToRestore = bytesToRead + batchesInFlight * PartLoader.HELD_BYTES_A_BATCH;
         // A verification vouches for a restore.
         tally.memory().requireRoomFor(bytesToRestore);
         tally.memory().obtain(request.hasTable() ? bytesToRestore : bytesToRead);
@@ -37,6 +39,11 @@ final class CheckedRows implements Closeable {
             tally.countFile(part.getFileBytes());
             return chain.backup(part.getBackupId()).read(part);
         });
+    }
+
+    /** For how many a restore has obtained memory. */
+    int batchesInFlight() {
+        return batchesInFlight;
     }
 
     /** The next in key order, or null after the last. */

@@ -1,5 +1,7 @@
 package io.minitable.tablet.backup;
 
+import java.util.stream.IntStream;
+import io.minitable.protocol.KnownIncrements;
 import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
  * before 0.5 claimed only their nearest base. And a base that was copied lacks the claims that came later. So the manifests of the
  * neighbouring locations are read too. An increment's share may also not be
  * mounted, or a folder above it renamed. So a <em>firm</em> claim holds until its increment has ended it. Release 0.4 ends none, so
- * one that it may have left behind lapses if other files are seen where it leads.
+ * one that it may have left behind lapses if other files are seen where it leads, unless the controllers remember its increment.
  */
 record Claims(Function<String, Archive> archives, BackupFiles base) {
     private static final int MAX_CLAIM_BYTES = 16 << 10;
@@ -59,30 +61,41 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
     }
 
     /** Fails with 2BP01 if an increment, running or finished, needs the base. */
-    void requireNone() {
+    void requireNone(KnownIncrements known) {
         List<BackupFiles> claimants = base.archive().list(folder()).stream()
                 .filter(ID.asMatchPredicate())
                 .flatMap(name -> claimant(name).stream())
                 .toList();
-        Optional<String> increment = claimants.stream()
+        claimants.stream()
                 .filter(BackupFiles::isBegun)
                 .map(BackupFiles::location)
                 .findFirst()
-                .or(() -> incrementNear(claimants));
-        if (increment.isPresent()) {
-            throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
-                    "the backup at \"%s\" is the base of the one at \"%s\"".formatted(base.location(), increment.get()),
-                    "Drop that one first.");
-        }
+                .or(() -> incrementAmong(neighbours(claimants), claimants)).ifPresent(this::refuseFor);
         for (BackupFiles claimant : claimants) {
-            if (isOpen(claimant) && (base.archive().exists(claimOf(claimant) + FIRM) || isOutOfSight(claimant))) {
+            if (holds(claimant, known)) {
                 throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
                         "the backup at \"%s\" may be the base of one at \"%s\", which was never dropped, and may be moved or not mounted"
                                 .formatted(base.location(), claimant.location()),
-                        "If that one is gone for good, delete the file %s/%s."
+                        "If that one is gone for good, call drop_backup on its location, or delete the file %s/%s."
                                 .formatted(base.location(), claimOf(claimant)));
             }
         }
+        incrementAmong(cousins(claimants), claimants).ifPresent(this::refuseFor);
+    }
+
+    private void refuseFor(String increment) {
+        throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
+                "the backup at \"%s\" is the base of the one at \"%s\"".formatted(base.location(), increment),
+                "Drop that one first.");
+    }
+
+    private boolean holds(BackupFiles claimant, KnownIncrements known) {
+        // Its drop may not have found the base.
+        return !known.getDroppedIdsList().contains(claimant.id())
+                && isOpen(claimant)
+                && (known.getKeptIdsList().contains(claimant.id())
+                        || base.archive().exists(claimOf(claimant) + FIRM)
+                        || isOutOfSight(claimant));
     }
 
     private boolean isOpen(BackupFiles claimant) {
@@ -110,16 +123,53 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
                         new BackupFiles(archives.apply(location), location, HexFormat.fromHexDigitsToLong(name)));
     }
 
-    private Optional<String> incrementNear(List<BackupFiles> claimants) {
+    private Stream<String> neighbours(List<BackupFiles> claimants) {
         return Stream.concat(Stream.of(base), claimants.stream())
                 .map(Claims::parentOf)
                 .distinct()
-                .flatMap(this::locationsIn)
+                .flatMap(this::locationsIn);
+    }
+
+    private Optional<String> incrementAmong(Stream<String> locations, List<BackupFiles> claimants) {
+        return locations
                 .gather(Gatherers.mapConcurrent(
                         MANIFESTS_AT_ONCE,
                         location -> Optional.of(location).filter(_ -> buildsOnBase(location, claimants))))
                 .flatMap(Optional::stream)
                 .findFirst();
+    }
+
+    /** The places so many folders below one. */
+    private record Level(String top, int depth) {}
+
+    /** A copy of an increment finds the base from any place that is as deep in the folder that has them both. */
+    private Stream<String> cousins(List<BackupFiles> claimants) {
+        return claimants.stream()
+                .map(BackupFiles::location)
+                // That folder may be above all that are allowed, so those on the way to it are searched too.
+                .flatMap(location -> IntStream.rangeClosed(2, RelativeLocation.stepsUp(base.location(), location))
+                        .mapToObj(steps -> new Level(RelativeLocation.resolve("../".repeat(steps), location), steps)))
+                .distinct()
+                .flatMap(this::backupsAt);
+    }
+
+    /** Folders so far off may be anybody's, so one that cannot be listed holds nothing. */
+    private Stream<String> backupsAt(Level level) {
+        try {
+            List<String> folders = archives.apply(level.top()).folders();
+            if (level.depth() == 0) {
+                return Stream.of(level.top()).filter(_ -> folders.stream().anyMatch(Claims::isOfParts));
+            }
+            return folders.stream()
+                    .filter(name -> !isOfParts(name))
+                    .flatMap(name -> backupsAt(new Level(RelativeLocation.resolve(name, level.top()), level.depth() - 1)));
+        } catch (MinitableException unlisted) {
+            return Stream.empty();
+        }
+    }
+
+    private static boolean isOfParts(String folder) {
+        return folder.startsWith(BackupFiles.PARTS);
     }
 
     private Stream<String> locationsIn(String parent) {
@@ -157,7 +207,7 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
         try {
             List<String> folders = archives.apply(location).folders();
             return anyOpen
-                    ? folders.stream().anyMatch(name -> name.startsWith(BackupFiles.PARTS))
+                    ? folders.stream().anyMatch(Claims::isOfParts)
                     : claimants.stream().map(BackupFiles::folder).anyMatch(folders::contains);
         } catch (MinitableException unlisted) {
             return anyOpen;

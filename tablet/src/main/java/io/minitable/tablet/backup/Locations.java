@@ -1,5 +1,11 @@
 package io.minitable.tablet.backup;
 
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Map;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
@@ -48,6 +54,34 @@ final class Locations {
         return prefix(location)
                 .map(prefix -> CharMatcher.is('/').trimTrailingFrom(prefix.url("")))
                 .orElseGet(() -> openFolder(location).canonical().toString());
+    }
+
+    boolean hasFolders() {
+        return !folders.isEmpty();
+    }
+
+    /** What is mounted at each allowed folder. */
+    Map<String, String> disks() {
+        return disksAt(folders.stream());
+    }
+
+    /** The same for those that have the location in them. */
+    Map<String, String> disksAbove(String location) {
+        return disksAt(folder(location).stream().flatMap(path -> folders.stream().filter(path::startsWith)));
+    }
+
+    private static Map<String, String> disksAt(Stream<Path> roots) {
+        return roots.distinct().collect(Collectors.toMap(Path::toString, Locations::diskAt));
+    }
+
+    /** Such as {@code nas:/backups (nfs4), inode 2}, which is the same on each machine that mounts it. Empty if there is no folder. */
+    private static String diskAt(Path root) {
+        try {
+            FileStore store = Files.getFileStore(root);
+            return "%s (%s), inode %s".formatted(store.name(), store.type(), Files.getAttribute(root, "unix:ino"));
+        } catch (IOException missing) {
+            return "";
+        }
     }
 
     /** Empty unless the location has the form of one. */

@@ -27,10 +27,12 @@ import java.util.concurrent.CompletableFuture;
 final class PartLoader {
     private static final int BATCH_ROWS = 2_000;
     private static final int BATCH_BYTES = 512 << 10;
-    private static final int BATCHES_IN_FLIGHT = 4;
+    private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
-    /** The batches in flight, each of which may end with a large row, and their copies in requests. */
-    static final long MAX_HELD_BYTES = 16 << 20;
+    /** One in flight, which may end with a large row, and its copies in requests. */
+    static final long HELD_BYTES_A_BATCH = 4 << 20;
+
+    static final long MAX_HELD_BYTES = MAX_BATCHES_IN_FLIGHT * HELD_BYTES_A_BATCH;
 
     private final MinitableClient client;
     private final Counter rowsRestored;
@@ -44,11 +46,16 @@ final class PartLoader {
                 .register(environment.meters());
     }
 
+    /** How many to keep in flight with so much memory to spare. */
+    static int batchesIn(long bytes) {
+        return Math.clamp(bytes / HELD_BYTES_A_BATCH, 1, MAX_BATCHES_IN_FLIGHT);
+    }
+
     void load(CheckedRows rows, TableDescriptor target, Cancellation cancellation) throws IOException {
         Table table = client.table(Catalog.Table.of(target));
         Deque<CompletableFuture<List<WriteResult>>> inFlight = new ArrayDeque<>();
         for (List<Write> batch = nextBatch(rows); !batch.isEmpty(); batch = nextBatch(rows)) {
-            if (inFlight.size() == BATCHES_IN_FLIGHT) {
+            if (inFlight.size() == rows.batchesInFlight()) {
                 requireApplied(cancellation.await(inFlight.remove()), table);
             }
             inFlight.add(Futures.all(table.writeAll(batch)));

@@ -37,6 +37,7 @@ final class RangeWriter {
     private final KeyRange keys;
     private final Supplier<RowCursor> tablet;
     private final Tally tally;
+    private final long partBytes;
 
     RangeWriter(Chain chain, BackupTask.WriteRange request, Supplier<RowCursor> tablet, Tally tally) {
         this.chain = chain;
@@ -44,6 +45,8 @@ final class RangeWriter {
         this.keys = Messages.range(request.getRange().getKeys());
         this.tablet = tablet;
         this.tally = tally;
+        // On a small heap, two writers still fit in their lane.
+        this.partBytes = Math.min(request.getPartBytes(), tally.memory().laneBytes() / 4);
     }
 
     static BackupTaskResult.Builder resultOf(BackupRange index) {
@@ -83,7 +86,7 @@ final class RangeWriter {
 
     /** A part that does not compress, and the copy that is read back or the buffer's spare room. */
     private long bytesToWrite() {
-        return 2 * request.getPartBytes();
+        return 2 * partBytes;
     }
 
     private BackupTaskResult.Builder writeOver(List<BackupPart> baseParts) throws IOException {
@@ -92,7 +95,7 @@ final class RangeWriter {
         tally.memory().obtain(LayeredRows.bytesToRead(baseParts) + bytesToWrite());
         try (RowCursor rows = tablet.get();
                 var base = new LayeredRows(baseParts, this::readBase);
-                var added = new NewLayer(chain.own(), layer, request.getPartBytes(), tally)) {
+                var added = new NewLayer(chain.own(), layer, partBytes, tally)) {
             var differences = new Differences(base, added);
             BackupRange.Builder range = scan(rows, differences, added);
             baseParts.stream().filter(differences.stillNeeded::contains).forEach(range::addParts);
@@ -117,7 +120,7 @@ final class RangeWriter {
         List<ByteString> cuts = new ArrayList<>();
         long bytesSinceCut = 0;
         for (StoredRow row = rows.next(); row != null; row = rows.next()) {
-            if (bytesSinceCut >= request.getPartBytes()) {
+            if (bytesSinceCut >= partBytes) {
                 added.endPart();
                 cuts.add(row.key().toByteString());
                 bytesSinceCut = 0;

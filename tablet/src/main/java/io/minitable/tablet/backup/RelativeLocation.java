@@ -1,5 +1,6 @@
 package io.minitable.tablet.backup;
 
+import java.util.Collections;
 import com.google.common.base.Splitter;
 import com.google.common.io.Files;
 import java.util.List;
@@ -20,6 +21,11 @@ final class RelativeLocation {
             shared++;
         }
         return "../".repeat(start.size() - shared) + String.join("/", to.subList(shared, to.size()));
+    }
+
+    /** How far the way to the target leads up. */
+    static int stepsUp(String target, String from) {
+        return Collections.frequency(segments(of(target, from)), "..");
     }
 
     /** The inverse of {@link #of}. The result has yet to be checked against the allowed locations. */

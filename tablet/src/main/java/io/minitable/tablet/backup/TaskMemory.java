@@ -1,34 +1,48 @@
 package io.minitable.tablet.backup;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.SqlState;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
 
-/**
- * The memory for the files of one task, which it obtains before it reads any. Restores have a use of their own, so they do not wait behind
- * work that goes at a pace. A task that is too large for one use takes both, always in the same order.
- */
+/** The memory for the files of one task, which it obtains before it reads any. */
 final class TaskMemory implements AutoCloseable {
-    private static final List<Use> USES = List.of(Use.BACKUPS, Use.RESTORES);
+    /** Folders and buckets each have one for restores, and one for the work that goes at a pace. */
+    private static final int LANES = 4;
+
+    private static final int PERMITS_A_LANE = 1 << 10;
+    private static final Duration BETWEEN_CHECKS = Duration.ofMillis(100);
 
     private final MemoryAccount account;
-    private final Use use;
+    private final Lane lane;
     private final Cancellation cancellation;
-    private final List<Claim> claims = new ArrayList<>();
+    private final Claim claim;
+    private int permits;
 
-    TaskMemory(MemoryAccount account, Use use, Cancellation cancellation) {
+    /** Tasks that may be slow or hang together. They hold no more than their share of the memory, unless one alone needs more. */
+    static final class Lane {
+        private final Semaphore room = new Semaphore(PERMITS_A_LANE, true);
+    }
+
+    TaskMemory(MemoryAccount account, Lane lane, Cancellation cancellation) {
         this.account = account;
-        this.use = use;
+        this.lane = lane;
         this.cancellation = cancellation;
+        this.claim = account.claim(Use.BACKUPS);
     }
 
     /** The most that a task can obtain. */
     long maxBytes() {
-        return USES.stream().mapToLong(account::limitBytes).sum();
+        return account.limitBytes(Use.BACKUPS);
+    }
+
+    /** What a task keeps within if it has the choice. */
+    long laneBytes() {
+        return maxBytes() / LANES;
     }
 
     /** Fails with 53200 if no task could ever obtain so many bytes. */
@@ -45,16 +59,18 @@ final class TaskMemory implements AutoCloseable {
     void obtain(long bytes) {
         close();
         requireRoomFor(bytes);
-        List<Use> needed = bytes > account.limitBytes(use) ? USES : List.of(use);
-        for (Use each : needed) {
-            claims.add(account.claim(each));
-            boolean _ = cancellation.await(claims.getLast().requestInFull(bytes / needed.size()));
+        int needed = (int) Math.min(PERMITS_A_LANE, bytes * PERMITS_A_LANE / laneBytes());
+        while (!Uninterruptibles.tryAcquireUninterruptibly(lane.room, needed, BETWEEN_CHECKS)) {
+            cancellation.check();
         }
+        permits = needed;
+        boolean _ = cancellation.await(claim.requestInFull(bytes));
     }
 
     @Override
     public void close() {
-        claims.forEach(Claim::close);
-        claims.clear();
+        claim.close();
+        lane.room.release(permits);
+        permits = 0;
     }
 }

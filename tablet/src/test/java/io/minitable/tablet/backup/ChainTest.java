@@ -18,7 +18,6 @@ import io.minitable.protocol.BackupTaskResult;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.memory.MemoryAccount;
-import io.minitable.rpc.memory.Use;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
 import java.io.IOException;
@@ -48,7 +47,7 @@ class ChainTest {
     private final List<String> notices = new ArrayList<>();
 
     private static TaskMemory memoryOfHeap(long bytes) {
-        return new TaskMemory(new MemoryAccount(bytes), Use.BACKUPS, new Cancellation());
+        return new TaskMemory(new MemoryAccount(bytes), new TaskMemory.Lane(), new Cancellation());
     }
 
     private void put(int key) {
@@ -246,7 +245,7 @@ class ChainTest {
             put(step);
             backUp("/" + step, "/" + (step - 1));
         }
-        memory = memoryOfHeap((32 << 20) + 2 * PartLoader.MAX_HELD_BYTES);
+        memory = memoryOfHeap(32 << 20);
 
         assertFails(SqlState.OUT_OF_MEMORY, () -> assertHolds("/10", table));
         backUp("/11", "/10");

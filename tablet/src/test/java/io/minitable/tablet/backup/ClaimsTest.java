@@ -1,5 +1,6 @@
 package io.minitable.tablet.backup;
 
+import io.minitable.protocol.KnownIncrements;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -211,6 +212,42 @@ class ClaimsTest {
         assertThatThrownBy(() -> next.claimBase(base.own().location())).hasMessageContaining("could not");
         assertThat(next.claimBase(increment.own().location()).getId()).isEqualTo(2);
         assertThatThrownBy(increment::delete).hasMessageContaining("is the base");
+    }
+
+    private void finishAsTheLastReleaseDid() throws IOException {
+        finishIncrement();
+        Files.delete(root.resolve("monday/increments-0000000000000001/0000000000000002.firm"));
+        Files.createFile(share.resolve("daily/notes"));
+    }
+
+    @Test
+    void anIncrementOfTheLastReleaseHoldsItsBaseFromWhereverItCanBeRestored() throws IOException {
+        finishAsTheLastReleaseDid();
+        Files.move(share.resolve("daily/tuesday"), Files.createDirectories(root.resolve("attic/kept")).resolve("tuesday"));
+
+        assertThatThrownBy(base::delete).hasMessageContaining("attic/kept/tuesday");
+    }
+
+    @Test
+    void andFromAnywhereWhileTheControllersRememberIt() throws IOException {
+        finishAsTheLastReleaseDid();
+        Files.move(share.resolve("daily/tuesday"), Files.createDirectories(root.resolve("far/far/away")).resolve("tuesday"));
+
+        assertThatThrownBy(() -> base.delete(KnownIncrements.newBuilder().addKeptIds(2).build()))
+                .hasMessageContaining("may be the base");
+    }
+
+    @Test
+    void aCopyInAnotherFolderHoldsTheBaseAfterTheOriginalWasDropped() {
+        finishIncrement();
+        increment.delete();
+        increment = begin(root.resolve("attic/kept/tuesday"), 2);
+        finishIncrement();
+
+        assertThatThrownBy(base::delete).hasMessageContaining("attic/kept/tuesday");
+
+        increment.delete();
+        assertBaseGoes();
     }
 
     private void finishIncrement() {
