@@ -8,6 +8,8 @@
 
 **Fix.** In `keep`, a year has 366 days and a month 31. The longest period is still 100 years. Calendar arithmetic in the controllers would need a new field, to delete a backup a few days sooner.
 
-**Cost.** A backup may stay some days longer than asked. A schedule that 0.4 stored has only its microseconds, and has to be made again.
+A schedule that 0.4 stored has only its microseconds. It is known by its absence from the catalog's list of changes, and each 30 days of its `keep` count as a month.
 
-**Test.** `RestoreTest.backupsAreKeptForTheLongestThatTheirMonthsCanLast`.
+**Cost.** A backup may stay some days longer than asked.
+
+**Test.** `RestoreTest.backupsAreKeptForTheLongestThatTheirMonthsCanLast` and `SchedulerTest.aYearThatTheLastReleaseStoredLastsAYear`.

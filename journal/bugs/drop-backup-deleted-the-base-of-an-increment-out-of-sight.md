@@ -15,4 +15,11 @@ The drop of an increment that was removed by hand ends the claims at the bases t
 
 **Release 0.4 and the side files.** With all of them planted in a chain, its own processes verified, restored, extended and dropped that, and used a location again. It takes only names of 16 digits for claims, so it ignores `.firm` and `.ended`, and deletes them and `claimed` with their folders. It leaves `deleting` and `manifest.spare`, and a spare without parts counts for nothing.
 
-**Test.** `ClaimsTest`.
+**Increments from 0.4, and copies.** Their claims are not firm, and a copy has none of its own. Now a claim also holds while the controllers remember its increment as not dropped.
+And since a manifest names its base by a relative path, the places from which a copy could be restored are known: all that are as deep in the folder that has both. A drop searches those, at the cost of a listing for each folder on the way.
+A copy anywhere else has left no trace, and cannot be restored where it is.
+
+**Claims that never ended.** The drop of an increment did not find a base that had been renamed. The controllers' memory of that drop now ends the claim.
+If the increment's own folder was renamed, its drop cannot be told from that of a copy while the original is out of sight. So the claim stays until the old location is dropped too, as the hint now says.
+
+**Test.** `ClaimsTest` and `FaultyStoresTest`.

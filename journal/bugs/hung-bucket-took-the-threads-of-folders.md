@@ -10,6 +10,8 @@
 
 **Cost.** Up to eight more threads on a server that uses both kinds.
 
-**What is left.** The kinds share the memory for backups, a quarter of the heap. Four hung tasks hold 128 MB with the default parts, and more in a deep chain. So on a small heap a folder may still wait, until the bucket's attempts have timed out.
+**Memory.** The kinds still shared the memory for backups, so on a small heap the hung tasks held all of it. Now each kind's backups, and its restores, hold at most an eighth of the heap, unless one task alone needs more.
+Parts are at most a 32nd of the heap, and a restore keeps fewer batches in flight where four do not fit. Small heaps thus run fewer tasks at once; not timed.
+A task over a deep chain may still need most of the half that all of them share. Others then wait for its timeouts, since its files really are in the heap.
 
 **Test.** `HungPartsTest`.

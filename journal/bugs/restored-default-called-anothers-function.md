@@ -11,7 +11,7 @@ Review found that she could also define it, or a closer overload, before the res
 
 | the cluster has | the restore |
 | --- | --- |
-| no such function | brings it, with those that it calls. It refuses one that names a table, or that could take a call in a present default. |
+| no such function | brings it, with those that it calls. It refuses one that names a table, or calls one that has another overload here. |
 | an admin's, the table's owner's, or that of the saved function's owner | uses it, with a notice if it differs from the backup's |
 | anyone else's | fails with `42723` |
 
@@ -21,6 +21,10 @@ While a default cannot be bound, only its table's owner or an admin may define a
 
 **Cost.** A job has no session to bind in, so it goes by names. It may bring, or be refused for, an overload that the default does not use.
 
-**What is left.** As for every default, gateways make these checks, so a `CREATE FUNCTION` that is under way as the tables are staged can escape.
+**A fault of the fix,** which an independent tester (a model) found. A restore revived a dropped `fee(int)`, which then took live statements' calls from its successor `fee(bigint)`.
+Now no function is brought if the cluster has one of its name and number of parameters. The default calls that one, with the notice, and if it cannot, inserts that need the default fail.
 
-**Test.** `RestoredDefaultsTest`.
+**A function that was under way.** Gateways make these checks, so a `CREATE FUNCTION` escaped if the tables were staged between its check and its command. The command now lists the defaults that were checked, and the controllers
+refuse it with `40001` if another has the function's name in its text (`DefaultCalls`). For cluster version 0.4, a restore also compares the functions again before its last step.
+
+**Test.** `RestoredDefaultsTest` and `CheckedDefaultsTest`.

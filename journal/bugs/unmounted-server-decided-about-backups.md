@@ -9,12 +9,15 @@
 **What failed.** The first fix asked for a second server that sees a backup, and for three misses of a file. Another tester ran two servers on the machine without the share, and the backup was acknowledged again.
 The three misses could all be one server's. No fixed number is enough, and nor is a majority: one machine may run most of the servers.
 
-**Fix.** One rule for both (`Agreement`): every server that answers must say the same, and most must answer. A server that misses the plan, or cannot read it, fails the backup. The gateway's log names the silent ones.
+**Fix.** One rule for both (`Agreement`): every server that answers must say the same. A server that misses the plan, or cannot read it, fails the backup. The gateway's log names the silent ones.
 
 **Cost.** Every tablet server reads the plan once for each backup, and one that is unreachable adds up to 10 s. One server without the share fails all backups, even if it holds no tablet. A damaged tablet is read by every server before a verification fails.
-With half of the servers silent, a backup or a missing file gives "unavailable" after two minutes. None of it is timed.
+None of it is timed.
 
-**What is left.** If every server that has the share is silent, and most servers share one other disk, nothing tells that disk from the real one. Only that warning shows it.
+**Silent servers.** Those with the share could all be silent while most servers agreed on one other disk. Waiting for every server would stop backups whenever one is down, and waiting for most did stop them while a zone with half of the servers was away, as an independent tester (a model) found.
+So each server looks twice a second at what is mounted at its `backup.locations`, and the controllers store that in its description. A job fails with `58030` if all that agree have one disk where a silent server had another (`LastDisks`).
+A mark of each server in the share itself was rejected: it would show in listings, and a location that is first set while a server is down would take no backup.
+
+If the silent server is the one that lacked the share, backups fail too, until it is mended or drained. Nothing tells the two cases apart. The rule needs cluster version 0.5, and sees only mounts at or above a folder of `backup.locations`.
 
 **Test.** `FaultyStoresTest` and `AgreementTest`.
-`AgreementTest.serversWithoutTheShareDoNotVouchForABackupWhileThoseWithItAreSilent` is the `@KnownBug` test of what is left.

@@ -1,9 +1,9 @@
 package io.minitable.control;
 
-import io.minitable.control.state.DefaultCalls;
 import static io.minitable.control.Requests.ATTEMPT_TIMEOUT;
 import static io.minitable.control.Requests.TIMEOUT;
 
+import io.minitable.control.state.DefaultCalls;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.Key;

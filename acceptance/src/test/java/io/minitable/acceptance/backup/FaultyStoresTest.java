@@ -1,15 +1,14 @@
 package io.minitable.acceptance.backup;
 
-import io.minitable.protocol.Empty;
-import io.minitable.rpc.methods.ControlMethods;
-import io.minitable.rpc.cluster.ControllerChannel;
-import io.minitable.rpc.net.ProcessEnvironment;
-import java.util.Optional;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.protocol.Empty;
+import io.minitable.rpc.cluster.ControllerChannel;
+import io.minitable.rpc.methods.ControlMethods;
+import io.minitable.rpc.net.ProcessEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -20,6 +19,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -139,22 +139,27 @@ class FaultyStoresTest {
         } finally {
             cluster.restart();
             await().atMost(TestCluster.PATIENCE)
-                    .until(() -> cluster.query("SELECT 1 FROM minitable.nodes WHERE state IN ('down', 'gone')").isEmpty());
+                    .until(() -> cluster.query("SELECT 1 FROM minitable.nodes WHERE state IN ('down', 'gone')")
+                            .isEmpty());
         }
     }
 
     private static void awaitDescribedByAll(Path share) throws IOException {
         String inode = "inode " + Files.getAttribute(share, "unix:ino");
         try (ProcessEnvironment client = ProcessEnvironment.startClient(Optional.empty())) {
-            var controllers = new ControllerChannel(client.loop(), client.rpc(), cluster.local().layout().controllerAddresses());
+            var controllers = new ControllerChannel(
+                    client.loop(), client.rpc(), cluster.local().layout().controllerAddresses());
             await().atMost(TestCluster.PATIENCE)
                     .until(() -> controllers
-                            .call(ControlMethods.LIST_NODES, Empty.getDefaultInstance(), TestCluster.PATIENCE)
-                            .join()
-                            .getNodesList()
-                            .stream()
-                            .filter(node -> node.getNode().getBackupDisksOrDefault(SHARE, "").endsWith(inode))
-                            .count() == SERVERS);
+                                    .call(ControlMethods.LIST_NODES, Empty.getDefaultInstance(), TestCluster.PATIENCE)
+                                    .join()
+                                    .getNodesList()
+                                    .stream()
+                                    .filter(node -> node.getNode()
+                                            .getBackupDisksOrDefault(SHARE, "")
+                                            .endsWith(inode))
+                                    .count()
+                            == SERVERS);
         }
     }
 
@@ -167,7 +172,8 @@ class FaultyStoresTest {
                 "CALL minitable.backup('" + increment + "', incremental_from => '" + base + "')");
         Path renamed = Files.move(base, folder.resolve("renamed"));
 
-        cluster.execute("CALL minitable.drop_backup('" + increment + "')", "CALL minitable.drop_backup('" + renamed + "')");
+        cluster.execute(
+                "CALL minitable.drop_backup('" + increment + "')", "CALL minitable.drop_backup('" + renamed + "')");
 
         assertThat(renamed).doesNotExist();
     }

@@ -1,15 +1,15 @@
 package io.minitable.acceptance.backup;
 
-import java.io.OutputStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
 import io.minitable.acceptance.TestCluster;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +41,8 @@ class HungPartsTest {
 
                 try (OutputStream _ = part.awaitReader()) {
                     cluster.execute(
-                            "SET statement_timeout = '1min'", restore.formatted(Minio.BUCKET + "/beside", "beside", true));
+                            "SET statement_timeout = '1min'",
+                            restore.formatted(Minio.BUCKET + "/beside", "beside", true));
 
                     assertThat(cluster.value("SELECT k FROM beside")).isEqualTo("1");
                 }

@@ -132,6 +132,19 @@ class RestoredDefaultsTest {
                 "CREATE FUNCTION price(x float8) RETURNS int RETURN 7",
                 "CREATE TABLE other (k int PRIMARY KEY, v int DEFAULT price(1::bigint))");
 
-        refuses("42883", () -> restore(ALONE));
+        restore(ALONE);
+
+        assertThat(cluster.value("INSERT INTO other (k) VALUES (1) RETURNING v"))
+                .isEqualTo("7");
+    }
+
+    @Test
+    void norOfAStatement() throws Exception {
+        cluster.execute("CREATE FUNCTION price(x float8) RETURNS int RETURN 7");
+
+        restore(ALONE);
+
+        assertThat(cluster.value("SELECT price(1::bigint)")).isEqualTo("7");
+        assertThat(cluster.value(INSERT)).isEqualTo("7");
     }
 }

@@ -1,6 +1,5 @@
 package io.minitable.control.agent;
 
-import java.util.Map;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.clock.NodeClock;
@@ -38,6 +37,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -437,8 +437,12 @@ public final class NodeAgent implements Cluster, Role {
 
     @Override
     public void describeBackupDisks(Map<String, String> disksByFolder) {
-        environment.loop().execute(() -> description = description.toBuilder()
-                .clearBackupDisks().putAllBackupDisks(disksByFolder).build());
+        environment
+                .loop()
+                .execute(() -> description = description.toBuilder()
+                        .clearBackupDisks()
+                        .putAllBackupDisks(disksByFolder)
+                        .build());
     }
 
     @Override

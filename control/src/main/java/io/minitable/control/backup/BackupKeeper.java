@@ -1,6 +1,5 @@
 package io.minitable.control.backup;
 
-import java.util.List;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.control.plugin.Confirmation;
 import io.minitable.control.plugin.ControlContext;
@@ -23,6 +22,7 @@ import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.methods.BackupMethods;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -141,7 +141,8 @@ public final class BackupKeeper implements ControlPlugin {
 
     private List<BackupSchedule> schedules() {
         return ledger.schedules().stream()
-                .map(stored -> Schedules.asMeant(stored, context.catalog().state().getScheduleChangesList()))
+                .map(stored ->
+                        Schedules.asMeant(stored, context.catalog().state().getScheduleChangesList()))
                 .toList();
     }
 

@@ -1,10 +1,10 @@
 package io.minitable.control.backup;
 
-import io.minitable.protocol.KnownIncrements;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupRef;
 import io.minitable.protocol.BackupSchedule;
+import io.minitable.protocol.KnownIncrements;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -3,12 +3,12 @@ package io.minitable.control.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.CreateView;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.core.ClusterVersion;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -26,7 +26,9 @@ public final class DefaultCalls {
                 .flatMap(table -> table.descriptor().getSchema().getColumnsList().stream()
                         .map(ColumnDescriptor::getDefaultSql)
                         .filter(sql -> plain(sql).contains(name))
-                        .map(sql -> Hashing.sha256().hashString(table.id() + " " + sql, UTF_8).asLong()))
+                        .map(sql -> Hashing.sha256()
+                                .hashString(table.id() + " " + sql, UTF_8)
+                                .asLong()))
                 .toList();
     }
 
@@ -39,7 +41,8 @@ public final class DefaultCalls {
                 && !Set.copyOf(request.getCheckedDefaults().getFingerprintsList())
                         .containsAll(fingerprints(catalog, request.getView()))) {
             throw SqlState.SERIALIZATION_FAILURE.error(
-                    "a default that may call function " + request.getView().getName() + " was set or restored meanwhile",
+                    "a default that may call function " + request.getView().getName()
+                            + " was set or restored meanwhile",
                     "Try again.");
         }
     }

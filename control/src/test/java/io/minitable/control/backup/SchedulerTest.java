@@ -1,6 +1,5 @@
 package io.minitable.control.backup;
 
-import io.minitable.protocol.ScheduleChange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupRecords;
 import io.minitable.protocol.BackupSchedule;
+import io.minitable.protocol.ScheduleChange;
 import io.minitable.rpc.Messages;
 import java.util.HashSet;
 import java.util.List;
@@ -104,7 +104,8 @@ class SchedulerTest {
     @Test
     void aYearThatTheLastReleaseStoredLastsAYear() {
         BackupSchedule year = DAILY.toBuilder().setKeepMicros(360 * DAY).build();
-        ScheduleChange setSince = ScheduleChange.newBuilder().setLocation("/b").setSchedule(year).build();
+        ScheduleChange setSince =
+                ScheduleChange.newBuilder().setLocation("/b").setSchedule(year).build();
 
         assertThat(Schedules.asMeant(year, List.of()).getKeepMicros()).isEqualTo(366 * DAY);
         assertThat(Schedules.asMeant(year, List.of(setSince))).isEqualTo(year);

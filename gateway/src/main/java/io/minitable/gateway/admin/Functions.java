@@ -1,8 +1,8 @@
 package io.minitable.gateway.admin;
 
-import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.ViewDescriptor;

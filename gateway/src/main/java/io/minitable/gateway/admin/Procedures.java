@@ -1,10 +1,10 @@
 package io.minitable.gateway.admin;
 
-import io.minitable.control.backup.Jobs;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.control.ControlClient;
+import io.minitable.control.backup.Jobs;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;

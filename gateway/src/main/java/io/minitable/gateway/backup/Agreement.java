@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The tablet servers that have said one thing of a file: that it is there, or that it is not. Any number of them may be looking at
- * one machine's own disk, where the share should be mounted. So it holds only once most have said so, and all that answer. Any thread may use it.
+ * one machine's own disk, where the share should be mounted. So it holds only once all that answer have said so, and {@link LastDisks} speaks for the others. Any thread may use it.
  */
 final class Agreement {
     private final Set<String> agreeing = ConcurrentHashMap.newKeySet();
@@ -36,6 +36,6 @@ final class Agreement {
     boolean isReachedAmong(List<String> servers, Set<String> down) {
         List<String> others =
                 servers.stream().filter(server -> !includes(server)).toList();
-        return 2 * others.size() < servers.size() && Sets.union(silent, down).containsAll(others);
+        return others.size() < servers.size() && Sets.union(silent, down).containsAll(others);
     }
 }

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.graph.Traverser;
-import io.minitable.control.state.Restores;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.TableDescriptor;
@@ -15,13 +14,14 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.parse.Parser;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * The users' functions that restored defaults may call. A default is stored as text, and calls whatever has that name in its cluster. So
- * the restore brings those that are missing, and lets no stranger's stand in. With no session to bind in, it goes by names, with all their overloads.
+ * the restore brings those that are missing and could take no call from a present one, and lets no stranger's stand in. With no session to bind in, it goes by names, with all their overloads.
  */
 final class FunctionsOfDefaults {
     private final Map<String, ViewDescriptor> saved;
@@ -55,7 +55,8 @@ final class FunctionsOfDefaults {
                 .map(ViewDescriptor.Source::getName)
                 .toList());
         return ImmutableSet.copyOf(calls.breadthFirst(saved.values().stream()
-                .filter(this::isCalled)
+                .filter(function ->
+                        isCalled(function) && rivalOf(function, catalog).isEmpty())
                 .map(ViewDescriptor::getName)
                 .toList()));
     }
@@ -70,7 +71,7 @@ final class FunctionsOfDefaults {
                 .toList();
         for (ViewDescriptor function : missing) {
             requireNoRelation(function);
-            requireTakesNoCall(function, catalog);
+            requireNoRivalOfItsCalls(function, catalog);
         }
         return missing;
     }
@@ -87,18 +88,27 @@ final class FunctionsOfDefaults {
         }
     }
 
-    private static void requireTakesNoCall(ViewDescriptor function, Catalog catalog) {
-        String name = function.getFunction().getName();
-        if (catalog.views().functionsNamed(name).stream().noneMatch(present -> areRivals(present, function))) {
-            return;
-        }
-        for (Catalog.Table table : catalog.tables()) {
-            if (!Restores.isUnfinished(table)
-                    && namesCalledBy(table.descriptor()).anyMatch(name::equals)) {
+    /** A function that the cluster has, and whose calls this other one could take. */
+    private static Optional<ViewDescriptor> rivalOf(ViewDescriptor function, Catalog catalog) {
+        return catalog.views().functionsNamed(function.getFunction().getName()).stream()
+                .filter(present -> areRivals(present, function))
+                .findFirst();
+    }
+
+    /** A default can call the rival instead, but a function is bound to what it calls. */
+    private void requireNoRivalOfItsCalls(ViewDescriptor function, Catalog catalog) {
+        for (ViewDescriptor.Source source : function.getSourcesList()) {
+            Optional<ViewDescriptor> rival = Optional.ofNullable(saved.get(source.getName()))
+                    .filter(called -> catalog.views().named(called.getName()).isEmpty())
+                    .flatMap(called -> rivalOf(called, catalog));
+            if (rival.isPresent()) {
                 throw SqlState.UNDEFINED_FUNCTION.error(
-                        "a default needs function %s, which could take a call in a default of table \"%s\""
-                                .formatted(function.getName(), table.name()),
-                        "Create that function first, or drop that default.");
+                        "a default needs function %s, which cannot be restored, as its %s could take calls from %s"
+                                .formatted(
+                                        function.getName(),
+                                        source.getName(),
+                                        rival.get().getName()),
+                        "Create " + function.getName() + " first.");
             }
         }
     }

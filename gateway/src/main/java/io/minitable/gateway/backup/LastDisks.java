@@ -2,12 +2,12 @@ package io.minitable.gateway.backup;
 
 import com.google.common.collect.Iterators;
 import io.minitable.core.MinitableException;
-import java.util.Optional;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.NodeDescription;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What silent tablet servers last had mounted. They may be the only ones with the share, while all that agree look at one machine's own disk. */
 record LastDisks(List<NodeDescription> silent) {

@@ -1,10 +1,10 @@
 package io.minitable.gateway.backup;
 
-import io.minitable.protocol.BackupJob;
-import io.minitable.core.ClusterVersion;
 import io.minitable.control.backup.Jobs;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupManifest;
 import io.minitable.protocol.BackupRange;
 import io.minitable.protocol.BackupRecords;
@@ -65,7 +65,9 @@ final class StoredBackup {
     }
 
     void drop(Supplier<CompletableFuture<BackupRecords>> records, ClusterVersion version) {
-        List<BackupJob> jobs = new Retries(run.cancellation()).get(() -> run.cancellation().await(records.get())).getJobsList();
+        List<BackupJob> jobs = new Retries(run.cancellation())
+                .get(() -> run.cancellation().await(records.get()))
+                .getJobsList();
         List<BackupRef> bases = List.of();
         // Even if the backup is known, this finds a server that sees it, which then gets the next tasks.
         try {

@@ -1,6 +1,5 @@
 package io.minitable.gateway.backup;
 
-import io.minitable.protocol.NodeDescription;
 import com.google.common.base.Suppliers;
 import io.minitable.control.ControlClient;
 import io.minitable.core.MinitableException;
@@ -8,6 +7,7 @@ import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupTask;
 import io.minitable.protocol.BackupTaskResult;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.NodeDescription;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.NodeRole;
 import io.minitable.query.fetch.Cancellation;
@@ -95,9 +95,7 @@ final class TabletServers {
                     .filter(node -> node.getState().equals("down"))
                     .map(node -> node.getNode().getNode().getAddress())
                     .collect(Collectors.toSet());
-            described = nodes.stream()
-                    .map(NodeListing::getNode)
-                    .toList();
+            described = nodes.stream().map(NodeListing::getNode).toList();
             addresses = listed;
             return listed;
         });

@@ -18,12 +18,11 @@ class AgreementTest {
     }
 
     @Test
-    void aServerCountsOnceAndMostMustAgree() {
-        List.of("a", "b", "a", "b").forEach(agreement::add);
+    void anyNumberOfServersMayBeSilentButNotAll() {
         List.of("c", "d").forEach(this::silence);
-        assertThat(agreement.isReachedAmong(SERVERS, Set.of())).isFalse();
+        assertThat(agreement.isReachedAmong(SERVERS, Set.of("a", "b"))).isFalse();
 
-        agreement.add("c");
+        List.of("a", "b").forEach(agreement::add);
         assertThat(agreement.isReachedAmong(SERVERS, Set.of())).isTrue();
     }
 

@@ -1,10 +1,10 @@
 package io.minitable.rpc.cluster;
 
-import java.util.Map;
 import io.minitable.core.ClusterVersion;
 import io.minitable.rpc.Loop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;

@@ -11,10 +11,10 @@ import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.cluster.Cluster;
-import io.minitable.tablet.backup.TaskMemory.Lane;
 import io.minitable.rpc.methods.BackupMethods;
 import io.minitable.tablet.api.LocalTablets;
 import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.backup.TaskMemory.Lane;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -53,7 +53,9 @@ public final class BackupService {
             this(
                     environment.newWorker("backup-" + stores, THREADS),
                     environment.newBackgroundWorker("backup-parts-" + stores, THREADS),
-                    environment.newBackgroundWorker("restore-parts-" + stores, THREADS), new Lane(), new Lane());
+                    environment.newBackgroundWorker("restore-parts-" + stores, THREADS),
+                    new Lane(),
+                    new Lane());
         }
     }
 

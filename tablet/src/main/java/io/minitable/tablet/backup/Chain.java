@@ -1,10 +1,10 @@
 package io.minitable.tablet.backup;
 
-import io.minitable.protocol.KnownIncrements;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupManifest;
 import io.minitable.protocol.BackupRef;
+import io.minitable.protocol.KnownIncrements;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,16 +1,16 @@
 package io.minitable.tablet.backup;
 
-import java.util.stream.IntStream;
-import io.minitable.protocol.KnownIncrements;
 import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.KnownIncrements;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -70,7 +70,8 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
                 .filter(BackupFiles::isBegun)
                 .map(BackupFiles::location)
                 .findFirst()
-                .or(() -> incrementAmong(neighbours(claimants), claimants)).ifPresent(this::refuseFor);
+                .or(() -> incrementAmong(neighbours(claimants), claimants))
+                .ifPresent(this::refuseFor);
         for (BackupFiles claimant : claimants) {
             if (holds(claimant, known)) {
                 throw SqlState.DEPENDENT_OBJECTS_EXIST.error(
@@ -162,7 +163,8 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
             }
             return folders.stream()
                     .filter(name -> !isOfParts(name))
-                    .flatMap(name -> backupsAt(new Level(RelativeLocation.resolve(name, level.top()), level.depth() - 1)));
+                    .flatMap(name ->
+                            backupsAt(new Level(RelativeLocation.resolve(name, level.top()), level.depth() - 1)));
         } catch (MinitableException unlisted) {
             return Stream.empty();
         }

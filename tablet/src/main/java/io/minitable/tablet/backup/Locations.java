@@ -1,23 +1,23 @@
 package io.minitable.tablet.backup;
 
-import java.nio.file.FileStore;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Map;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** The places where this node's operator lets backups be. Any thread may use it. */
@@ -67,7 +67,8 @@ final class Locations {
 
     /** The same for those that have the location in them. */
     Map<String, String> disksAbove(String location) {
-        return disksAt(folder(location).stream().flatMap(path -> folders.stream().filter(path::startsWith)));
+        return disksAt(
+                folder(location).stream().flatMap(path -> folders.stream().filter(path::startsWith)));
     }
 
     private static Map<String, String> disksAt(Stream<Path> roots) {

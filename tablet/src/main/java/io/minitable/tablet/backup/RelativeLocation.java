@@ -1,8 +1,8 @@
 package io.minitable.tablet.backup;
 
-import java.util.Collections;
 import com.google.common.base.Splitter;
 import com.google.common.io.Files;
+import java.util.Collections;
 import java.util.List;
 
 /** How one backup names another, so that a chain still holds when it is moved or copied whole, even from a folder to a bucket. */

@@ -1,6 +1,5 @@
 package io.minitable.tablet.backup;
 
-import io.minitable.protocol.KnownIncrements;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -9,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.minitable.protocol.BackupManifest;
 import io.minitable.protocol.BackupRef;
+import io.minitable.protocol.KnownIncrements;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -223,7 +223,9 @@ class ClaimsTest {
     @Test
     void anIncrementOfTheLastReleaseHoldsItsBaseFromWhereverItCanBeRestored() throws IOException {
         finishAsTheLastReleaseDid();
-        Files.move(share.resolve("daily/tuesday"), Files.createDirectories(root.resolve("attic/kept")).resolve("tuesday"));
+        Files.move(
+                share.resolve("daily/tuesday"),
+                Files.createDirectories(root.resolve("attic/kept")).resolve("tuesday"));
 
         assertThatThrownBy(base::delete).hasMessageContaining("attic/kept/tuesday");
     }
@@ -231,9 +233,12 @@ class ClaimsTest {
     @Test
     void andFromAnywhereWhileTheControllersRememberIt() throws IOException {
         finishAsTheLastReleaseDid();
-        Files.move(share.resolve("daily/tuesday"), Files.createDirectories(root.resolve("far/far/away")).resolve("tuesday"));
+        Files.move(
+                share.resolve("daily/tuesday"),
+                Files.createDirectories(root.resolve("far/far/away")).resolve("tuesday"));
 
-        assertThatThrownBy(() -> base.delete(KnownIncrements.newBuilder().addKeptIds(2).build()))
+        assertThatThrownBy(() ->
+                        base.delete(KnownIncrements.newBuilder().addKeptIds(2).build()))
                 .hasMessageContaining("may be the base");
     }
 
