@@ -29,12 +29,13 @@ The old replicas still served these three. So did servers that were restored fro
 **Fix.** There are three rules.
 
 1. A Java client *attends*: the controllers list it before it has a route, and it calls them each second until it closes. A force is refused while a listed client is silent together with the tablet's majority, until `drain_node('java clients')`.
-   When the force is due, each gateway has to be heard once more, and each client has to say that it keeps off the tablet.
+   When the force is due, each gateway and client has to say that it keeps off the tablet, and off the children that go with it. So one that is cut off as the force commits is harmless.
    One of 0.4 does not attend, so after `finish_upgrade`, or once such a client has opened a table, the next force asks for that word too. An independent tester (a model) found the need for the second hearing and for the upgrade.
 2. A drained gateway uses no tablet while it lacks its lease, even for a statement that is running.
 3. A tablet server serves only under a `ServingLease`. Without controllers it has to reach most tablet servers, or five with itself, and takes their word on forces. A force returns only once that lease has run out.
    This needs nothing from the client or the operator, so it also covers a word that was wrong, and restored servers.
    For 30 s after a start, a server that hears the controllers also serves no stored tablet until they have checked its leader.
+   One that does not hear them asks all other tablet servers instead (`PeerChecks`).
 
 **Why not more.** Take two of three tablet servers and a client, which reach nobody else. They see the same whether the controllers and the third server are dead, or have forced the tablet. They must serve in the first case, so they do in the second.
 Only the force can wait then, and it cannot tell a dead client from a cut-off one, so it ends at an operator's word. The same holds for any side that is allowed to serve without controllers.
@@ -45,14 +46,15 @@ Only the force can wait then, and it cannot tell a dead client from a cut-off on
 | Ask for the operator's word on every silent server. | Sound, but every force would need it, also where no client can be cut off. |
 | Take a refused connection as proof that a server has stopped. | A firewall or a proxy gives the same answer. |
 | A majority of all servers, however many. | At 1,000 servers that is 500,000 calls for each renewal. |
-| Keep a silent client listed for ever. | Every client that ever crashed would hold up the next force. It is dropped after a minute of silence, unless some tablet's majority is silent too. |
+| Drop a client from the list after a minute of silence. | Built first. One that was only paused could wake beside the old replicas. |
+| No lease, now that every force has a promise or a word for each client. | Writes would need only their tablet's majority again. But the word on Java clients is for all at once and easily wrong, and a few restored servers that are cut off would serve. Both lose acknowledged writes, so the lease stays. |
+| A quorum of half the servers. | With four that is any tablet's majority, so it would stop nothing. |
 
 **Cost.** With four or more tablet servers, an outage of the controllers stops reads and writes on a server that also cannot reach that quorum. Before, a tablet's own majority was enough.
 A force with a silent server takes 6 s more there. Each Java client makes a call a second to the controllers, and two entries in their log. `close` can wait a second for them.
+A client that ended without `close` makes the next force ask for the operator's word. A force waits up to 2 s more for gateways. A start without controllers takes up to a second more while some server is silent.
 
-**Left.** A side with a quorum of servers, which two of three are, still serves a client that the operator has wrongly said to have stopped. So it does one that was silent for a minute before the cut and then woke on that side,
-or a gateway that is cut off within a second of the commit, which the notice names.
-A client that is cut off then keeps off the tablet, but not off children that the force gives up with it, so the force ends with `40003` and names it. Their writes are kept and listed when the replicas return.
-A majority that is restored from before a move still serves a client with old routes while the controllers are away and a quorum of servers is in reach. The catalogs of those do not show moves.
+**Left, with no fix.** A side with a quorum of servers, which two of three are, still serves a client that the operator has wrongly said to have stopped: see above, and the `@KnownBug` test `suchAClientIsNotServed`.
+So do servers from before a move that reach no node which knows of it. They see just what they would see had the tablet never moved, and all others failed. In both cases the writes are listed in `minitable.lost_writes` once the sides meet.
 
 **Test.** `CutOffReplicasTest`, and `ForceLossesTest.aClientThatIsCutOffWithTheOldReplicasIsNotServedAfterAForce`.

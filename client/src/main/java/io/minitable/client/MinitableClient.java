@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * A connection to a cluster. Share one among threads: their writes then share requests. A write that is given after
@@ -125,7 +126,7 @@ public final class MinitableClient implements AutoCloseable {
 
     private void hearOfForces(AttendResponse news) {
         sessions.values().forEach(session -> session.abandon(news.getAbandonedTabletIdsList()));
-        servers.shun(news.getShunnedTabletIdsList());
+        servers.shun(news::getShunnedTabletIdsList);
     }
 
     private Table open(DescribeTableResponse response) {
@@ -170,6 +171,11 @@ public final class MinitableClient implements AutoCloseable {
     /** For a gateway. No force waits for a drained one, so even its running statements use no tablet unless the condition holds. */
     public void useTabletsOnlyWhile(BooleanSupplier condition) {
         servers.askOnlyWhile(condition);
+    }
+
+    /** For a gateway. It asks none of the tablets that are being forced. */
+    public void keepOff(Supplier<List<Long>> tabletIds) {
+        servers.shun(tabletIds);
     }
 
     /** For a gateway. Whoever opens the table from now on has to ask the controllers where its tablets are. */

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Calls tablet servers, and learns from all their answers whether one is slow or has stopped. On the loop only. */
 final class Servers {
@@ -25,7 +26,7 @@ final class Servers {
     private final LinkedHashMap<String, Server> byAddress = new LinkedHashMap<>(16, 0.75f, true);
 
     private volatile BooleanSupplier mayAsk = () -> true;
-    private List<Long> shunnedTabletIds = List.of();
+    private volatile Supplier<List<Long>> shunnedTabletIds = List::of;
 
     final class Server {
         final String address;
@@ -100,7 +101,8 @@ final class Servers {
         mayAsk = condition;
     }
 
-    void shun(List<Long> tabletIds) {
+    /** Any thread may call. */
+    void shun(Supplier<List<Long>> tabletIds) {
         shunnedTabletIds = tabletIds;
     }
 
@@ -109,7 +111,9 @@ final class Servers {
         if (!mayAsk.getAsBoolean()) {
             return Optional.of("this gateway is drained, and cannot reach the controllers");
         }
-        return shunnedTabletIds.contains(tablet.getTabletId()) ? Optional.of("it is being forced") : Optional.empty();
+        return shunnedTabletIds.get().contains(tablet.getTabletId())
+                ? Optional.of("it is being forced")
+                : Optional.empty();
     }
 
     /** Makes a call that is no evidence of what has become of the others to that server. */

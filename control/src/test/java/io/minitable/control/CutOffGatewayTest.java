@@ -408,6 +408,15 @@ class CutOffGatewayTest {
     }
 
     @Test
+    void twoControllersRenewLeasesWithoutAnyServer() {
+        List.of("c3", "t1", "t2", "t3", "t4", "t5")
+                .forEach(name -> cluster.node(name).crash());
+        cluster.runSeconds(15);
+
+        assertThat(mayBeginStatements()).isTrue();
+    }
+
+    @Test
     void twoControllersNeedOnlyOneTabletServer() {
         List.of("c3", "t1", "t2", "t3", "t4").forEach(name -> cluster.node(name).crash());
         cluster.runSeconds(15);

@@ -45,6 +45,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,6 +88,7 @@ public final class NodeAgent implements Cluster, Role {
     /** The clock of the last leader that was told this build. Each needs it only once. */
     private ClockReading toldBuildTo = ClockReading.getDefaultInstance();
 
+    private volatile List<Long> shunnedTabletIds = List.of();
     private volatile Set<Long> nearNodeIds = Set.of();
     private volatile long clusterId;
     private List<KeptData> setAside = List.of();
@@ -254,6 +256,7 @@ public final class NodeAgent implements Cluster, Role {
                 .setRememberedVersion(catalog.remembered().getVersion())
                 .setUnsaved(!catalog.isSaved())
                 .addAllSetAside(setAside)
+                .addAllShunnedTabletIds(shunnedTabletIds)
                 .setYetToLook(!lookedAside)
                 .setHungMicros(TimeUnit.MICROSECONDS.convert(hungFor.get()))
                 .setVotes(votes.getAsBoolean())
@@ -326,6 +329,7 @@ public final class NodeAgent implements Cluster, Role {
         catalog.follow(clusterId, response.getCatalogVersion());
         lastAnswerMicros = response.getClock().getNowMicros();
         draining = response.getDraining();
+        shun(response);
         lease.setWitnesses(response.getWitnesses(), description);
         description = description.toBuilder()
                 .setLeasesAcrossZones(response.getWitnesses().getAcrossZones())
@@ -348,6 +352,15 @@ public final class NodeAgent implements Cluster, Role {
             LOG.info("The controllers answer");
             lastComplaint = "";
         }
+    }
+
+    /** A tablet that the answer no longer names may have been forced, which only that answer's catalog tells. */
+    private void shun(HeartbeatResponse response) {
+        shunnedTabletIds = catalog.current().version() >= response.getCatalogVersion()
+                ? response.getShunnedTabletIdsList()
+                : Stream.concat(shunnedTabletIds.stream(), response.getShunnedTabletIdsList().stream())
+                        .distinct()
+                        .toList();
     }
 
     private void adopt(Roster roster) {
@@ -412,8 +425,18 @@ public final class NodeAgent implements Cluster, Role {
     }
 
     @Override
+    public List<Long> shunnedTabletIds() {
+        return shunnedTabletIds;
+    }
+
+    @Override
     public boolean mayServe(long tabletId) {
         return servingLease.covers(tabletId);
+    }
+
+    @Override
+    public List<String> otherTabletServers() {
+        return servingLease.otherServers();
     }
 
     @Override

@@ -52,6 +52,7 @@ public final class ServingLease {
     private long knownVersion;
     private List<String> savedServers;
     private @Nullable Heard heard;
+    private volatile List<String> otherServers = List.of();
     private volatile int quorum;
     private volatile @Nullable Moment start;
 
@@ -93,9 +94,10 @@ public final class ServingLease {
     /** They are saved, since the node may restart without the controllers. */
     void setServers(List<String> addresses) {
         quorum = quorumOf(addresses.size());
-        canvass.setWitnesses(addresses.stream()
+        otherServers = addresses.stream()
                 .filter(address -> !address.equals(environment.self().getAddress()))
-                .toList());
+                .toList();
+        canvass.setWitnesses(otherServers);
         if (!addresses.equals(savedServers)) {
             savedServers = addresses;
             disk.run(() -> memory.saveTabletServers(addresses)).whenComplete((_, failure) -> {
@@ -106,6 +108,10 @@ public final class ServingLease {
                 }
             });
         }
+    }
+
+    List<String> otherServers() {
+        return otherServers;
     }
 
     void hearControllers(Moment asked, long catalogVersion) {

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -33,7 +34,7 @@ import java.util.stream.Stream;
  * change are in its zone. So a zone that is cut off, but runs on, holds no change up for longer than a lease.
  *
  * <p>Until a force of the controllers has spread, those that it left behind may renew leases and give watermarks too. They stop once
- * all servers, or all but one of themselves, have heard of it, and their {@link Mandate} has run out.
+ * all but one of themselves have heard of it. Their watermarks also stop once all servers have, and their {@link Mandate} has run out.
  */
 final class CatalogSpread {
     /** With room for clocks that run at different rates. */
@@ -47,6 +48,7 @@ final class CatalogSpread {
     private final NavigableMap<Long, Long> unrenewableSinceNanos = new TreeMap<>();
 
     private long spreadVersion;
+    private OptionalLong noMandateSinceNanos = OptionalLong.empty();
 
     CatalogSpread(Term term, NodeTracker nodes) {
         this.term = term;
@@ -137,9 +139,23 @@ final class CatalogSpread {
         return true;
     }
 
-    /** Whether no gateway can be served any more by controllers that a force has left behind. */
+    /** Whether no gateway can get a watermark any more from controllers that a force has left behind. */
     boolean hasForceSpread() {
-        return !isForceUnspread() || hasSpread(term.state().forcedVersion());
+        if (!isForceUnspread() || hasSpread(term.state().forcedVersion())) {
+            return true;
+        }
+        if (noMandateSinceNanos.isEmpty() && !mayGiveAMandate()) {
+            noMandateSinceNanos = OptionalLong.of(term.nowNanos());
+        }
+        return term.nowNanos() - noMandateSinceNanos.orElse(term.nowNanos()) >= MANDATE_NANOS;
+    }
+
+    private boolean mayGiveAMandate() {
+        long version = term.state().forcedVersion();
+        return present(NodeRole.TABLET, _ -> true).isEmpty()
+                || Mandate.SERVERS.stream()
+                        .anyMatch(role -> !present(role, id -> nodes.savedVersion(id) < version)
+                                .isEmpty());
     }
 
     private boolean isForceUnspread() {
@@ -150,8 +166,10 @@ final class CatalogSpread {
         return strandedBefore(term.state().forcedVersion()).stream()
                 .findFirst()
                 .map(gateway ->
-                        "Sample reads and DDL wait for %s, which may be cut off with the controllers from before the force. Bring it back, or stop it and pass it to minitable.drain_node."
-                                .formatted(gateway.getName()));
+                        "%s wait for %s, which may be cut off with the controllers from before the force. Bring it back, or stop it and pass it to minitable.drain_node."
+                                .formatted(
+                                        hasForceSpread() ? "DDL statements" : "Sample reads and DDL",
+                                        gateway.getName()));
     }
 
     /** Names the gateways for whose sake some DDL is refused. */
@@ -195,7 +213,7 @@ final class CatalogSpread {
         List<NodeRef> servers = gateways.isEmpty() ? List.of() : present(NodeRole.TABLET, isAmong);
         List<NodeRef> undrained =
                 gateways.stream().filter(gateway -> !isDrained(gateway.getId())).toList();
-        if (!undrained.isEmpty() && mayKeepAMandate(isAmong)) {
+        if (!undrained.isEmpty() && mayKeepOldControllers(isAmong)) {
             return undrained;
         }
         if (servers.size() < quorum()) {
@@ -212,12 +230,8 @@ final class CatalogSpread {
                 .toList();
     }
 
-    private boolean mayKeepAMandate(LongPredicate isAmong) {
-        return isForceUnspread()
-                && present(NodeRole.CONTROLLER, isAmong).size() > Members.MAX_VOTERS / 2
-                && (Mandate.SERVERS.stream()
-                                .anyMatch(role -> !present(role, isAmong).isEmpty())
-                        || present(NodeRole.TABLET, _ -> true).isEmpty());
+    private boolean mayKeepOldControllers(LongPredicate isAmong) {
+        return isForceUnspread() && present(NodeRole.CONTROLLER, isAmong).size() > Members.MAX_VOTERS / 2;
     }
 
     private NodeDescription descriptionOf(NodeRef node) {

@@ -54,6 +54,7 @@ final class ForcedRecovery {
     private final Term term;
     private final NodeTracker nodes;
     private final JavaClients clients;
+    private final Shunning shunning;
     private final TabletTracker tablets;
     private final TabletCommands commands;
     private final PlacementDriver placement;
@@ -82,6 +83,9 @@ final class ForcedRecovery {
         /** Since when all in reach have had that version. */
         OptionalLong spreadNanos = OptionalLong.empty();
 
+        /** The tablet, and the children that were found to go with it. */
+        final Set<Long> shunnedIds = new LinkedHashSet<>();
+
         /** Whether its old replicas may run on. A new leader does not know. */
         boolean mayLeaveAMajority = true;
 
@@ -95,6 +99,7 @@ final class ForcedRecovery {
         Attempt(long requestId, long tabletId) {
             this.tabletId = tabletId;
             this.requestId = requestId;
+            shunnedIds.add(tabletId);
         }
     }
 
@@ -102,6 +107,7 @@ final class ForcedRecovery {
             Term term,
             NodeTracker nodes,
             JavaClients clients,
+            Shunning shunning,
             TabletTracker tablets,
             TabletCommands commands,
             PlacementDriver placement,
@@ -110,6 +116,7 @@ final class ForcedRecovery {
         this.term = term;
         this.nodes = nodes;
         this.clients = clients;
+        this.shunning = shunning;
         this.tablets = tablets;
         this.commands = commands;
         this.placement = placement;
@@ -143,10 +150,13 @@ final class ForcedRecovery {
         boolean hasLeader = tablets.leader(
                         term.directory().requireTablet(attempt.tabletId).getTablet())
                 .isPresent();
-        return (!hasLeader && !clients.shun(attempt.tabletId))
+        Set<Long> shunnedIds = hasLeader ? Set.of() : attempt.shunnedIds;
+        shunning.begin(shunnedIds);
+        return !clients.shun(shunnedIds)
                 || term.state().nodes().withRole(NodeRole.GATEWAY).stream()
                         .mapToLong(gateway -> NodeRegistry.refOf(gateway).getId())
-                        .anyMatch(id -> nodes.isHeard(id) && !nodes.wasHeardSince(id, dueNanos));
+                        .anyMatch(id -> nodes.isHeard(id)
+                                && (!nodes.wasHeardSince(id, dueNanos) || shunning.awaitsPromiseOf(id, shunnedIds)));
     }
 
     private boolean isDecided(Attempt attempt) {
@@ -165,7 +175,7 @@ final class ForcedRecovery {
                 .whenComplete((_, failure) -> {
                     if (failure != null && MinitableException.from(failure).is(SqlState.NOT_IN_PREREQUISITE_STATE)) {
                         attempt.refusal = MinitableException.from(failure);
-                        clients.stopShunning(attempt.tabletId);
+                        shunning.end(attempt.shunnedIds);
                     }
                 })
                 .thenRun(() -> attempts.all().stream()
@@ -204,9 +214,12 @@ final class ForcedRecovery {
                         ? fillGap(table, entry.getTablet(), found)
                         : plan(table, entry.getTablet(), isOwn, found, acceptEmpty))
                 .thenCompose(command -> {
-                    attempt.mayLeaveAMajority = mayLeaveAMajority(entry, command);
+                    List<TabletEntry> givenUp = givenUpBy(entry, command);
+                    attempt.mayLeaveAMajority = CatalogSpread.withMajorityAmong(givenUp, this::mayRunUnheard)
+                            .isPresent();
                     if (attempt.mayLeaveAMajority) {
                         requireNoClientBeyondReach(entry);
+                        requireShunned(attempt, givenUp);
                     }
                     LOG.warn("Forced by an operator: {}", command.getNotice());
                     return term.log()
@@ -319,7 +332,16 @@ final class ForcedRecovery {
         }
     }
 
-    private boolean mayLeaveAMajority(TabletEntry entry, ControlCommand.ForceTablet.Builder command) {
+    /** Only the plan shows which children go with the tablet, so it is made again once clients keep off those too. */
+    private void requireShunned(Attempt attempt, List<TabletEntry> givenUp) {
+        if (attempt.shunnedIds.addAll(
+                givenUp.stream().map(each -> each.getTablet().getTabletId()).toList())) {
+            attempt.notBefore.clear();
+            throw term.tryAgain();
+        }
+    }
+
+    private List<TabletEntry> givenUpBy(TabletEntry entry, ControlCommand.ForceTablet.Builder command) {
         TableTablets table =
                 term.directory().table(entry.getTablet().getTableId()).orElseThrow();
         List<TabletEntry> givenUp = new ArrayList<>(List.of(entry));
@@ -328,7 +350,7 @@ final class ForcedRecovery {
                     .filter(child -> !command.getSparedTabletIdsList().contains(child.getTabletId()))
                     .forEach(child -> givenUp.add(term.directory().requireTablet(child.getTabletId())));
         }
-        return CatalogSpread.withMajorityAmong(givenUp, this::mayRunUnheard).isPresent();
+        return givenUp;
     }
 
     private boolean mayRunUnheard(long nodeId) {

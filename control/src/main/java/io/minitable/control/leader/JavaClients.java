@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 
 /**
  * Knows which Java clients may run, since a force must not leave one with the old replicas. A client is listed before it has a
- * route, and until it closes, an operator says that it has stopped, or it is long silent while no tablet's majority is.
+ * route, and until it closes or an operator says that it has stopped. No silence is long enough, since it may only be paused.
  */
 final class JavaClients {
     /** What {@code drain_node} takes as word that all the silent ones have stopped. */
@@ -31,23 +31,27 @@ final class JavaClients {
     private static final Duration LONG_SILENCE = Duration.ofMinutes(1);
     private static final Duration BETWEEN_REVIEWS = Duration.ofSeconds(10);
 
-    /** Longer than a force takes to commit. */
-    private static final Duration SHUNNING = Duration.ofSeconds(15);
-
     private static final int MAX_LISTED = 4_096;
     private static final int MAX_NAMED = 10;
+
+    /** Stands for the long silent ones that are too many to be named, so that they leave room in the list. Clients' own ids are odd. */
+    private static final JavaClient EARLIER_CLIENTS = JavaClient.newBuilder()
+            .setId(2)
+            .setName("others that fell silent earlier")
+            .build();
 
     private record Heard(long nanos, long catalogVersion, List<Long> shunnedTabletIds) {}
 
     private final Term term;
     private final NodeTracker nodes;
+    private final Shunning shunning;
     private final Map<Long, Heard> heardById = new HashMap<>();
-    private final Map<Long, Deadline> shunnedUntil = new HashMap<>();
     private final Deadline nextReview = new Deadline();
 
-    JavaClients(Term term, NodeTracker nodes) {
+    JavaClients(Term term, NodeTracker nodes, Shunning shunning) {
         this.term = term;
         this.nodes = nodes;
+        this.shunning = shunning;
     }
 
     CompletableFuture<AttendResponse> attend(AttendRequest request) {
@@ -61,8 +65,7 @@ final class JavaClients {
                     .getTablesList()
                     .forEach(table -> response.addAllAbandonedTabletIds(table.getAbandonedTabletIdsList()));
         }
-        shunnedUntil.values().removeIf(end -> end.hasPassed(term.nowNanos()));
-        response.addAllShunnedTabletIds(shunnedUntil.keySet());
+        response.addAllShunnedTabletIds(shunning.tabletIds());
         return record(request).thenApply(_ -> response.build());
     }
 
@@ -114,16 +117,11 @@ final class JavaClients {
                 : !Set.copyOf(silent()).containsAll(unaware);
     }
 
-    /** Has clients keep off a tablet that is about to be forced. Gives whether each does so, or is silent. */
-    boolean shun(long tabletId) {
-        shunnedUntil.computeIfAbsent(tabletId, _ -> new Deadline()).set(term.nowNanos(), SHUNNING);
+    /** Whether each keeps off the tablets, or is silent. */
+    boolean shun(Set<Long> tabletIds) {
         return heardById.values().stream()
-                .allMatch(heard ->
-                        term.nowNanos() - heard.nanos > SILENCE.toNanos() || heard.shunnedTabletIds.contains(tabletId));
-    }
-
-    void stopShunning(long tabletId) {
-        shunnedUntil.remove(tabletId);
+                .allMatch(heard -> term.nowNanos() - heard.nanos > SILENCE.toNanos()
+                        || heard.shunnedTabletIds.containsAll(tabletIds));
     }
 
     CompletableFuture<Operation> forgetSilent() {
@@ -135,13 +133,12 @@ final class JavaClients {
 
     void review() {
         if (nodes.listeningFor().compareTo(LONG_SILENCE) > 0 && nextReview.tryRenew(term.nowNanos(), BETWEEN_REVIEWS)) {
-            List<JavaClient> ended = silentFor(LONG_SILENCE).stream()
-                    .filter(client -> !client.equals(ControlState.UNKNOWN_CLIENTS))
+            List<JavaClient> surplus = silentFor(LONG_SILENCE).reversed().stream()
+                    .filter(client -> !client.equals(ControlState.UNKNOWN_CLIENTS) && !client.equals(EARLIER_CLIENTS))
+                    .skip(MAX_NAMED / 2)
                     .toList();
-            if (!ended.isEmpty()
-                    && CatalogSpread.withMajorityAmong(term.directory().tablets(), id -> !nodes.isUp(id))
-                            .isEmpty()) {
-                var _ = forget(ended);
+            if (!surplus.isEmpty()) {
+                var _ = list(EARLIER_CLIENTS).thenCompose(_ -> forget(surplus));
             }
         }
     }

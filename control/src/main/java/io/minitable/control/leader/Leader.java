@@ -101,6 +101,7 @@ public final class Leader {
     private final CatalogPolls polls;
     private final Rosters rosters;
     private final Farewells farewells;
+    private final Shunning shunning;
     private final JavaClients clients;
     private final Deadline nextCeiling = new Deadline();
 
@@ -138,9 +139,10 @@ public final class Leader {
         catalogOperations = new CatalogOperations(term, time, nodes, tablets, placement, lifecycle, spread, fences);
         placementOperations = new PlacementOperations(term, risks, nodes, tablets, changes, merges);
         drains = new Drains(term, nodes, tablets, commands);
-        clients = new JavaClients(term, nodes);
-        forcedRecovery =
-                new ForcedRecovery(term, nodes, clients, tablets, commands, placement, catalogOperations, lifecycle);
+        shunning = new Shunning(term);
+        clients = new JavaClients(term, nodes, shunning);
+        forcedRecovery = new ForcedRecovery(
+                term, nodes, clients, shunning, tablets, commands, placement, catalogOperations, lifecycle);
         reminders = new Reminders(term, tablets);
         mandate = new Mandate(term);
         kept = new KeptDataKeeper(term, nodes, tablets, commands);
@@ -299,6 +301,7 @@ public final class Leader {
                 .isPresent());
         response.addAllNearNodeIds(nodes.sampleServersNear(request.getNode()));
         return nodes.heardFrom(request)
+                .thenRun(() -> shunning.update(request, response))
                 .thenApply(_ -> response.setClock(clockUnderCeiling(request))
                         .setCatalogVersion(term.state().catalog().version())
                         .build())
@@ -338,7 +341,7 @@ public final class Leader {
     public CompletableFuture<ReadCatalogResponse> readCatalog(ReadCatalogRequest request) {
         nodes.noteCatalog(request.getNodeId(), request.getKnownVersion(), request.getSavedVersion());
         if (!request.getWait() && request.getNodeId() != 0) {
-            mandate.require();
+            mandate.requireUnrefuted();
         }
         return polls.read(request);
     }

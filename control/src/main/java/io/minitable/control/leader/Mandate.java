@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * A leader's assurance that no force has replaced its group. Two controllers that a force has left behind are still a majority, so
  * their log cannot tell. It comes from all the other members, one of which would be the forced one, or else from any server.
  * Forced controllers {@linkplain CatalogSpread wait} until those have heard of the force, and this has run out.
+ *
+ * <p>Watermarks and commands need it. Gateways' leases do not, so that an operator can log in while every server is down.
  */
 final class Mandate {
     /** Counted from before the question. */
@@ -61,6 +63,13 @@ final class Mandate {
     /** Has the caller try again unless it holds. */
     void require() {
         if (!holds()) {
+            throw term.tryAgain();
+        }
+    }
+
+    /** Has the caller try again if a force is known to have replaced this group. */
+    void requireUnrefuted() {
+        if (isReplaced) {
             throw term.tryAgain();
         }
     }

@@ -119,6 +119,7 @@ final class BackupPlanner {
                         .clearAlteredVersion()
                         .clearRenamedMicros()
                         .clearColumnsRenamedMicros()
+                        .clearColumnsAddedVersion()
                         .clearSamplesVersion()
                         .clearRecovery()
                         .clearKeyChecks()

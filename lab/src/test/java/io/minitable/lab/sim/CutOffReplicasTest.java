@@ -10,12 +10,16 @@ import io.minitable.core.Key;
 import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.CheckLeadersRequest;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.ReadCatalogResponse;
+import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Java client is on the far side of a cut, with replicas whose keys go on elsewhere. */
 class CutOffReplicasTest {
@@ -75,6 +79,36 @@ class CutOffReplicasTest {
         assertThatThrownBy(() -> write(table)).hasMessageContaining("it is being forced");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesAGatewayAndOffAChildThatGoesWithTheTablet(boolean isInAChild) {
+        if (isInAChild) {
+            majority.forEach(
+                    node -> scene.network.cut(node.name(), members.getLast().name()));
+            scene.runSeconds(5);
+            scene.split(KEY);
+        }
+        SimulatedNode gateway = scene.cluster.node("g1");
+        MinitableClient client = MinitableClient.on(gateway.process(), SimulatedCluster.CONTROLLERS, OPTIONS);
+        client.keepOff(gateway.agent()::shunnedTabletIds);
+        Table table = client.table(scene.table());
+        write(table);
+        List<SimulatedNode> quorum = List.of(majority.getFirst(), majority.getLast(), spare);
+        scene.cluster.cutOff(quorum);
+        CompletableFuture<String> force =
+                scene.cluster.control().forceTablet(scene.tablet(0).getRoute().getTabletId(), false);
+        scene.network.hold(packet -> packet.to().equals(gateway.name())
+                && packet.message() instanceof ReadCatalogResponse answer
+                && answer.getCatalog().getTablesList().stream()
+                        .anyMatch(each -> each.getAbandonedTabletIdsCount() > 0));
+        scene.runUntil(() -> scene.network.heldCount() > 0);
+        scene.network.heal();
+        scene.cluster.cutOff(Stream.concat(quorum.stream(), Stream.of(gateway)).toList());
+
+        assertThat(scene.world.await(force)).endsWith("have not been told: g1");
+        assertThatThrownBy(() -> write(table)).hasMessageContaining("it is being forced");
+    }
+
     @Test
     void controllersThatRestartStillKnowOfIt() {
         var _ = open(program());
@@ -107,11 +141,16 @@ class CutOffReplicasTest {
     }
 
     @Test
-    void norDoesOneThatDiedLongBefore() {
-        var _ = open(program());
-        far.crash();
+    void oneThatFellSilentLongBeforeDoesSinceItMayWakeBesideTheOldReplicas() {
+        for (int count = 0; count < 8; count++) {
+            var _ = open(program());
+        }
+        far.pause();
         scene.runSeconds(80);
         majority.forEach(SimulatedNode::crash);
+
+        assertThatThrownBy(this::force).hasMessageEndingWith("loader, others that fell silent earlier");
+        scene.world.await(scene.cluster.control().drainNode(CLIENTS));
 
         force();
 
@@ -153,6 +192,78 @@ class CutOffReplicasTest {
         restore.run();
 
         assertNotServed(table);
+    }
+
+    @Test
+    void norWithoutControllersInReachOfAServerThatKnowsOfTheMove() {
+        Table table = open(program());
+        Runnable restore = copyTheMembersAndMoveOne();
+        scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
+
+        restore.run();
+
+        assertNotServed(table);
+    }
+
+    @Test
+    void ifNoneIsInReachTheWritesThatTheyTakeAreListedAsLost() {
+        scene.cluster.add("t5", NodeRole.TABLET);
+        scene.runSeconds(5);
+        Table table = open(program());
+        List<SimulatedNode.Backup> backups =
+                members.stream().map(SimulatedNode::backUp).toList();
+        List<SimulatedNode> heirs = List.of(spare, scene.cluster.node("t5"), scene.cluster.add("t6", NodeRole.TABLET));
+        scene.runSeconds(5);
+        long tabletId = scene.tablet(KEY).getRoute().getTabletId();
+        for (int i = 0; i < heirs.size(); i++) {
+            scene.world.await(scene.cluster
+                    .control()
+                    .moveTablet(tabletId, members.get(i).name(), heirs.get(i).name()));
+        }
+        scene.runSeconds(5);
+        cutOffWith(members);
+        members.forEach(SimulatedNode::crash);
+        members.forEach(node -> node.restore(backups.get(members.indexOf(node))));
+        scene.runSeconds(10);
+        long lostWrite = scene.world.await(table.put(List.of(KEY, 2L))).commitTimestamp();
+
+        scene.cluster.heal();
+
+        awaitListed(lostWrite);
+    }
+
+    @Test
+    void soAreThoseOfAClientThatWasWronglySaidToHaveStoppedAndHasAQuorumOfServers() {
+        Table table = forcePastAClientWithAQuorum();
+        long lostWrite = scene.world.await(table.put(List.of(KEY, 2L))).commitTimestamp();
+
+        scene.cluster.heal();
+
+        awaitListed(lostWrite);
+    }
+
+    @Test
+    @KnownBug(
+            value = "a quorum of servers cannot tell a force from an outage of the controllers",
+            failsWith = "Expecting code to raise")
+    void suchAClientIsNotServed() {
+        assertNotServed(forcePastAClientWithAQuorum());
+    }
+
+    private Table forcePastAClientWithAQuorum() {
+        Table table = open(program());
+        cutOffWith(List.of(majority.getFirst(), majority.getLast(), spare));
+        scene.runSeconds(4);
+        scene.world.await(scene.cluster.control().drainNode(CLIENTS));
+        force();
+        return table;
+    }
+
+    private void awaitListed(long lostWrite) {
+        scene.cluster.await(
+                "the loss",
+                () -> scene.cluster.lostWrites().stream()
+                        .anyMatch(loss -> loss.getFrom() < lostWrite && lostWrite <= loss.getTo()));
     }
 
     @Test

@@ -36,9 +36,19 @@ public interface Cluster {
      */
     CompletableFuture<Void> catalogVouchedFor();
 
+    /** On a gateway, the tablets that it has promised to keep off, since they are being forced. Any thread may ask. */
+    default List<Long> shunnedTabletIds() {
+        return List.of();
+    }
+
     /** On a tablet server, whether it is sure that no force of the tablet has been reported done. */
     default boolean mayServe(long tabletId) {
         return true;
+    }
+
+    /** On a tablet server, the addresses of the others as it last heard them, even before a restart. None under cluster version 0.4. */
+    default List<String> otherTabletServers() {
+        return List.of();
     }
 
     /** False from a heartbeat that no controller answered until one is answered. Any thread may ask. */

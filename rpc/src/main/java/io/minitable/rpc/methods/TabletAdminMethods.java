@@ -76,6 +76,8 @@ public final class TabletAdminMethods {
             Method.live("tablet_admin.report", TabletServerReport.parser(), TabletServerReportResponse.parser());
     public static final Method<CheckLeadersRequest, CheckLeadersResponse> CHECK_LEADERS =
             Method.live("tablet_admin.check_leaders", CheckLeadersRequest.parser(), CheckLeadersResponse.parser());
+    public static final Method<CheckLeadersRequest, CheckLeadersResponse> COMPARE_LEADERS =
+            Method.live("tablet_admin.compare_leaders", CheckLeadersRequest.parser(), CheckLeadersResponse.parser());
     public static final Method<FenceIds, FenceIds> CHECK_FENCES =
             Method.live("tablet_admin.check_fences", FenceIds.parser(), FenceIds.parser());
 

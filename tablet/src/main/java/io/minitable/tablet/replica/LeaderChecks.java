@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * Has the controllers compare each new leader with their directory. Old copies of a tablet's former servers can elect one, and
  * nothing in their group tells them that the keys have gone on. Only a <em>confirmed</em> leader feeds samples and witnesses.
  * A <em>superseded</em> one serves nothing. One that has had no answer serves, since writes need no controllers,
- * unless its server has just started and does hear them.
+ * unless its server has just started and does hear them, or {@link PeerChecks} object.
  */
 public final class LeaderChecks {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderChecks.class);
@@ -58,6 +58,7 @@ public final class LeaderChecks {
     public void start() {
         replicas.all().forEach(replica -> replica.setMayBeAnOldCopy(true));
         loop.schedule(DOUBT_AFTER_A_START, () -> replicas.all().forEach(replica -> replica.setMayBeAnOldCopy(false)));
+        replicas.peerChecks().start();
         replicas.onChange(this::askSoon);
         replicas.time().onJump(this::askSoon);
         loop.every(INTERVAL, () -> {

@@ -69,6 +69,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private final Pins pins;
     private final Mender mender;
     private final NodeTime time;
+    private final PeerChecks peerChecks;
     private final TreeMap<Long, Replica> byId = new TreeMap<>();
     private final TreeMap<Long, TreeMap<Key, Replica>> byTableAndStart = new TreeMap<>();
     private final TreeMap<Long, IncomingSnapshot> incoming = new TreeMap<>();
@@ -97,6 +98,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         this.pins = new Pins(environment);
         this.mender = new Mender(environment, this, store);
         mender.serve();
+        this.peerChecks = new PeerChecks(environment, cluster, this);
     }
 
     /** The listener hears of every new leader, member, split, merge and seal. It must not call back into a group. */
@@ -171,8 +173,13 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         }
     }
 
+    PeerChecks peerChecks() {
+        return peerChecks;
+    }
+
     boolean mayServe(Replica replica) {
         return cluster.mayServe(replica.id())
+                && peerChecks.allows(replica)
                 && !(replica.awaitsVerdict()
                         && cluster.hearsControllers()
                         && cluster.catalog().table(replica.tableId()).isPresent());

@@ -1,0 +1,128 @@
+package io.minitable.tablet.replica;
+
+import io.minitable.protocol.CheckLeadersRequest;
+import io.minitable.protocol.CheckLeadersResponse;
+import io.minitable.protocol.TabletDescriptor;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.methods.TabletAdminMethods;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stands in for {@link LeaderChecks} on a server that has started without the controllers. Each of its leaders is compared with the
+ * replicas of all other servers in reach before it serves, and again at times. It is an old copy if one has its keys at a later version.
+ */
+final class PeerChecks {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    /** Every server may be asking every other, so rounds are rarer in a large cluster. */
+    private static final Duration INTERVAL_PER_SERVER = Duration.ofMillis(200);
+
+    private final Environment environment;
+    private final Cluster cluster;
+    private final Replicas replicas;
+    private final Set<Long> comparedIds = new HashSet<>();
+
+    /** A leader that had only yet to apply a split or a move leaves that version by itself. */
+    private final Map<Long, Long> outdatedVersionsById = new HashMap<>();
+
+    private boolean busy;
+
+    PeerChecks(Environment environment, Cluster cluster, Replicas replicas) {
+        this.environment = environment;
+        this.cluster = cluster;
+        this.replicas = replicas;
+    }
+
+    void start() {
+        environment
+                .rpc()
+                .serve(
+                        TabletAdminMethods.COMPARE_LEADERS,
+                        request -> CompletableFuture.completedFuture(compare(request)));
+        replicas.onChange(() -> {
+            if (isNeeded()) {
+                environment.loop().execute(this::askAboutNewLeaders);
+            }
+        });
+        environment.loop().execute(this::repeat);
+    }
+
+    boolean allows(Replica replica) {
+        if (!isNeeded() || !replica.leading()) {
+            return true;
+        }
+        return comparedIds.contains(replica.id())
+                && outdatedVersionsById.getOrDefault(replica.id(), -1L)
+                        != replica.descriptor().getVersion();
+    }
+
+    private boolean isNeeded() {
+        return cluster.catalog().version() == 0 && !cluster.otherTabletServers().isEmpty();
+    }
+
+    private void repeat() {
+        if (isNeeded()) {
+            ask(replicas.leading());
+            environment
+                    .loop()
+                    .schedule(
+                            INTERVAL_PER_SERVER.multipliedBy(
+                                    cluster.otherTabletServers().size()),
+                            this::repeat);
+        }
+    }
+
+    private void askAboutNewLeaders() {
+        if (!busy) {
+            ask(replicas.leading().stream()
+                    .filter(replica -> !comparedIds.contains(replica.id()))
+                    .toList());
+        }
+    }
+
+    private void ask(List<Replica> leaders) {
+        if (busy || leaders.isEmpty()) {
+            return;
+        }
+        busy = true;
+        List<TabletDescriptor> tablets =
+                leaders.stream().map(Replica::descriptor).toList();
+        CheckLeadersRequest request =
+                CheckLeadersRequest.newBuilder().addAllTablets(tablets).build();
+        CompletableFuture.allOf(cluster.otherTabletServers().stream()
+                        .map(address -> environment
+                                .rpc()
+                                .call(address, TabletAdminMethods.COMPARE_LEADERS, request, TIMEOUT)
+                                .thenAccept(answer -> take(tablets, answer)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> {
+                    tablets.forEach(tablet -> comparedIds.add(tablet.getTabletId()));
+                    busy = false;
+                    askAboutNewLeaders();
+                });
+    }
+
+    private void take(List<TabletDescriptor> asked, CheckLeadersResponse answer) {
+        asked.stream()
+                .filter(tablet -> answer.getSupersededTabletIdsList().contains(tablet.getTabletId()))
+                .forEach(tablet -> outdatedVersionsById.put(tablet.getTabletId(), tablet.getVersion()));
+    }
+
+    private CheckLeadersResponse compare(CheckLeadersRequest request) {
+        return CheckLeadersResponse.newBuilder()
+                .addAllSupersededTabletIds(request.getTabletsList().stream()
+                        .filter(theirs -> replicas.serving(theirs.getTableId(), Messages.range(theirs.getKeys()))
+                                .anyMatch(own -> own.descriptor().getVersion() > theirs.getVersion()))
+                        .map(TabletDescriptor::getTabletId)
+                        .toList())
+                .build();
+    }
+}
