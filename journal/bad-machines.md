@@ -33,3 +33,8 @@ not hand a tablet to a server that is itself shedding one in that pass. It costs
 
 On real processes, making 48 tablets on 6 servers took 1 handover, since placement now names the first leaders evenly. Doubling
 to 12 servers under load took 69 moves and 32 handovers, where 24 tablets at the least have to change their leader.
+
+## Whether a slow disk raises the age is chance
+
+`BadMachineTest` once demanded an age above 150 ms before the leaders left, and failed after unrelated changes. Its scene was run with eight delays from 300 to 800 ms. In six the server led nothing within a second,
+and in two of those, at 380 and 800 ms, no age passed 19 ms. So the test now demands that the server leads at first and leads nothing at the end, besides the usual age.

@@ -65,7 +65,7 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 
 The [README](../README.md#known-issues) lists the open bugs. These have no test yet:
 
-- Old replicas serve a client that a force took for stopped, or one with old routes after a restore of their servers. The gaps before `finish_upgrade`, and those of 0.4's views, schedules and increments.
+- The gaps before `finish_upgrade`, and those of 0.4's views, schedules and increments.
 - A function that is created as a restore begins. A hung bucket on a small heap. The collations of `name` and `pg_c_utf8`.
 - Totals across sites at a fixed rate.
 
@@ -110,8 +110,8 @@ The cluster:
 A reviewer who wrote none of them found these tests weaker than before:
 
 - `KnownMisses` exempts 77 more cells as too cautious, and `CoverageThroughSqlTest` exempts `avg(links)`. The wider low bounds caused both. The floor of 93% is unchanged.
-- `FailedCommitsTest` has one block only as a stopped commit. `ChainTest` has a heap of 64 MB where it had 32. `TwoClocksTest` holds back relayed calls. `SpoolsTest` has no rival reader.
-- `BadMachineTest`'s slow disk takes up to 800 ms, since 400 no longer raised the age, for a reason that is not known. It needs a case at 400 ms again. `DroppedWritesTest.aForceListsItForGood` no longer ages its file. 891a4d3c tests one set of data in the place of 35.
+- `FailedCommitsTest` has one block only as a stopped commit. `ChainTest` has a heap of 64 MB where it had 32. `SpoolsTest` has no rival reader.
+- 891a4d3c tests one set of data in the place of 35.
 - `EvolvingSinkTest` asserts the refusals. `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
 
 `PlanCacheTest` wants two of its plans only at the fourth refresh, and none for one rehearsed panel. Many planted bugs' remembered seeds are stale, which costs CI minutes.

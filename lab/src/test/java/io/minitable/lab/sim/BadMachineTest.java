@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One machine that is bad but not dead must not set everybody's answer age, and leaders must not move for nothing. */
 class BadMachineTest {
@@ -38,9 +40,13 @@ class BadMachineTest {
         workload.finish();
     }
 
-    @Test
-    void aSlowDiskHoldsTheWatermarkOnlyUntilItsLeadersHaveLeft() {
-        bad.process().setMaxWorkTime(Duration.ofMillis(800));
+    @ParameterizedTest
+    @ValueSource(ints = {400, 800})
+    void aSlowDiskHoldsTheWatermarkOnlyUntilItsLeadersHaveLeft(int longestMillis) {
+        cluster.await(
+                "a leader on that server",
+                () -> !bad.tabletServer().tablets().leading().isEmpty());
+        bad.process().setMaxWorkTime(Duration.ofMillis(longestMillis));
         // The followers close an idle tablet's time, so only a write waits for the leader's disk.
         for (long millis = 0; millis < NOTICED_WITHIN.plus(WATCHED).toMillis(); millis += 250) {
             world.schedule(
@@ -48,7 +54,9 @@ class BadMachineTest {
                     () -> cluster.catalog().tables().forEach(workload::putEveryKey));
         }
 
-        assertHarmEnds();
+        // Whether any age is raised first is chance, since the leaders may leave at the first sync that stalls.
+        assertAgeIsUsualOnceNoticed();
+        assertThat(bad.tabletServer().tablets().leading()).isEmpty();
     }
 
     @Test
@@ -107,11 +115,15 @@ class BadMachineTest {
 
     private void assertHarmEnds() {
         long beganNanos = world.nowNanos();
+        assertAgeIsUsualOnceNoticed();
+        assertThat(workload.history().worstAgeMicrosSince(beganNanos)).isGreaterThan(USUAL_AGE_MICROS);
+    }
+
+    private void assertAgeIsUsualOnceNoticed() {
         world.runFor(NOTICED_WITHIN);
         long noticedNanos = world.nowNanos();
         world.runFor(WATCHED);
 
-        assertThat(workload.history().worstAgeMicrosSince(beganNanos)).isGreaterThan(USUAL_AGE_MICROS);
         assertThat(workload.history().worstAgeMicrosSince(noticedNanos)).isBetween(1L, USUAL_AGE_MICROS);
     }
 }

@@ -2,8 +2,11 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.core.HashBand;
+import io.minitable.core.Key;
 import io.minitable.protocol.AlterSettings;
 import io.minitable.protocol.NodeRole;
+import io.minitable.tablet.api.LocalTablet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +42,7 @@ class LongStopTest {
                 .alterSettings(AlterSettings.newBuilder()
                         .putSet("tablet.change_log_age", "80s")
                         .build()));
-        scene.put(1);
+        long written = scene.put(1);
         scene.world.runFor(Duration.ofMillis(250));
         samples.forEach(SimulatedNode::stop);
 
@@ -48,6 +51,11 @@ class LongStopTest {
             // New leaders log entries, which take the tablets' time past the frontiers.
             scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::restart);
             scene.runSeconds(95);
+            LocalTablet tablet =
+                    scene.leader(1).tabletServer().tablets().find(scene.table().id(), Key.of(1L));
+            assertThat(tablet.completeFrom(HashBand.ALL).orElseThrow())
+                    .as("the start of the change log")
+                    .isGreaterThanOrEqualTo(written);
         });
     }
 

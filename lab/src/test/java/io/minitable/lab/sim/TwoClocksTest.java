@@ -23,12 +23,31 @@ class TwoClocksTest {
     /** The frontier is ahead of the old clock when it stops, so it would look new once that clock had reached it. */
     @Test
     void controllersThatAForceLeftBehindGiveNoAgeToATimestampOfTheForcedOne() {
+        assertHonestAgesBesideAForce();
+    }
+
+    @Test
+    void norDoTheyIfRelaysJoinTheSidesAndMayEndThem() {
+        controllers.subList(0, 2).forEach(node -> node.allowHaltAsReplaced(true));
+        List<String> relayers = new ArrayList<>();
+        scene.network.allowRelays();
+        scene.network.hold(packet -> {
+            if (packet.message() instanceof RelayedCall) {
+                relayers.add(packet.to());
+            }
+            return false;
+        });
+
+        assertHonestAgesBesideAForce();
+
+        assertThat(relayers).isNotEmpty();
+    }
+
+    private void assertHonestAgesBesideAForce() {
         SimulatedNode forced = controllers.getLast();
         List<SimulatedNode> leftBehind = controllers.subList(0, 2);
         List<SimulatedNode> tablets = scene.cluster.nodes(NodeRole.TABLET);
         List<SimulatedNode> samples = scene.cluster.nodes(NodeRole.SAMPLE);
-        // A relay would bring word of the force, and they would exit.
-        scene.network.hold(packet -> packet.message() instanceof RelayedCall);
         cut(List.of(forced, scene.cluster.node("g1"), scene.cluster.node("g2")), leftBehind);
         cut(tablets, leftBehind);
         cut(samples, List.of(forced));
@@ -113,8 +132,14 @@ class TwoClocksTest {
 
     private void readWatermarksFor(Duration time) {
         long endNanos = scene.world.nowNanos() + time.toNanos();
+        Analyst analyst = new Analyst(scene.cluster, reader, scene.workload.history());
+        long tableId = reader.agent().catalog().requireTable(SampleScene.TABLE).id();
         while (scene.world.nowNanos() < endNanos) {
-            var _ = scene.reading();
+            boolean isAnswered =
+                    scene.world.await(analyst.readWatermark(tableId).handle((_, failure) -> failure == null));
+            assertThat(isAnswered || controllers.stream().anyMatch(SimulatedNode::hasHalted))
+                    .as("the read is answered unless a controller has exited")
+                    .isTrue();
             scene.world.runFor(Duration.ofMillis(20));
         }
     }
