@@ -37,4 +37,4 @@ to 12 servers under load took 69 moves and 32 handovers, where 24 tablets at the
 ## Whether a slow disk raises the age is chance
 
 `BadMachineTest` once demanded an age above 150 ms before the leaders left, and failed after unrelated changes. Its scene was run with eight delays from 300 to 800 ms. In six the server led nothing within a second,
-and in two of those, at 380 and 800 ms, no age passed 19 ms. So the test now demands that the server leads at first and leads nothing at the end, besides the usual age.
+and in two of those, at 380 and 800 ms, no age passed 19 ms. Leaders hand over by themselves when a sync is unusually slow. So the test now demands that the server leads at first and leads nothing at the end, besides the usual age.

@@ -7,6 +7,7 @@ import io.minitable.protocol.JavaClient;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
+import io.minitable.rpc.Rpc;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.RoutingMethods;
 import java.io.IOException;
@@ -30,6 +31,7 @@ final class Attendance {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private final Loop loop;
+    private final Rpc rpc;
     private final ControllerChannel controllers;
     private final Consumer<AttendResponse> listener;
     private final AttendRequest.Builder request;
@@ -40,6 +42,7 @@ final class Attendance {
             Environment environment, List<String> controllerAddresses, String name, Consumer<AttendResponse> listener) {
         this.loop = environment.loop();
         this.controllers = new ControllerChannel(loop, environment.rpc(), controllerAddresses);
+        this.rpc = environment.rpc();
         this.listener = listener;
         this.request = AttendRequest.newBuilder()
                 .setClient(JavaClient.newBuilder()
@@ -92,6 +95,7 @@ final class Attendance {
     private CompletableFuture<Void> attend(Duration timeout) {
         return controllers.call(RoutingMethods.ATTEND, request.build(), timeout).thenAccept(response -> {
             isListed = true;
+            rpc.introduce(response.getOtherNodes());
             listener.accept(response);
             request.setCatalogVersion(response.getCatalogVersion())
                     .clearShunnedTabletIds()

@@ -43,6 +43,26 @@ class SlowLeaderTest {
     }
 
     @Test
+    void soItDoesWhileTheThirdControllerIsDown() {
+        cluster.createTable("docs", 1);
+        String leader = cluster.leader().name();
+        cluster.controllers().stream()
+                .filter(node -> !node.name().equals(leader))
+                .findFirst()
+                .orElseThrow()
+                .crash();
+
+        cluster.world
+                .network()
+                .hold(packet -> packet.to().equals(leader)
+                        && !VirtualCluster.CONTROLLERS.contains(packet.from())
+                        && !packet.method().equals(ControlMethods.HEARTBEAT));
+        cluster.runSeconds(30);
+
+        assertThat(cluster.leader().name()).isNotEqualTo(leader);
+    }
+
+    @Test
     void aGatewayThatOnlyOneFollowerAnswersInTimeMovesNoLeadership() {
         cluster.createTable("docs", 1);
         long epoch = epoch();

@@ -7,12 +7,12 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.ControllerChannel;
 import io.minitable.rpc.methods.ControlMethods;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
- * Tells the controllers' followers when all of them answer this node far sooner than their leader does. It compares one call that
+ * Tells the controllers' followers when they answer this node far sooner than their leader does. It compares one call that
  * needs no disk and no majority, so only a fault that another leader would be free of counts. It sends nothing while all is well.
  */
 final class LeaderWatch {
@@ -49,11 +49,13 @@ final class LeaderWatch {
             return;
         }
         CompletableFuture<?> pause = environment.loop().after(INTERVAL);
-        isFarSlower(leader, followers).thenAccept(lost -> {
+        farQuicker(leader, followers).thenAccept(quick -> {
+            boolean lost = !quick.isEmpty();
             int total = Math.min(strikes + (lost ? 1 : -1), 2 * STRIKES_TO_COMPLAIN);
             if (lost && total >= STRIKES_TO_COMPLAIN) {
-                followers.forEach(
-                        address -> environment.rpc().send(address, ControlMethods.LEADER_IS_SLOW, environment.self()));
+                var complaint =
+                        quick.equals(followers) ? ControlMethods.LEADER_IS_SLOW : ControlMethods.OTHERS_ARE_SLOW;
+                quick.forEach(address -> environment.rpc().send(address, complaint, environment.self()));
             }
             watching = total > 0;
             if (watching) {
@@ -62,11 +64,14 @@ final class LeaderWatch {
         });
     }
 
-    private CompletableFuture<Boolean> isFarSlower(String leader, List<String> followers) {
+    private CompletableFuture<List<String>> farQuicker(String leader, List<String> followers) {
         return roundTripNanos(leader)
                 .thenCombine(
                         Futures.all(followers.stream().map(this::roundTripNanos).toList()),
-                        (its, theirs) -> its > Math.max(SLOW_NANOS, TIMES_AS_SLOW * Collections.max(theirs)));
+                        (its, theirs) -> IntStream.range(0, followers.size())
+                                .filter(i -> its > Math.max(SLOW_NANOS, TIMES_AS_SLOW * theirs.get(i)))
+                                .mapToObj(followers::get)
+                                .toList());
     }
 
     private CompletableFuture<Long> roundTripNanos(String controller) {

@@ -46,6 +46,12 @@ final class Relief {
     private final ControlState state;
     private final Callers callers;
     private final Map<Long, Long> complaintNanos = new HashMap<>();
+
+    /** With those of nodes that find the third controller slow too. */
+    private final Map<Long, Long> anyComplaintNanos = new HashMap<>();
+
+    private boolean isThirdSilent;
+    private boolean probing;
     private long term;
     private long nextNanos;
     private long restedNanos;
@@ -62,9 +68,13 @@ final class Relief {
         environment
                 .rpc()
                 .receive(
-                        ControlMethods.LEADER_IS_SLOW,
-                        node -> complaintNanos.put(
+                        ControlMethods.OTHERS_ARE_SLOW,
+                        node -> anyComplaintNanos.put(
                                 node.getId(), environment.loop().nanoTime()));
+        environment.rpc().receive(ControlMethods.LEADER_IS_SLOW, node -> {
+            complaintNanos.put(node.getId(), environment.loop().nanoTime());
+            anyComplaintNanos.put(node.getId(), environment.loop().nanoTime());
+        });
         environment.rpc().serve(STEP_ASIDE, successor -> {
             replica.get()
                     .filter(group ->
@@ -78,17 +88,20 @@ final class Relief {
     void review(ReplicatedGroup<?> group) {
         long nowNanos = environment.loop().nanoTime();
         complaintNanos.values().removeIf(nanos -> nowNanos - nanos > PATIENCE.toNanos());
+        anyComplaintNanos.values().removeIf(nanos -> nowNanos - nanos > PATIENCE.toNanos());
         if (asked && group.isLeader()) {
             asked = false;
             restedNanos = nowNanos + REST.toNanos();
         }
         Optional<NodeRef> leader = group.leader().filter(_ -> !group.isLeader());
+        leader.ifPresent(leading -> probeThird(group, leading));
         if (leader.isEmpty() || group.term() != term) {
             term = group.term();
             // Heartbeats from before this leadership have been forgotten by then.
             nextNanos = nowNanos + 2 * PATIENCE.toNanos();
         } else if (nowNanos - nextNanos >= 0 && nowNanos - restedNanos >= 0) {
-            asked = mostGoUnanswered() || halfOfARoleComplain();
+            asked = mostGoUnanswered()
+                    || halfOfARoleAreAmong((isThirdSilent ? anyComplaintNanos : complaintNanos).keySet());
             if (asked) {
                 nextNanos = nowNanos + PATIENCE.toNanos();
                 LOG.warn(
@@ -99,18 +112,33 @@ final class Relief {
         }
     }
 
-    private boolean halfOfARoleComplain() {
-        return !complaintNanos.isEmpty()
-                && Stream.of(NodeRole.GATEWAY, NodeRole.SAMPLE, NodeRole.TABLET).anyMatch(this::halfComplain);
+    private void probeThird(ReplicatedGroup<?> group, NodeRef leader) {
+        if (anyComplaintNanos.isEmpty()) {
+            isThirdSilent = false;
+        } else if (!probing) {
+            probing = true;
+            List<String> third = group.members().getVotersList().stream()
+                    .filter(voter -> voter.getId() != leader.getId()
+                            && voter.getId() != environment.self().getId())
+                    .map(NodeRef::getAddress)
+                    .toList();
+            ControllerProbes.ask(environment.rpc(), third).thenAccept(answers -> isThirdSilent = answers.isEmpty());
+            environment.loop().schedule(ControllerProbes.TIMEOUT, () -> probing = false);
+        }
     }
 
-    private boolean halfComplain(NodeRole role) {
+    private boolean halfOfARoleAreAmong(Set<Long> nodeIds) {
+        return !nodeIds.isEmpty()
+                && Stream.of(NodeRole.GATEWAY, NodeRole.SAMPLE, NodeRole.TABLET)
+                        .anyMatch(role -> halfAreAmong(role, nodeIds));
+    }
+
+    private boolean halfAreAmong(NodeRole role, Set<Long> nodeIds) {
         List<Long> ids = state.nodes().withRole(role).stream()
                 .filter(record -> !record.getReplaced() && !record.getStopped())
                 .map(record -> NodeRegistry.refOf(record).getId())
                 .toList();
-        return !ids.isEmpty()
-                && 2 * ids.stream().filter(complaintNanos::containsKey).count() >= ids.size();
+        return !ids.isEmpty() && 2 * ids.stream().filter(nodeIds::contains).count() >= ids.size();
     }
 
     private boolean mostGoUnanswered() {

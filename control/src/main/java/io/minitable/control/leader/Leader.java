@@ -347,7 +347,9 @@ public final class Leader {
     }
 
     public CompletableFuture<AttendResponse> attend(AttendRequest request) {
-        return clients.attend(request);
+        return clients.attend(request)
+                .thenApply(answer ->
+                        answer.toBuilder().setOtherNodes(rosters.forClients()).build());
     }
 
     public CompletableFuture<DescribeTableResponse> describeTable(DescribeTableRequest request) {

@@ -58,6 +58,10 @@ final class Rosters {
                         .allMatch(id -> informedIds.contains(id) || !tracker.isUp(id));
     }
 
+    Roster forClients() {
+        return forClients;
+    }
+
     /** A client meets tablet servers in its routes, and is told of some other nodes. */
     LocateResponse introduce(LocateResponse located) {
         return term.state().catalog().clusterVersion().isAtLeast(CLIENTS_SINCE)

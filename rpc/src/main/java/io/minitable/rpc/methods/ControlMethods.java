@@ -49,6 +49,10 @@ public final class ControlMethods {
     public static final Method<NodeRef, Empty> LEADER_IS_SLOW =
             Method.live("control.leader_is_slow", NodeRef.parser(), Empty.parser());
 
+    /** The same, if the other follower answers the node no sooner. It counts only while that one is down. */
+    public static final Method<NodeRef, Empty> OTHERS_ARE_SLOW =
+            Method.live("control.others_are_slow", NodeRef.parser(), Empty.parser());
+
     /** To any node, which looks in its folder now. */
     public static final Method<Empty, ListKeptDataResponse> LOOK_ASIDE =
             Method.bulk("control.look_aside", Empty.parser(), ListKeptDataResponse.parser());

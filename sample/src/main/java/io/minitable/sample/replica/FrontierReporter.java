@@ -26,6 +26,9 @@ final class FrontierReporter {
 
     private static final Duration ATTEMPT = Duration.ofMillis(500);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    /** Short attempts find a new leader soon, but none of them would get through a slow link. */
+    private static final int SLOW_LINK_FACTOR = 3;
     /** A move is reported at once if it is at least the frontier's age divided by this. */
     private static final int LEAST_GAIN_DIVISOR = 4;
 
@@ -48,6 +51,7 @@ final class FrontierReporter {
     private List<Coverage.Window> reported = List.of();
     private Map<Long, Long> watermarks = Map.of();
     private boolean scheduled;
+    private long slowReports;
     private boolean inFlight;
     private Loop.@Nullable Timer grace;
     private boolean reportedSinceHeartbeat;
@@ -153,15 +157,20 @@ final class FrontierReporter {
         replicas.all().forEach(replica -> describe(replica, report));
         served.stamp(report, clock.lowerBoundMicros());
         FrontierReport sent = report.build();
-        controllers.call(KeeperMethods.REPORT_FRONTIERS, sent, ATTEMPT, TIMEOUT).whenComplete((reply, failure) -> {
-            inFlight = false;
-            appetite.follow(failure == null ? reply : FrontierReportReply.getDefaultInstance());
-            if (failure == null) {
-                watermarks = reply.getWatermarksMap();
-                served.answered(sent, reply);
-            }
-            reportIfMoved();
-        });
+        long sentNanos = environment.loop().nanoTime();
+        int factor = slowReports > 1 ? SLOW_LINK_FACTOR : 1;
+        controllers
+                .call(KeeperMethods.REPORT_FRONTIERS, sent, ATTEMPT.multipliedBy(factor), TIMEOUT.multipliedBy(factor))
+                .whenComplete((reply, failure) -> {
+                    slowReports = environment.loop().nanoTime() - sentNanos < ATTEMPT.toNanos() ? 0 : slowReports + 1;
+                    inFlight = false;
+                    appetite.follow(failure == null ? reply : FrontierReportReply.getDefaultInstance());
+                    if (failure == null) {
+                        watermarks = reply.getWatermarksMap();
+                        served.answered(sent, reply);
+                    }
+                    reportIfMoved();
+                });
     }
 
     private void measureLag(List<Coverage.Window> windows) {

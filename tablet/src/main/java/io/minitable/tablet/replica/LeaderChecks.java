@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class LeaderChecks {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderChecks.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
-    private static final Duration ATTEMPT = Duration.ofMillis(500);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(500);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_PER_REQUEST = 500;
 
@@ -96,14 +96,14 @@ public final class LeaderChecks {
                 .addAllTablets(questions.stream().map(Question::tablet).toList())
                 .build();
         controllers
-                .call(TabletAdminMethods.CHECK_LEADERS, request, ATTEMPT, TIMEOUT)
+                .call(TabletAdminMethods.CHECK_LEADERS, request, TIMEOUT)
                 .whenComplete((answer, failure) -> {
                     if (failure == null) {
                         questions.forEach(question -> take(
                                 question, answer.getSupersededTabletIdsList().contains(question.tablet.getTabletId())));
                         loop.execute(this::ask);
                     } else {
-                        loop.schedule(ATTEMPT, this::ask);
+                        loop.schedule(PAUSE_AFTER_FAILURE, this::ask);
                     }
                 });
     }

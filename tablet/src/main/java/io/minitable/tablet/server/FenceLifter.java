@@ -25,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class FenceLifter {
     private static final Duration INTERVAL = Duration.ofMillis(100);
-    private static final Duration ATTEMPT = Duration.ofMillis(500);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final Loop loop;
@@ -66,7 +65,6 @@ public final class FenceLifter {
                 .call(
                         TabletAdminMethods.CHECK_FENCES,
                         FenceIds.newBuilder().addAllIds(ids).build(),
-                        ATTEMPT,
                         TIMEOUT)
                 .thenCompose(unneeded -> unneeded.getIdsCount() == 0 ? Futures.done() : lift(unneeded.getIdsList()))
                 .whenComplete((_, _) -> loop.schedule(INTERVAL, this::check));
