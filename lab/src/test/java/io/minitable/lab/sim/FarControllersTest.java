@@ -51,6 +51,7 @@ class FarControllersTest {
 
     @Test
     void aClientThatNeedsNoRoutesHearsOfTheControllersAllTheSame() {
+        scene.network.allowRelays();
         var process = scene.world.start("program", scene.cluster.settingsOf("program", Map.of()));
         var _ = scene.world.await(MinitableClient.named("loader", process, List.of("c1"), ClientOptions.DEFAULTS)
                 .tableAsync(SampleScene.TABLE));

@@ -40,9 +40,9 @@ import java.util.function.BooleanSupplier;
 final class SampleScene {
     static final String TABLE = "docs";
 
-    final World world = new World(1);
-    final VirtualNetwork network = world.network();
-    final Deliveries deliveries = new Deliveries(network);
+    final World world;
+    final VirtualNetwork network;
+    final Deliveries deliveries;
     final SimulatedCluster cluster;
     final Workload workload;
     private final MinitableClient client;
@@ -50,6 +50,13 @@ final class SampleScene {
 
     /** Four tablet servers and two sample servers. Old versions are folded away within three seconds. */
     SampleScene(int tablets, Map<String, String> overrides, String... rates) {
+        this(new World(1), tablets, overrides, rates);
+    }
+
+    SampleScene(World world, int tablets, Map<String, String> overrides, String... rates) {
+        this.world = world;
+        network = world.network();
+        deliveries = new Deliveries(network);
         Map<String, String> settings = new HashMap<>(
                 Map.of("sample.retention", "2s", "sample.fold_interval", "500ms", "controller.balance", "off"));
         settings.putAll(overrides);

@@ -8,6 +8,7 @@ import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.RelayedCall;
 import io.minitable.rpc.cluster.WatermarkReading;
+import io.minitable.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,45 +24,48 @@ class TwoClocksTest {
     /** The frontier is ahead of the old clock when it stops, so it would look new once that clock had reached it. */
     @Test
     void controllersThatAForceLeftBehindGiveNoAgeToATimestampOfTheForcedOne() {
-        assertHonestAgesBesideAForce();
+        assertHonestAgesBesideAForce(scene);
     }
 
     @Test
     void norDoTheyIfRelaysJoinTheSidesAndMayEndThem() {
-        controllers.subList(0, 2).forEach(node -> node.allowHaltAsReplaced(true));
+        World world = new World(1);
+        world.network().allowRelays();
+        var relayed = new SampleScene(world, 1, Map.of(), "100%");
+        relayed.cluster.nodes(NodeRole.CONTROLLER).subList(0, 2).forEach(node -> node.allowHaltAsReplaced(true));
         List<String> relayers = new ArrayList<>();
-        scene.network.allowRelays();
-        scene.network.hold(packet -> {
+        relayed.network.tap(packet -> {
             if (packet.message() instanceof RelayedCall) {
                 relayers.add(packet.to());
             }
-            return false;
         });
 
-        assertHonestAgesBesideAForce();
+        assertHonestAgesBesideAForce(relayed);
 
         assertThat(relayers).isNotEmpty();
     }
 
-    private void assertHonestAgesBesideAForce() {
+    private static void assertHonestAgesBesideAForce(SampleScene scene) {
+        List<SimulatedNode> controllers = scene.cluster.nodes(NodeRole.CONTROLLER);
+        SimulatedNode reader = scene.cluster.operator();
         SimulatedNode forced = controllers.getLast();
         List<SimulatedNode> leftBehind = controllers.subList(0, 2);
         List<SimulatedNode> tablets = scene.cluster.nodes(NodeRole.TABLET);
         List<SimulatedNode> samples = scene.cluster.nodes(NodeRole.SAMPLE);
-        cut(List.of(forced, scene.cluster.node("g1"), scene.cluster.node("g2")), leftBehind);
-        cut(tablets, leftBehind);
-        cut(samples, List.of(forced));
-        cut(List.of(reader), List.of(forced));
+        cut(scene, List.of(forced, scene.cluster.node("g1"), scene.cluster.node("g2")), leftBehind);
+        cut(scene, tablets, leftBehind);
+        cut(scene, samples, List.of(forced));
+        cut(scene, List.of(reader), List.of(forced));
         scene.runSeconds(2);
         String token = forced.controller().forceToken().orElseThrow();
         forced.stop();
         forced.reviveWith(Map.of("controller.force_recovery", token));
         scene.runSeconds(15);
-        cut(tablets, samples);
+        cut(scene, tablets, samples);
         scene.runSeconds(1);
         scene.put(0);
 
-        readWatermarksFor(Duration.ofSeconds(10));
+        readWatermarksFor(scene, Duration.ofSeconds(10));
 
         scene.workload.history().check(new Excuses());
     }
@@ -71,6 +75,7 @@ class TwoClocksTest {
         List<SimulatedNode.Backup> backups =
                 controllers.stream().map(SimulatedNode::backUp).toList();
         cut(
+                scene,
                 controllers,
                 scene.cluster.nodes().stream()
                         .filter(node -> node.role() != NodeRole.CONTROLLER)
@@ -126,18 +131,23 @@ class TwoClocksTest {
         assertThat(after).isNotEmpty().allMatch(watermark -> watermark >= before);
     }
 
-    private void cut(List<SimulatedNode> some, List<SimulatedNode> others) {
+    private static void cut(SampleScene scene, List<SimulatedNode> some, List<SimulatedNode> others) {
         some.forEach(node -> others.forEach(other -> scene.network.cut(node.name(), other.name())));
     }
 
-    private void readWatermarksFor(Duration time) {
+    private static void readWatermarksFor(SampleScene scene, Duration time) {
         long endNanos = scene.world.nowNanos() + time.toNanos();
-        Analyst analyst = new Analyst(scene.cluster, reader, scene.workload.history());
-        long tableId = reader.agent().catalog().requireTable(SampleScene.TABLE).id();
+        Analyst analyst = new Analyst(scene.cluster, scene.cluster.operator(), scene.workload.history());
+        long tableId = scene.cluster
+                .operator()
+                .agent()
+                .catalog()
+                .requireTable(SampleScene.TABLE)
+                .id();
         while (scene.world.nowNanos() < endNanos) {
             boolean isAnswered =
                     scene.world.await(analyst.readWatermark(tableId).handle((_, failure) -> failure == null));
-            assertThat(isAnswered || controllers.stream().anyMatch(SimulatedNode::hasHalted))
+            assertThat(isAnswered || scene.cluster.nodes().stream().anyMatch(SimulatedNode::hasHalted))
                     .as("the read is answered unless a controller has exited")
                     .isTrue();
             scene.world.runFor(Duration.ofMillis(20));

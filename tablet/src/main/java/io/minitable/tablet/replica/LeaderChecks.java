@@ -95,17 +95,15 @@ public final class LeaderChecks {
         CheckLeadersRequest request = CheckLeadersRequest.newBuilder()
                 .addAllTablets(questions.stream().map(Question::tablet).toList())
                 .build();
-        controllers
-                .call(TabletAdminMethods.CHECK_LEADERS, request, TIMEOUT)
-                .whenComplete((answer, failure) -> {
-                    if (failure == null) {
-                        questions.forEach(question -> take(
-                                question, answer.getSupersededTabletIdsList().contains(question.tablet.getTabletId())));
-                        loop.execute(this::ask);
-                    } else {
-                        loop.schedule(PAUSE_AFTER_FAILURE, this::ask);
-                    }
-                });
+        controllers.call(TabletAdminMethods.CHECK_LEADERS, request, TIMEOUT).whenComplete((answer, failure) -> {
+            if (failure == null) {
+                questions.forEach(question ->
+                        take(question, answer.getSupersededTabletIdsList().contains(question.tablet.getTabletId())));
+                loop.execute(this::ask);
+            } else {
+                loop.schedule(PAUSE_AFTER_FAILURE, this::ask);
+            }
+        });
     }
 
     private void take(Question question, boolean superseded) {
