@@ -111,3 +111,12 @@ select count(*) from langs where code = 'en' and length(name) > (select max(1 / 
 select sum(1 / (id - id)), (select count(*) from langs) from mixed
 select w::int from mixed
 select interval '2024-03-10'
+select t ~ '[a-c-e]' from mixed
+select t ~ '[\w-.]' from mixed
+select t ~ '[[:ALPHA:]]' from mixed
+select t ~ '^*' from mixed
+select t ~ 'a{1' from mixed
+select t ~ '***C\w' from mixed
+select t ~ '***A\w' from mixed
+select t ~ ('***A' || id) from mixed
+select to_timestamp(x, 'yyyy-MM-dd HH:mm:ss') from unnest(array['2024-05-02 10:06:00']) x

@@ -399,3 +399,19 @@ select x, x collate "C" ~ '^\w+$', x collate "C" ~* '^[à-ÿ]|É$', x collate "C
 select lower(c), lower(c collate "default"), lower(c::json #>> '{}'), lower(case c when c then 'É' end), lower((select c)) from (select * from (select distinct '"É"' collate "C" as c) a) b
 select lower(u), lower(v), lower(w) from (select 'É' union all select 'Ä' collate "C") a (u), (values ('Ö' collate "C")) b (v), unnest(array['Ü' collate "C"]) w
 select lower(string_agg(x, '' order by x collate "C")), lower(max(x collate "C")), lower(max(max(x)) over (order by max(x) collate "C")) from unnest(array['É']) x
+-- A name has the collation "C", unless it is made from text.
+select lower('É'::name), lower('É'::text::name), upper(x::name), upper(1::name || x), 'É'::name ilike x, 'É'::name ~ '\w', lower('É'::name collate "default") from unnest(array['é']) x
+select lower(n), lower(m), initcap(nspname || 'é'), upper(format_type(23, null) || 'é') from unnest('{É}'::name[]) n, (select 'É'::name) q (m), pg_namespace where nspname = 'public'
+select n, c ~ '\w', c ~ '\s', c ~ '[[:punct:]]', c ~ '[[:upper:]]', c ~ '[[:lower:]]', c ~ '[[:graph:]]', c || 'a' ~ '\ma', initcap(c || 'a') from (select n, chr(n) collate pg_c_utf8 c from unnest(array[43, 55, 133, 160, 173, 178, 233, 453, 769, 1635]) n) q order by n
+select initcap(x), initcap(x collate "C"), initcap('दिa Ⅱb ẞA ßA'), x collate "C" ~* '(.)\1' from unnest(array['दिa Ⅱb ẞA ßA', 'aA', 'éÉ']) x
+select x ~ p, x ~ '[[:<:]]b[[:>:]]', x ~ '[\w-]', x ~ '[+--a-c-]' from unnest(array[e'a\bb', e'\x1b']) x, unnest(array['\b', '[\e]']) p
+select to_timestamp(x, 'yyyy-MM-dd HH:mm:ss'), to_date('2024-02-29 060', 'YYYY-MM-DD DDD'), to_date('2024-3-05 MARCH', 'YYYY-MM-DD Month') from unnest(array['2024-05-02 10:05:00']) x
+select v::char(3) from mixed intersect select v::char(5) from mixed
+select v::char(5), id % 2 from mixed except all select v::char(3), 0 from mixed where id % 3 = 0
+select N'a' except select N'a ' union all (select N'b' except select N'c')
+select x::int from (values ('1.0'::jsonb), ('1.0'), ('1.0'), ('2'), (null) intersect all values ('1'::jsonb), ('1.00'), (null)) q (x)
+select array_agg(distinct case when id > 3 then N'a' else N'bb' end), mode() within group (order by N'a') from mixed
+select (timestamp '2024-01-01', timestamp '2024-01-03') overlaps ('2024-01-02', interval '1 day'), ('2024-01-01', interval '1 day') overlaps (null, interval '1 day'), (time '10:00', time '12:00') overlaps ('09:00', interval '1 hour')
+select (select max(x) from generate_series(1, 5) x where x < n), rank() over (order by (select max(x) from generate_series(1, 5) x where x < n)) from generate_series(1, 9) n group by 1
+select (select n / 3) + 1, not (n in (select 2)), count(*) from generate_series(1, 9) n group by grouping sets ((select n / 3), ((select n / 3), n in (select 2))) having (select n / 3) < 3
+select '{pg_class,pg_type}'::regclass[]::text, array_to_string(array[oid::regtype, 'int8'], ' '), to_json('{int4,NULL}'::regtype[]), null::regclass[]::text from pg_type where oid in (16, 23)

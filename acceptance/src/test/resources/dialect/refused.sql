@@ -28,7 +28,6 @@ select array_agg(coalesce(n, 0))::text from mixed
 select (mode() within group (order by coalesce(n, 0)))::text from mixed
 select (x + 1)::text from unnest(array[1, 0.5]) x
 select ntile(abs(s) + 1) over (order by id) from mixed
-select v::char(3) from mixed intersect select v::char(5) from mixed
 select case when count(*) > 1000000 then set_config('timezone', 'Asia/Tokyo', false) end from mixed
 select set_config('timezone', 'Asia/Tokyo', false) where false
 explain select set_config('timezone', 'Asia/Tokyo', false)
@@ -50,7 +49,7 @@ select set_config('timezone', 'Asia/Tokyo', false) from pg_settings where name =
 select (select sum(m.id + max(d.bytes)) from mixed m) from docs d
 select status, (select count(*) from generate_series(1, max(d.status))) from docs d group by 1
 select (select x from (values (max(d.status))) v(x)) from docs d
-select to_timestamp(x, 'yyyy-MM-dd HH:mm:ss') from unnest(array['2024-05-02 10:05:00']) x
 select to_timestamp('2024 060 1', 'YYYY DDD DD')
 select to_timestamp('2024 30 3', 'YYYY MS US')
 select e from jsonb_array_elements('[3]') with ordinality e
+select array_agg(distinct x::char(3)) from unnest(array['a', 'b']) x

@@ -3,6 +3,7 @@ package io.minitable.gateway.catalog;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.sql.bind.Routine;
+import io.minitable.sql.function.Typing;
 import io.minitable.sql.parse.Keywords;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
@@ -42,6 +43,14 @@ final class CatalogFunctions {
                 "text",
                 "coalesce((SELECT p.proname::text FROM pg_catalog.pg_proc p WHERE p.oid = $1::oid), '-')",
                 "regproc");
+        define(
+                Typing.OBJECT_NAMES,
+                "_text",
+                "CASE WHEN $1 IS NOT NULL THEN ARRAY(SELECT o.id::text FROM unnest($1) WITH ORDINALITY o (id, place) ORDER BY o.place) END",
+                "_regclass",
+                "_regtype",
+                "_regnamespace",
+                "_regproc");
         define("regclassin" + Routine.FOR_EACH_ROW + " to_regclass" + Routine.FOR_EACH_ROW, "regclass", """
         (SELECT min(c.oid) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
          WHERE parse_ident($1) = ARRAY[n.nspname::text, c.relname::text]

@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.PlanFunction;
+import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.ShareCommonTables;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
@@ -15,9 +16,12 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -32,6 +36,8 @@ import java.util.function.Consumer;
  * @param runner runs a query to its end
  */
 record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relation> runner) {
+    private static final String REACHED = "a row has reached subquery ";
+
     /** Whether some value is at fault, and not the query or the cluster. */
     static boolean isOfValue(MinitableException failure) {
         return failure.state().isDataException() || failure.is(SqlState.CARDINALITY_VIOLATION);
@@ -47,7 +53,51 @@ record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relat
         Relation deferred = Trees.replaceAll(
                 unshared, part -> part instanceof Subquery subquery ? deferred(subquery, unshared) : part);
         requireReads(deferred);
-        return deferred;
+        return withoutUnreached(deferred);
+    }
+
+    /**
+     * A correlated subquery cannot be tried alone, and the engine runs its own series or recursion whatever the outer rows are. So each
+     * such subquery is replaced by an error that names it, and is put back if a trial of the whole query raises that.
+     */
+    private Relation withoutUnreached(Relation query) {
+        if (Trees.containsScalar(query, Scalars::isVolatile)) {
+            return query;
+        }
+        Map<Scalar, String> names = new HashMap<>();
+        for (Set<String> reached = new HashSet<>(); ; ) {
+            Relation trial = Trees.replaceAll(query, part -> {
+                String name = hasOwnSource(part) ? names.computeIfAbsent(part, _ -> REACHED + names.size()) : null;
+                return name == null || reached.contains(name)
+                        ? part
+                        : raising(SqlState.FEATURE_NOT_SUPPORTED.error(name), part);
+            });
+            if (trial.equals(query)) {
+                return query;
+            }
+            try {
+                runner.accept(trial);
+                return trial;
+            } catch (MinitableException failure) {
+                if (!names.containsValue(failure.getMessage()) || !reached.add(failure.getMessage())) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    private static boolean hasOwnSource(Scalar part) {
+        return part instanceof Subquery subquery
+                && !Trees.outerVariables(subquery.relation()).isEmpty()
+                && Trees.contains(
+                        subquery.relation(),
+                        rows -> (rows instanceof Relation.Unnest || rows instanceof Relation.Recursion)
+                                && Trees.outerVariables(rows).isEmpty());
+    }
+
+    private static Scalar raising(MinitableException failure, Scalar replaced) {
+        return PlanFunction.FAILURE.call(
+                replaced.type(), Constant.text(failure.state().code() + ": " + failure.getMessage()));
     }
 
     /** A common table that fails has no rows to share, so it is put back where it is used. */
@@ -79,8 +129,7 @@ record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relat
     private Scalar deferred(Subquery subquery, Relation query) {
         Relation rows = subquery.relation();
         return failureOf(rows, subquery.kind() == Scalar.SubqueryKind.ANY ? rows : alone(subquery), query)
-                .<Scalar>map(failure -> PlanFunction.FAILURE.call(
-                        subquery.type(), Constant.text(failure.state().code() + ": " + failure.getMessage())))
+                .map(failure -> raising(failure, subquery))
                 .orElse(subquery);
     }
 

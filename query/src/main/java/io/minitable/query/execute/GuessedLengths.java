@@ -8,6 +8,7 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Project;
@@ -104,6 +105,30 @@ final class GuessedLengths {
 
     /** Takes a limit whose source is cut at the guess. A marked row follows the others, and fails if the limit reaches it. */
     Limit failingUnlessFilled(Limit limit, Guess guess) {
+        return failingUnlessFilled(limit, Values.ONE_ROW, guess);
+    }
+
+    /**
+     * The same for a source that uses an outer row, and so cannot be counted beforehand. It may end by itself for some of those, so
+     * the marked row is there only if the source has all the rows of the guess.
+     */
+    Relation failingIfCutShort(Relation cutSource, Function<Relation, Limit> limitOver, Guess guess) {
+        givenRows = Math.max(givenRows, guess.rows);
+        Binding count = variables.bind("rows", Scalars.aggregate("count"));
+        String name = "cut_" + count.variable().id();
+        var counted = new Relation.Raw(
+                name,
+                cutSource.columns().stream()
+                        .map(column -> variables.create(column.name(), column.type()))
+                        .toList());
+        var whenCut = new Filter(
+                new Relation.Aggregation(counted, List.of(), List.of(), List.of(count)),
+                Scalars.call("=", count.variable(), new Constant(guess.rows, SqlType.BIGINT)));
+        Limit limit = limitOver.apply(new Relation.Raw(name, cutSource.columns()));
+        return new Relation.With(name, cutSource, failingUnlessFilled(limit, whenCut, guess));
+    }
+
+    private Limit failingUnlessFilled(Limit limit, Relation end, Guess guess) {
         List<Variable> columns = limit.columns();
         Variable isEnd = variables.create("end", SqlType.BOOLEAN);
         List<Binding> nulls = columns.stream()
@@ -113,7 +138,7 @@ final class GuessedLengths {
                 SetOperator.UNION,
                 true,
                 new Project(limit.input(), Trees.append(Binding.passThrough(columns), variables.bind("end", FALSE))),
-                new Project(Values.ONE_ROW, Trees.append(nulls, variables.bind("end", Constant.TRUE))),
+                new Project(end, Trees.append(nulls, variables.bind("end", Constant.TRUE))),
                 Trees.append(columns, isEnd));
         Binding number = variables.bind(
                 "number", new Scalar.Window(Scalars.aggregate("row_number"), List.of(), List.of(), null));

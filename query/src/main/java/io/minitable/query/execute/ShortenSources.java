@@ -50,7 +50,7 @@ record ShortenSources(
     private static final int SPARE_ROWS = 300;
 
     static Relation apply(Relation query, ToLongFunction<Relation> counter, GuessedLengths guesses) {
-        if (!Trees.contains(query, Sources::isPlain)) {
+        if (!Trees.contains(query, Sources::isAt)) {
             return query;
         }
         boolean isRandom = Trees.containsScalar(
@@ -113,7 +113,7 @@ record ShortenSources(
         }
     }
 
-    private Limit shortened(Limit limit, boolean isSorted) {
+    private Relation shortened(Limit limit, boolean isSorted) {
         Sources.Path path = Sources.below(limit.input()).orElse(null);
         if (path == null || !(isSorted || path.waitsForTheLastRow())) {
             return limit;
@@ -126,10 +126,19 @@ record ShortenSources(
         long enough = dropping == null ? wanted : enoughAlways(dropping, path.source(), wanted);
         if (enough < Long.MAX_VALUE) {
             return overFirst(enough, limit);
-        } else if (isCertain(limit) || isCorrelated(path.source())) {
+        } else if (isCertain(limit)) {
             return limit;
         }
         Guess guess = isRandom || draws(limit) ? guesses.forRandomRows(mostRowsOf(path.source())) : guesses.next();
+        if (isCorrelated(path.source())) {
+            // The groups of a UNION must stay right above their recursion, so that is computed twice.
+            return guesses.failingIfCutShort(
+                    withFirst(guess.rows(), path.source()),
+                    cut -> UnionGroups.needsGroups(path.source())
+                            ? overFirst(guess.rows(), limit)
+                            : new Limit(withSource(limit.input(), _ -> cut), limit.count(), limit.offset()),
+                    guess);
+        }
         return guesses.isReached(guess, () -> count(withFirst(guess.rows(), path.source())))
                 ? guesses.failingUnlessFilled(overFirst(guess.rows(), limit), guess)
                 : limit;
@@ -208,17 +217,28 @@ record ShortenSources(
     }
 
     private Relation withFirst(long count, Relation rows) {
-        if (Sources.isPlain(rows)) {
-            return OrderedRounds.areAt(rows) ? OrderedRounds.first(count, rows) : new Limit(rows, count, 0);
-        } else if (rows instanceof SetOperation union) {
+        return withSource(rows, source -> first(count, source));
+    }
+
+    private Relation first(long count, Relation source) {
+        if (source instanceof SetOperation union) {
             Relation left = ended(new Limit(union.left(), count, 0), true);
             Relation right = isCertain(left) && count(left) == count
                     ? new Limit(union.right(), 0, 0)
                     : ended(new Limit(union.right(), count, 0), true);
             return new Limit(new SetOperation(union.operator(), union.all(), left, right, union.columns()), count, 0);
         }
+        return Sources.isPlain(source) && !OrderedRounds.areAt(source)
+                ? new Limit(source, count, 0)
+                : OrderedRounds.first(count, source);
+    }
+
+    private static Relation withSource(Relation rows, UnaryOperator<Relation> change) {
+        if (Sources.isAt(rows)) {
+            return change.apply(rows);
+        }
         return rows instanceof Join join
-                ? new Join(join.kind(), withFirst(count, join.left()), join.right(), join.condition())
-                : rows.map(input -> withFirst(count, input), scalar -> scalar);
+                ? new Join(join.kind(), withSource(join.left(), change), join.right(), join.condition())
+                : rows.map(input -> withSource(input, change), scalar -> scalar);
     }
 }

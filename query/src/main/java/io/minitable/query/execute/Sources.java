@@ -23,7 +23,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Finds what may have no end. A <em>plain</em> source is a recursion or a long series, and a {@code UNION ALL} that has a source is one too. */
+/**
+ * Finds what may have no end. A <em>plain</em> source is a long series or a recursion that uses no outer row. Any other
+ * recursion is a source too, as is a {@code UNION ALL} that has one.
+ */
 final class Sources {
     /** A shorter series is sorted sooner than tried. */
     private static final double LONG_SERIES_ROWS = 100_000;
@@ -57,6 +60,7 @@ final class Sources {
 
     static boolean isAt(Relation rows) {
         return isPlain(rows)
+                || rows instanceof Recursion
                 || (isUnionAll(rows)
                         && rows.inputs().stream()
                                 .anyMatch(branch -> below(branch).isPresent()));

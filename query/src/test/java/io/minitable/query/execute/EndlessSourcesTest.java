@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.minitable.testing.KnownBug;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -188,12 +187,32 @@ class EndlessSourcesTest extends OnCrawlTables {
     }
 
     @Test
-    @KnownBug(value = "a limit does not end a recursion that starts from an outer row", failsWith = "division by zero")
     void aLimitEndsARecursionThatStartsFromAnOuterRow() {
         assertThat(firstColumn(
                         "SELECT (WITH RECURSIVE r (n) AS (SELECT a UNION ALL SELECT n + 1 + 0 / (500 - n) FROM r)"
                                 + " SELECT n FROM r WHERE n % 5 = 0 LIMIT 1) FROM generate_series(5, 6) a"))
                 .isEqualTo("5 10");
+    }
+
+    @Test
+    void eachOuterRowsRecursionEndsByItselfOrByTheLimit() {
+        assertThat(firstColumn("SELECT (WITH RECURSIVE r (n) AS (SELECT a UNION ALL SELECT n + 1 FROM r WHERE n <> 9)"
+                        + " SELECT n FROM r WHERE n > 1010 LIMIT 1) FROM (VALUES (5), (10), (2000)) v (a)"))
+                .isEqualTo("null 1011 2000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH r (n) AS (SELECT 10 / (x - 2) FROM generate_series(1, 5) x)",
+                "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 / (n - 1) FROM r WHERE n < 100)"
+            })
+    void aSourceInsideCaseFailsOnlyIfARowReachesIt(String source) {
+        String query = "SELECT CASE WHEN a > %d THEN (" + source + " SELECT n FROM r WHERE n > a LIMIT 1)"
+                + " ELSE (SELECT n FROM generate_series(1, 9) n WHERE n > a LIMIT 1) END FROM generate_series(1, 3) a";
+
+        assertThat(firstColumn(query.formatted(3))).isEqualTo("2 3 4");
+        assertThatThrownBy(() -> firstColumn(query.formatted(2))).hasMessageContaining("division by zero");
     }
 
     @ParameterizedTest

@@ -2,6 +2,9 @@ package io.minitable.sql.bind;
 
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
+import io.minitable.sql.bind.Collations.Collation;
+import io.minitable.sql.function.FormerMistakes;
+import io.minitable.sql.function.Letters;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.Typing;
 import io.minitable.sql.syntax.Name;
@@ -71,8 +74,14 @@ final class BindContext implements Typing.Session {
     }
 
     @Override
-    public boolean knowsOnlyAsciiLetters() {
-        return collations.ofOperands().isAscii();
+    public Scalar.Call meaningOf(Scalar.Call written) {
+        Scalar.Call call = relations.isInStoredText() ? FormerMistakes.corrected(written) : written;
+        if (relations.isInNewDefinition() && !FormerMistakes.corrected(written).equals(written)) {
+            throw new SqlState("2201B").error("invalid regular expression or flags in a call of " + written.name());
+        }
+        return clusterVersion().isAtLeast(Letters.SINCE)
+                ? Letters.meaningOf(call, collations.ofOperands().ctype())
+                : call;
     }
 
     @Override
@@ -204,13 +213,14 @@ final class BindContext implements Typing.Session {
 
     /** A result column shows a {@code regclass} and its like by name. */
     Scalar forClient(Scalar value) {
-        return value.type().kind().isObjectName() ? typing.convert(value, SqlType.TEXT) : typing.resolved(value);
+        return typing.resolved(typing.byName(value));
     }
 
     Relation.Scan scan(Table table, @Nullable BigDecimal samplePercent) {
         List<Variable> columns = table.columns().stream()
                 .map(field -> variables.create(field.name(), field.type()))
                 .toList();
+        columns.forEach(column -> collations.passTo(column, Collation.of(column.type())));
         if (table instanceof Table.Stored stored) {
             List<Variable> key =
                     stored.schema().keyColumns().stream().map(columns::get).toList();

@@ -1,42 +1,61 @@
 package io.minitable.sql.bind;
 
+import io.minitable.sql.function.regex.Ctype;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Expression.Operator;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.Coercions;
+import io.minitable.sql.type.SqlType;
 import io.minitable.sql.value.PgType;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Derives the collation of each expression while it is bound. All collations sort by code point, so they differ only in whether they
- * know letters beyond ASCII. As in PostgreSQL, a call takes the strongest among its operands, and passes it on if it gives text.
+ * Derives the collation of each expression while it is bound. All collations sort by code point, so they differ only in their
+ * {@link Ctype}. As in PostgreSQL, a call takes the strongest among its operands, and passes it on if it gives text.
  */
 final class Collations {
     /** From the weakest to the strongest. */
-    enum Collation {
+    enum Strength {
+        /** That of a value which is no text, or a literal which has no type yet. */
+        NONE,
         DEFAULT,
-        /** That of a subquery's column, which was computed under "C". */
-        INHERITED_ASCII,
-        WRITTEN_UNICODE,
-        WRITTEN_ASCII;
+        /** That of a {@code name}, or of a subquery's column which was computed under another than the default. */
+        INHERITED,
+        WRITTEN
+    }
 
-        boolean isAscii() {
-            return this == INHERITED_ASCII || this == WRITTEN_ASCII;
+    record Collation(Strength strength, Ctype ctype) {
+        static final Collation NONE = new Collation(Strength.NONE, Ctype.LIBC);
+        static final Collation DEFAULT = new Collation(Strength.DEFAULT, Ctype.LIBC);
+
+        /** What a value has if none of its operands has one. */
+        static Collation of(SqlType type) {
+            PgType kind = type.kind().isArray() ? type.kind().element() : type.kind();
+            return kind == PgType.NAME
+                    ? new Collation(Strength.INHERITED, Ctype.ASCII)
+                    : Coercions.isString(kind) ? DEFAULT : NONE;
         }
 
         Collation and(Collation other) {
-            return compareTo(other) < 0 ? other : this;
+            return strength.compareTo(other.strength) < 0 ? other : this;
+        }
+
+        /** What a column or a parameter has that holds such a value. */
+        Collation inherited() {
+            return ctype == Ctype.LIBC ? DEFAULT : new Collation(Strength.INHERITED, ctype);
         }
     }
 
-    private final Set<Variable> asciiColumns = new HashSet<>();
-    private Collation ofOperands = Collation.DEFAULT;
-    private Collation ofLatest = Collation.DEFAULT;
-    private boolean hasAsciiParameters;
+    private final Map<Variable, Collation> ofColumns = new HashMap<>();
+    private Collation ofOperands = Collation.NONE;
+    private Collation ofLatest = Collation.NONE;
+
+    /** Null outside the body of a user's function. */
+    private @Nullable Collation ofParameters;
 
     /** That of the operands which the current expression has bound so far. */
     Collation ofOperands() {
@@ -52,21 +71,23 @@ final class Collations {
     Scalar operand(Supplier<Scalar> binding) {
         Scalar value = apart(() -> {
             Scalar bound = binding.get();
-            ofLatest = isCollatable(bound.type().kind()) ? ofOperands : Collation.DEFAULT;
+            ofLatest = ofResult(bound.type());
             return bound;
         });
         ofOperands = ofOperands.and(ofLatest);
         return value;
     }
 
-    private static boolean isCollatable(PgType kind) {
-        return kind == PgType.UNKNOWN || Coercions.isString(kind.isArray() ? kind.element() : kind);
+    private Collation ofResult(SqlType type) {
+        Collation own = Collation.of(type);
+        boolean isCollatable = type.is(PgType.UNKNOWN) || !own.equals(Collation.NONE);
+        return isCollatable && !ofOperands.equals(Collation.NONE) ? ofOperands : own;
     }
 
     /** Binds what is no operand of the current expression, such as the keys of a window. */
     <T> T apart(Supplier<T> binding) {
         Collation outer = ofOperands;
-        ofOperands = Collation.DEFAULT;
+        ofOperands = Collation.NONE;
         try {
             return binding.get();
         } finally {
@@ -76,37 +97,40 @@ final class Collations {
 
     /** Binds the body of a user's function. If that is quoted, its parameters all have the collation of the call. */
     Scalar inFunction(boolean isQuoted, Supplier<Scalar> binding) {
-        boolean outer = hasAsciiParameters;
-        hasAsciiParameters = isQuoted && ofOperands.isAscii();
+        Collation outer = ofParameters;
+        ofParameters = isQuoted ? ofOperands.inherited() : Collation.NONE;
         try {
             return apart(binding);
         } finally {
-            hasAsciiParameters = outer;
+            ofParameters = outer;
         }
     }
 
     /** Says that the current expression is this {@code COLLATE}. */
     void noteWritten(Operator collate) {
-        ofOperands =
-                collate.name().equals(Operator.COLLATE_ASCII) ? Collation.WRITTEN_ASCII : Collation.WRITTEN_UNICODE;
+        ofOperands = new Collation(
+                Strength.WRITTEN,
+                switch (collate.name()) {
+                    case Operator.COLLATE_ASCII -> Ctype.ASCII;
+                    case Operator.COLLATE_UNICODE -> Ctype.UNICODE;
+                    default -> Ctype.LIBC;
+                });
     }
 
     /** Says that the current expression reads this column or parameter, and gives it back. */
     Scalar noteRead(Scalar column) {
-        ofOperands = hasAsciiParameters ? Collation.INHERITED_ASCII : of(column);
+        ofOperands = ofParameters == null ? of(column) : ofParameters;
         return column;
     }
 
     Collation of(Scalar column) {
-        return asciiColumns.isEmpty() || Collections.disjoint(asciiColumns, Trees.variables(column))
-                ? Collation.DEFAULT
-                : Collation.INHERITED_ASCII;
+        return Trees.variables(column).stream()
+                .map(variable -> ofColumns.getOrDefault(variable, Collation.DEFAULT))
+                .reduce(Collation.DEFAULT, Collation::and);
     }
 
     /** Says that some of a column's values have this collation. */
     void passTo(Variable column, Collation collation) {
-        if (collation.isAscii()) {
-            asciiColumns.add(column);
-        }
+        ofColumns.merge(column, collation.inherited(), Collation::and);
     }
 }

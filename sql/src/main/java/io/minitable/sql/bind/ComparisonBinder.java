@@ -88,8 +88,13 @@ final class ComparisonBinder {
 
     /** Two periods overlap if they start together, or if the later start is before the end of the other. */
     Scalar overlaps(Expression left, Expression right) {
+        List<List<Scalar>> periods = List.of(fields(left), fields(right));
+        if (periods.stream().anyMatch(period -> period.size() != 2)) {
+            throw Errors.syntax("each side of OVERLAPS must be a start and an end, or a start and a length");
+        }
+        PgType kind = kindOfMoments(periods.stream().flatMap(List::stream).toList());
         List<Scalar> moments =
-                Stream.of(left, right).flatMap(period -> ends(period).stream()).toList();
+                periods.stream().flatMap(period -> ends(period, kind).stream()).toList();
         SqlType common = typing.commonType("OVERLAPS", moments);
         if (Coercions.category(common.kind()) != Coercions.Category.DATETIME) {
             throw Builtins.undefined("overlaps", Typing.kinds(moments));
@@ -99,12 +104,21 @@ final class ComparisonBinder {
                 moments.stream().map(moment -> typing.convert(moment, common)).toList());
     }
 
-    private List<Scalar> ends(Expression period) {
-        List<Scalar> ends = fields(period);
-        if (ends.size() != 2) {
-            throw Errors.syntax("each side of OVERLAPS must be a start and an end, or a start and a length");
-        }
-        return ends.getLast().type().is(PgType.INTERVAL) ? List.of(ends.getFirst(), typing.call("+", ends)) : ends;
+    /** As in PostgreSQL, dates and values without a type are instants, unless a time without a zone is beside them. */
+    private static PgType kindOfMoments(List<Scalar> parts) {
+        return Stream.of(PgType.TIMESTAMPTZ, PgType.TIMESTAMP, PgType.TIME)
+                .filter(Typing.kinds(parts)::contains)
+                .findFirst()
+                .orElse(PgType.TIMESTAMPTZ);
+    }
+
+    private List<Scalar> ends(List<Scalar> period, PgType kind) {
+        Scalar given = period.getFirst();
+        Scalar start = Coercions.allows(Coercions.Context.IMPLICIT, given.type().kind(), kind)
+                ? typing.convert(given, kind)
+                : given;
+        Scalar end = period.getLast();
+        return List.of(start, end.type().is(PgType.INTERVAL) ? typing.call("+", start, end) : end);
     }
 
     Scalar in(InList list) {

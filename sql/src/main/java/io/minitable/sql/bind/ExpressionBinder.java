@@ -6,6 +6,7 @@ import io.minitable.sql.bind.Output.Named;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Comparisons;
 import io.minitable.sql.function.JsonFunctions;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.Typing;
 import io.minitable.sql.syntax.Errors;
@@ -43,6 +44,7 @@ import io.minitable.sql.value.TextValues;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -60,6 +62,11 @@ final class ExpressionBinder {
     private final Scope scope;
     private final Map<String, Window> windows;
     private final @Nullable TwinExpressions twins;
+    private final Map<Expression, Scalar> firstSubqueries = new HashMap<>();
+
+    /** Each subquery has variables of its own. This gives the first that was written like it. */
+    private final Map<Scalar, Scalar> likeSubqueries = new HashMap<>();
+
     private boolean sawAggregate;
 
     ExpressionBinder(BindContext context, Scope scope) {
@@ -214,14 +221,30 @@ final class ExpressionBinder {
             case Cast cast -> cast(cast);
             case Case choice -> choice(choice);
             case InList list -> comparisons().in(list);
-            case Quantified quantified -> comparisons().quantified(quantified);
-            case Subquery subquery -> subquery(subquery);
+            case Quantified quantified -> remembered(quantified, comparisons().quantified(quantified));
+            case Subquery subquery -> remembered(subquery, subquery(subquery));
             case ArrayOf array -> array(bindAll(array.elements()));
             case Field field -> field(field);
             case Row _, Star _ -> throw Errors.unsupported("a whole row as a value");
             case Default _, NamedArgument _, Grouping _ ->
                 throw Errors.syntax("DEFAULT, a named argument or a grouping is not allowed here");
         };
+    }
+
+    private Scalar remembered(Expression written, Scalar value) {
+        if (Scalars.contains(value, Scalar.Subquery.class::isInstance)) {
+            likeSubqueries.put(value, firstSubqueries.computeIfAbsent(written, _ -> value));
+        }
+        return value;
+    }
+
+    /** Is equal for two expressions that are written the same, even if they have subqueries or call {@code random()}. */
+    Scalar asWritten(Scalar value) {
+        Scalar first = likeSubqueries.get(value);
+        if (first != null) {
+            return first;
+        }
+        return PlanFunction.DRAW.is(value) ? asWritten(value.children().getFirst()) : value.map(this::asWritten);
     }
 
     private ComparisonBinder comparisons() {

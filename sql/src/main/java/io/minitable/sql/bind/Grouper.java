@@ -1,7 +1,6 @@
 package io.minitable.sql.bind;
 
 import io.minitable.core.SqlState;
-import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,15 +31,22 @@ final class Grouper {
     private final Relation input;
     private final Set<Variable> inputColumns;
     private final Function<Expression, Scalar> bindKey;
+    private final UnaryOperator<Scalar> asWritten;
     private final Lifter keys;
     private final Lifter aggregates;
     private final List<List<Variable>> sets;
 
-    Grouper(BindContext context, Relation input, List<Expression> groupBy, Function<Expression, Scalar> bindKey) {
+    Grouper(
+            BindContext context,
+            Relation input,
+            List<Expression> groupBy,
+            Function<Expression, Scalar> bindKey,
+            UnaryOperator<Scalar> asWritten) {
         this.context = context;
         this.input = input;
         this.inputColumns = Set.copyOf(input.columns());
         this.bindKey = bindKey;
+        this.asWritten = asWritten;
         this.keys = new Lifter(context, _ -> false);
         this.aggregates = new Lifter(context, _ -> false);
         this.sets = product(groupBy.stream().map(this::expand).toList());
@@ -50,7 +57,8 @@ final class Grouper {
         if (item instanceof Row row) {
             return product(row.fields().stream().map(this::expand).toList());
         } else if (!(item instanceof Grouping grouping)) {
-            return List.of(List.of(keys.variableFor(bindKey.apply(item))));
+            Scalar key = bindKey.apply(item);
+            return List.of(List.of(keyFor(key).orElseGet(() -> keys.variableFor(key))));
         } else {
             List<List<List<Variable>>> parts =
                     grouping.items().stream().map(this::expand).toList();
@@ -103,19 +111,15 @@ final class Grouper {
         };
     }
 
-    /** An expression stands for a key that is written the same, even if that calls {@code random()}. */
+    /** An expression stands for a key that is written the same, even if that has a subquery or calls {@code random()}. */
     private Optional<Variable> keyFor(Scalar scalar) {
         return keys.find(scalar)
                 .or(() -> keys.lifted().stream()
                         .filter(key -> Scalars.isVolatile(key.value())
-                                && asWritten(key.value()).equals(asWritten(scalar)))
+                                || Scalars.contains(key.value(), Scalar.Subquery.class::isInstance))
+                        .filter(key -> asWritten.apply(key.value()).equals(asWritten.apply(scalar)))
                         .map(Binding::variable)
                         .findFirst());
-    }
-
-    private static Scalar asWritten(Scalar scalar) {
-        return Trees.replace(
-                scalar, part -> PlanFunction.DRAW.is(part) ? part.children().getFirst() : part);
     }
 
     /** A whole item of the select list, where a constant that is a key is NULL in the groupings that leave it out. */

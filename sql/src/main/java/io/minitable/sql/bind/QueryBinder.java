@@ -217,12 +217,14 @@ final class QueryBinder {
                 .toList();
         left.passCollationsTo(columns, context);
         right.passCollationsTo(columns, context);
-        return new Relation.SetOperation(
-                set.operator(),
-                set.all(),
-                left.convert(context, types).project(context),
-                right.convert(context, types).project(context),
-                columns);
+        return CountedSetOperation.rewrite(
+                new Relation.SetOperation(
+                        set.operator(),
+                        set.all(),
+                        left.convert(context, types).project(context),
+                        right.convert(context, types).project(context),
+                        columns),
+                context.variables());
     }
 
     List<SqlType> commonTypes(String construct, Output left, Output right) {

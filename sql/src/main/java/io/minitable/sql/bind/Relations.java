@@ -99,7 +99,7 @@ final class Relations {
 
     /** The name that a {@code regclass} literal stands for. In a view or a function it keeps to its relation, as a name in FROM does. */
     String relationLiteral(String text) {
-        if ((inside == null && (!recording || isInDefault)) || text.matches("[0-9]+")) {
+        if ((inside == null && !isInNewDefinition()) || text.matches("[0-9]+")) {
             return text;
         }
         Name written = Parser.parseName(text);
@@ -133,6 +133,11 @@ final class Relations {
 
     boolean isInStoredText() {
         return inside != null || isInDefault;
+    }
+
+    /** Whether this is the text of a view or a function that is being made. */
+    boolean isInNewDefinition() {
+        return recording && !isInStoredText();
     }
 
     /** Whether the text that is being bound may have the mistakes that release 0.4 accepted. */

@@ -43,8 +43,9 @@ final class RoutineBinder {
             case Inlined inlined ->
                 context.typing()
                         .convert(
-                                new ExpressionBinder(context, Scope.ofRoutine(arguments))
-                                        .bind(Parser.parseExpression(inlined.expression())),
+                                context.collations()
+                                        .apart(() -> new ExpressionBinder(context, Scope.ofRoutine(arguments))
+                                                .bind(Parser.parseExpression(inlined.expression()))),
                                 inlined.result());
             case Routine.Defined defined -> FunctionBinder.call(context, defined, given);
             case ComputedRows _ ->

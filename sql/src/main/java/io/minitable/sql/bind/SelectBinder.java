@@ -235,7 +235,8 @@ final class SelectBinder {
                 context,
                 relation,
                 select.groupBy(),
-                key -> expressions.requirePlain("GROUP BY", reference("GROUP BY", key)));
+                key -> expressions.requirePlain("GROUP BY", reference("GROUP BY", key)),
+                expressions::asWritten);
         Scalar having = select.having() == null
                 ? Constant.TRUE
                 : grouper.rewrite(context.typing()

@@ -3,6 +3,7 @@ package io.minitable.sql.digits;
 import io.minitable.sql.function.Builtins;
 import io.minitable.sql.function.CompareKeys;
 import io.minitable.sql.function.FunctionKind;
+import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.function.TextFunctions;
 import io.minitable.sql.rewrite.Trees;
@@ -91,13 +92,27 @@ record Keys(RecipeSource source, Variables variables, Demand demand) {
                             source.forNulls(aggregate.orderedBy(List.of()), demand), aggregate, "counted");
         } else if (aggregate.distinct()
                 || Builtins.kindOf(aggregate.name()).equals(Optional.of(FunctionKind.ORDERED_SET))) {
-            requirePlain(aggregate.distinct() ? aggregate.arguments() : aggregate.children());
-            return aggregate.type().isFloating() ? aggregate : withoutDoubles(aggregate, aggregate.children());
+            List<Scalar> compared = aggregate.distinct() ? aggregate.arguments() : aggregate.children();
+            requirePlain(compared.stream()
+                    .filter(value -> !value.type().is(PgType.BPCHAR))
+                    .toList());
+            Aggregate checked = aggregate.map(value -> value.type().is(PgType.BPCHAR) ? unlessPadded(value) : value);
+            return checked.type().isFloating() ? checked : withoutDoubles(checked, checked.children());
         }
         Aggregate sorted = aggregate.orderedBy(order(aggregate.order()));
         return aggregate.type().isFloating() || aggregate.name().equals("grouping")
                 ? sorted
                 : withoutDoubles(sorted, sorted.arguments());
+    }
+
+    /** A {@code char} without padding, such as {@code N'a'}, is its own key. */
+    private static Scalar unlessPadded(Scalar value) {
+        Scalar refusal = PlanFunction.FAILURE.call(
+                value.type(),
+                Scalar.Constant.text(
+                        "0A000: this comparison of padded character values is not supported; cast them to text"));
+        return Scalars.call(
+                "case", Scalars.call("<>", CompareKeys.of(value), TextFunctions.withPadding(value)), refusal, value);
     }
 
     /** {@code IN} and its kin compare keys if both sides have them. */

@@ -57,7 +57,7 @@ record Behaviour(Role role, Slope slope) {
         list(FORMATTING, risesWith(0, arguments -> arguments.get(1).equals(Scalars.integer(1))), "substr,substring");
         list(FORMATTING, UNKNOWN, "%,to_char,pg_size_pretty,format,in width,concat,concat_ws,||,with padding,to_hex");
         list(FORMATTING, UNKNOWN, "upper,lower,initcap,right,lpad,rpad,ltrim,rtrim,btrim,split_part,repeat,encode");
-        list(FORMATTING, UNKNOWN, "ascii upper,ascii lower,ascii initcap");
+        list(FORMATTING, UNKNOWN, "ascii upper,ascii lower,ascii initcap,libc initcap,unicode initcap");
         list(FORMATTING, UNKNOWN, "length,char_length,character_length,octet_length,quote_literal,quote_ident,md5");
         list(FORMATTING, UNKNOWN, "checked name,replace,translate,regexp_replace,regexp_substr,overlay,reverse");
         list(FORMATTING, UNKNOWN, "with offset,offset text,with scale,months part,days part,micros part,interval of");

@@ -56,8 +56,8 @@ public final class Builtins {
         Bodies.register(REGISTRY);
         REGISTRY.since(TextLayout.NAME_CHECK_SINCE);
         TextLayout.registerNameCheck(REGISTRY);
-        REGISTRY.since(AsciiLetters.SINCE);
-        AsciiLetters.register(REGISTRY);
+        REGISTRY.since(Letters.SINCE);
+        Letters.register(REGISTRY);
     }
 
     private Builtins() {}

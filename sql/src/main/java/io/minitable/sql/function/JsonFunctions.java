@@ -64,7 +64,8 @@ public final class JsonFunctions {
                 });
     }
 
-    private static Scalar ofList(Typing typing, Scalar list, String separator) {
+    private static Scalar ofList(Typing typing, Scalar array, String separator) {
+        Scalar list = typing.byName(array);
         Scalar element =
                 element(typing, new Scalar.Raw("member", List.of(), list.type().element()));
         String joined = ArrayFunctions.joined("list_transform({0}, lambda member: {1})", Template.text(separator));

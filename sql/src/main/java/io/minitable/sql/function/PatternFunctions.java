@@ -6,12 +6,16 @@ import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** {@code LIKE}, {@code SIMILAR TO} and regular expressions. {@code SIMILAR TO} needs a constant pattern. */
 final class PatternFunctions {
+    private static final Pattern TAKING_PATTERNS = Pattern.compile("~\\*?|substring|(nth )?regexp_.*");
+
     private PatternFunctions() {}
 
     static void register(Registry registry) {
@@ -94,6 +98,13 @@ final class PatternFunctions {
                 "regexp_substr(text, text, int4) text")) {
             registry.define(signature, PatternFunctions::inWorker);
         }
+    }
+
+    /** Whether the second argument is a regular expression. */
+    static boolean takesPattern(Scalar.Call call) {
+        return TAKING_PATTERNS.matcher(call.name()).matches()
+                && call.arguments().size() > 1
+                && call.arguments().get(1).type().is(PgType.TEXT);
     }
 
     /** RE2 is several times faster, and so takes each call whose SQL for it is not refused. */

@@ -46,10 +46,7 @@ final class PosixFunctions {
 
     private PosixFunctions(List<String> given) {
         name = given.getFirst();
-        Streams.forEachPair(
-                PARAMETERS.getOrDefault(name, List.of("flags")).stream(),
-                given.stream().skip(3),
-                options::put);
+        Streams.forEachPair(parametersOf(name).stream(), given.stream().skip(3), options::put);
         String flags = options.getOrDefault("flags", name.equals("~*") ? "i" : "");
         isGlobal = flags.contains("g");
         String own = isGlobal ? Regex.optionsIn(name, flags) : flags;
@@ -58,6 +55,15 @@ final class PosixFunctions {
         }
         pattern = COMPILED.asMap().computeIfAbsent(List.of(given.get(2), own), _ -> Regex.posix(given.get(2), own));
         search = new Search(pattern, given.get(1), number("start", 1, Integer.MAX_VALUE) - 1);
+    }
+
+    private static List<String> parametersOf(String function) {
+        return PARAMETERS.getOrDefault(function, List.of("flags"));
+    }
+
+    /** The index of the flags among a function's arguments, if it is given so many. */
+    static int placeOfFlags(String function) {
+        return 2 + parametersOf(function).indexOf("flags");
     }
 
     /** Takes the function's name, the text, the pattern, and then its other arguments. */

@@ -7,11 +7,11 @@ import static java.util.stream.Collectors.joining;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.function.posix.PosixPattern;
-import io.minitable.sql.function.regex.AsciiPatterns;
+import io.minitable.sql.function.regex.Ctype;
 import io.minitable.sql.function.regex.FormerPatterns;
 import io.minitable.sql.function.regex.LongestMatch;
 import io.minitable.sql.function.regex.NamedClass;
-import io.minitable.sql.function.regex.RegexSets;
+import io.minitable.sql.function.regex.PatternSyntax;
 import io.minitable.sql.function.regex.RegexShape;
 import io.minitable.sql.function.regex.RegexTree;
 import io.minitable.sql.function.regex.WordBoundaries;
@@ -44,10 +44,6 @@ public final class Regex {
 
     private static final Pattern COLUMN = Pattern.compile("[\\w.\"]+");
     private static final Pattern OPTIONS = Pattern.compile("\\(\\?([a-z]+)\\)");
-    private static final Pattern TOKEN = Pattern.compile(
-            "(?<escape>\\\\(?:u\\p{XDigit}{4}|x\\p{XDigit}{1,6}|.))|(?<set>\\[\\^?\\]?(?:\\[:[a-z]+:\\]|\\\\.|[^\\]])*+\\])"
-                    + "|(?<open>\\((?:\\?<?.)?)|(?<count>(?:[*+?]|\\{[0-9]+(?:,[0-9]*)?\\})\\??)|.",
-            Pattern.DOTALL);
     private static final Pattern BEYOND_RE2 = Pattern.compile("\\(\\?<?[=!]|\\\\[1-9Y]");
     private static final Pattern SET_PART = Pattern.compile(
             "\\[:([a-z]+):\\]|\\\\(?:u\\p{XDigit}{4}|x\\p{XDigit}{1,6}|.)|(?<!^)\\[[.=]", Pattern.DOTALL);
@@ -55,7 +51,7 @@ public final class Regex {
 
     private final String source;
     private final boolean isFormer;
-    private final boolean isAscii;
+    private final Ctype ctype;
     private final List<String> tokens = new ArrayList<>();
     private boolean ignoreCase;
     /** Whether the anchors match at each line. */
@@ -65,8 +61,8 @@ public final class Regex {
 
     private int groups;
 
-    private Regex(String source, boolean isFormer, boolean isAscii) {
-        this.isAscii = isAscii;
+    private Regex(String source, boolean isFormer, Ctype ctype) {
+        this.ctype = ctype;
         this.isFormer = isFormer;
         this.source = source;
     }
@@ -87,36 +83,42 @@ public final class Regex {
     static PosixPattern posix(String pattern, String flags) {
         Regex regex = read(pattern, flags);
         regex.tokens.replaceAll(token -> regex.stopsAtLines && token.equals(".") ? "[^\\n]" : token);
-        if (regex.isAscii && regex.ignoreCase && regex.tokens.stream().anyMatch(token -> token.matches("\\\\[1-9]"))) {
-            throw Errors.unsupported("a back reference that ignores case under the collation \"C\"");
-        }
-        return new PosixPattern(regex.tokens, regex.ignoreCase, regex.byLine);
+        return new PosixPattern(
+                regex.tokens, regex.ignoreCase ? regex.ctype::equalsIgnoreCase : String::equals, regex.byLine);
     }
 
     private static Regex read(String marked, String flags) {
         boolean isFormer = marked.startsWith(FormerPatterns.MARK);
-        boolean isAscii = marked.startsWith(AsciiPatterns.MARK);
-        String pattern = marked.substring(isFormer ? 1 : isAscii ? AsciiPatterns.MARK.length() : 0);
+        Optional<Ctype> named = Ctype.markedIn(marked);
+        String pattern = marked.substring(named.map(Ctype::mark)
+                .orElse(isFormer ? FormerPatterns.MARK : "")
+                .length());
         if (pattern.length() > MAX_PATTERN_CHARACTERS) {
             throw SqlState.LIMIT_EXCEEDED.error(
                     "regular expression is longer than " + MAX_PATTERN_CHARACTERS + " characters");
+        } else if (pattern.startsWith("***:") || pattern.startsWith("***=")) {
+            throw Errors.unsupported("a regular expression that starts with " + pattern.substring(0, 4));
+        } else if (!isFormer && !PatternSyntax.corrected(pattern).equals(pattern)) {
+            throw new SqlState("2201B")
+                    .error(
+                            "invalid regular expression: a range, a class or a quantifier is malformed",
+                            "Put a backslash before a hyphen, a bracket or a brace that stands for itself.");
         }
         Matcher options = OPTIONS.matcher(pattern);
         boolean embedded = options.lookingAt();
-        Regex regex = new Regex(embedded ? pattern.substring(options.end()) : pattern, isFormer, isAscii);
+        Regex regex =
+                new Regex(embedded ? pattern.substring(options.end()) : pattern, isFormer, named.orElse(Ctype.LIBC));
         (flags + (embedded ? options.group(1) : ""))
                 .chars()
                 .filter(flag -> !isFormer || flag != 'g')
                 .forEach(regex::setFlag);
         regex.translate();
         if (regex.ignoreCase && !isFormer) {
-            regex.tokens.replaceAll(isAscii ? AsciiPatterns::inBothCases : RegexSets::inBothCases);
+            regex.tokens.replaceAll(regex.ctype::inBothCases);
         }
-        if (isAscii) {
-            List<String> written = List.copyOf(regex.tokens);
-            regex.tokens.clear();
-            written.forEach(token -> regex.tokens.addAll(AsciiPatterns.withoutBoundary(token)));
-        }
+        List<String> written = List.copyOf(regex.tokens);
+        regex.tokens.clear();
+        written.forEach(token -> regex.tokens.addAll(regex.ctype.withOwnBoundary(token)));
         return regex;
     }
 
@@ -146,8 +148,11 @@ public final class Regex {
     }
 
     private void translate() {
-        for (Matcher token = TOKEN.matcher(source); token.find(); ) {
+        for (Matcher token = PatternSyntax.TOKEN.matcher(source); token.find(); ) {
             String text = token.group();
+            if (token.group("boundary") != null) {
+                text = text.contains("<") ? "\\m" : "\\M";
+            }
             if (token.group("open") != null
                     && !text.equals("(")
                     && !text.equals("(?:")
@@ -171,6 +176,8 @@ public final class Regex {
         String members = SET_PART.matcher(text).replaceAll(part -> {
             if (part.group().length() == 2 && part.group().startsWith("[")) {
                 throw Errors.unsupported("a collating element in a regular expression");
+            } else if (part.group().matches("\\\\[WS]")) {
+                return Matcher.quoteReplacement(negatedIn(isFormer ? source : text, part.group()));
             }
             return Matcher.quoteReplacement(
                     part.group(1) == null
@@ -189,7 +196,7 @@ public final class Regex {
     }
 
     private String membersOf(NamedClass named) {
-        return isFormer ? FormerPatterns.membersOf(named) : isAscii ? AsciiPatterns.membersOf(named) : named.members();
+        return isFormer ? FormerPatterns.membersOf(named) : ctype.membersOf(named);
     }
 
     private String escape(String text, boolean inSet) {
@@ -200,11 +207,10 @@ public final class Regex {
         return switch (letter) {
             case 'w', 's' ->
                 (inSet ? "%s" : "[%s]").formatted(membersOf(letter == 'w' ? NamedClass.WORD : NamedClass.SPACE));
-            case 'W', 'S' ->
-                inSet ? negatedInSet(text) : "[^" + membersOf(letter == 'W' ? NamedClass.WORD : NamedClass.SPACE) + "]";
-            case 'b' -> "\\x08";
+            case 'W', 'S' -> "[^" + membersOf(letter == 'W' ? NamedClass.WORD : NamedClass.SPACE) + "]";
+            case 'b' -> "\\x{8}";
             case 'B' -> "\\\\";
-            case 'e' -> "\\x1b";
+            case 'e' -> "\\x{1b}";
             case 'Z' -> "\\z";
             case 'y', 'm', 'M' -> "\\" + letter;
             case 'd', 'D', 'A', 'a', 'f', 'n', 'r', 't', 'v' -> text;
@@ -220,9 +226,9 @@ public final class Regex {
     }
 
     /** RE2's own are for ASCII only, which is harmless just where the set has the opposite class too. */
-    private String negatedInSet(String text) {
-        if (!source.contains(text.toLowerCase(Locale.ROOT) + text)
-                && !source.contains(text + text.toLowerCase(Locale.ROOT))) {
+    private static String negatedIn(String set, String text) {
+        if (!set.contains(text.toLowerCase(Locale.ROOT) + text)
+                && !set.contains(text + text.toLowerCase(Locale.ROOT))) {
             throw Errors.unsupported(text + " inside brackets in a regular expression");
         }
         return text;

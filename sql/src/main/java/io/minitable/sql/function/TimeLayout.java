@@ -327,8 +327,31 @@ final class TimeLayout {
         return call.fill(parsed(text, codes));
     }
 
-    /** DuckDB takes day 366 of a common year for the first of the next, which shows if 365 in its place is the last of a year. */
+    /** DuckDB keeps the last value of a field that is given twice. They agree if the time is written as the text again. */
     private static String parsed(String text, String codes) {
+        String time = withinYear(text, codes);
+        if (!fieldsOf(codes)
+                .replaceAll("[bB]", "m")
+                .replace("j", "md")
+                .replace('I', 'H')
+                .matches(".*(\\w).*\\1.*")) {
+            return time;
+        }
+        String padding = "\\s|0*([0-9]+)";
+        UnaryOperator<String> bare = sql -> "regexp_replace(lower(%s), %s, '\\1', 'g')"
+                .formatted(codes.matches(".*%[fg]") ? "rtrim(" + sql + ", '0')" : sql, Template.text(padding));
+        return "CASE WHEN %s <> %s THEN %s ELSE %s END"
+                .formatted(
+                        bare.apply(text),
+                        bare.apply("strftime(" + time + ", " + Template.text(codes) + ")"),
+                        Template.error(
+                                "22007",
+                                "conflicting values for a field that the layout gives twice: MM is the month in any case, and minutes are MI"),
+                        time);
+    }
+
+    /** DuckDB takes day 366 of a common year for the first of the next, which shows if 365 in its place is the last of a year. */
+    private static String withinYear(String text, String codes) {
         UnaryOperator<String> parse = sql -> "strptime(" + sql + ", " + Template.text(codes) + ")";
         return codes.contains("%j")
                 ? "CASE WHEN dayofyear(%s) = 1 AND dayofyear(%s) = 365 THEN %s ELSE %1$s END"
@@ -345,20 +368,18 @@ final class TimeLayout {
         for (Matcher part = PART.matcher(layout); part.find(); ) {
             codes.append(code(part));
         }
-        String fields = codes.toString().replaceAll("%%|(%.)|.", "$1");
+        String fields = fieldsOf(codes.toString());
         if (!fields.equals("%G%V") && (!fields.contains("%Y") || fields.contains("%G") || fields.contains("%V"))) {
             throw Errors.unsupported("reading a time with a layout that has neither YYYY nor just IYYY and IW");
         }
-        if (fields.replaceAll("[bB]", "m")
-                .replace("j", "md")
-                .replace('I', 'H')
-                .replace('g', 'f')
-                .matches(".*(\\w).*\\1.*")) {
-            throw Errors.unsupported(
-                    "reading a time with a layout that gives a field twice",
-                    "MM is the month in any case. Minutes are MI, and hours HH24.");
+        if ((fields.contains("%g") && fields.contains("%f")) || fields.matches("[^mbB]*j[^mbB]*d[^mbB]*")) {
+            throw Errors.unsupported("reading a time with a layout that has both MS and US, or DD after DDD with no month,");
         }
         return codes.toString();
+    }
+
+    private static String fieldsOf(String codes) {
+        return codes.replaceAll("%%|(%.)|.", "$1");
     }
 
     private static MinitableException unsupported(String field) {

@@ -56,9 +56,9 @@ public final class Typing {
             return Build.NEWEST;
         }
 
-        /** Whether the call that is being bound has a collation such as "C". */
-        default boolean knowsOnlyAsciiLetters() {
-            return false;
+        /** What a call means where it is being bound, as under its collation. */
+        default Scalar.Call meaningOf(Scalar.Call call) {
+            return call;
         }
 
         /** False for text that was accepted once, perhaps by an earlier release. */
@@ -80,6 +80,9 @@ public final class Typing {
             return text;
         }
     }
+
+    /** The routine that gives the names in an array of {@code regclass} or its like. */
+    public static final String OBJECT_NAMES = "regarrayout";
 
     private final Session session;
 
@@ -120,7 +123,10 @@ public final class Typing {
         return call(name, List.of(arguments));
     }
 
-    public Scalar call(String name, List<Scalar> arguments) {
+    public Scalar call(String name, List<Scalar> given) {
+        List<Scalar> arguments = name.equals("array_to_string")
+                ? given.stream().map(this::byName).toList()
+                : given;
         Builtin builtin = resolve(name, arguments);
         List<Scalar> coerced = coerceArguments(name, builtin.overload(), arguments);
         if (builtin.body() instanceof Expanded expanded) {
@@ -133,10 +139,7 @@ public final class Typing {
                 && coerced.stream().anyMatch(Scalars::isNull)) {
             return new Constant(null, call.type());
         }
-        return Folding.call(
-                session.knowsOnlyAsciiLetters() && clusterVersion().isAtLeast(AsciiLetters.SINCE)
-                        ? AsciiLetters.meaningOf(call)
-                        : call);
+        return Folding.call(session.meaningOf(call));
     }
 
     /** An aggregate or window function with its arguments coerced, and no clauses yet. */
@@ -246,6 +249,14 @@ public final class Typing {
         return value.type().is(PgType.UNKNOWN) ? convert(value, SqlType.TEXT) : value;
     }
 
+    /** A {@code regclass} and its like are shown by name, also in an array. Any other value stays as it is. */
+    public Scalar byName(Scalar value) {
+        PgType kind = value.type().kind();
+        return (kind.isArray() ? kind.element() : kind).isObjectName()
+                ? convert(value, kind.isArray() ? PgType.TEXT_ARRAY : PgType.TEXT)
+                : value;
+    }
+
     /** Converts as PostgreSQL does where a clause or a column demands a type. */
     public Scalar require(String subject, Scalar value, PgType kind) {
         if (!Coercions.allows(Context.ASSIGNMENT, value.type().kind(), kind)) {
@@ -296,6 +307,10 @@ public final class Typing {
             return objectNames(text, value.type(), type);
         } else if (from.isObjectName() && Coercions.isString(type.kind())) {
             return convert(session.callRoutine(from.catalogName() + "out", value), type);
+        } else if (from.isArray()
+                && from.element().isObjectName()
+                && Coercions.isString(type.kind().isArray() ? type.kind().element() : type.kind())) {
+            return convert(session.callRoutine(OBJECT_NAMES, value), type);
         }
         if (NetworkFunctions.converts(value, type)) {
             return NetworkFunctions.convert(this, value, type);

@@ -31,6 +31,7 @@ final class GeneratedColumn {
             "lower",
             "upper",
             "initcap",
+            "libc initcap",
             "reverse",
             "length",
             "strpos",

@@ -39,7 +39,7 @@ final class ExpressionParser {
 
     private static final Set<String> PATTERN_WORDS = Keywords.words("between in like ilike similar");
     private static final Set<String> ASCII_COLLATIONS = Keywords.words("C POSIX ucs_basic");
-    private static final Set<String> UNICODE_COLLATIONS = Keywords.words("default pg_c_utf8 C.utf8 C.UTF-8");
+    private static final Set<String> DEFAULT_COLLATIONS = Keywords.words("default C.utf8 C.UTF-8");
 
     private final Tokens tokens;
     private final OperandParser operands;
@@ -250,10 +250,12 @@ final class ExpressionParser {
         String collation = tokens.dottedAfter(tokens.label()).getLast();
         if (ASCII_COLLATIONS.contains(collation)) {
             return Operator.of(Operator.COLLATE_ASCII, value);
-        } else if (!UNICODE_COLLATIONS.contains(collation)) {
+        } else if (collation.equals("pg_c_utf8")) {
+            return Operator.of(Operator.COLLATE_UNICODE, value);
+        } else if (!DEFAULT_COLLATIONS.contains(collation)) {
             throw Errors.unsupported("collation \"" + collation + "\"", "Text always sorts by code point.");
         }
-        return Operator.of(Operator.COLLATE_UNICODE, value);
+        return Operator.of(Operator.COLLATE_DEFAULT, value);
     }
 
     private static Expression negateIf(boolean negated, Expression condition) {

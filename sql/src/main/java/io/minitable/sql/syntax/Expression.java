@@ -47,14 +47,17 @@ public sealed interface Expression {
         /** {@code COLLATE} with a collation that has no letters beyond ASCII, such as "C". */
         public static final String COLLATE_ASCII = "collate ascii";
 
+        /** {@code COLLATE pg_c_utf8}. */
         public static final String COLLATE_UNICODE = "collate unicode";
+
+        public static final String COLLATE_DEFAULT = "collate default";
 
         public static Operator of(String name, Expression... operands) {
             return new Operator(name, List.of(operands));
         }
 
         public boolean isCollate() {
-            return name.equals(COLLATE_ASCII) || name.equals(COLLATE_UNICODE);
+            return name.equals(COLLATE_ASCII) || name.equals(COLLATE_UNICODE) || name.equals(COLLATE_DEFAULT);
         }
     }
 

@@ -7,6 +7,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Name;
+import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -14,6 +15,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries that release 0.4 accepted, and that PostgreSQL and today's rules do not. */
@@ -53,5 +55,23 @@ class ReleasedViewsTest {
 
         assertThatThrownBy(() -> names.bind(sql)).isInstanceOf(MinitableException.class);
         assertThat(names.bind("table old").relation().columns()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            regexp_match(s, 'a', 'gi') | regexp_match(s, 'a', 'i')
+            s ~ '[a-c-e\\d-z]'         | s ~ '[a-c\\-e\\d\\-z]'
+            s ~ '^*a{1'                | s ~ '(?:^)*a\\{1'
+            """)
+    void aStoredMistakeInAPatternKeepsItsMeaning(String mistaken, String meant) {
+        String query = "select %s from unnest(array['a']) s";
+        var names = new OneView(query.formatted(mistaken), ZoneOffset.UTC, Instant.EPOCH);
+        var corrected = new OneView(query.formatted(meant), ZoneOffset.UTC, Instant.EPOCH);
+        var again = (Statement.CreateView)
+                Parser.parse("create view again as " + names.sql).getFirst();
+
+        assertThat(names.bind("table old").relation())
+                .isEqualTo(corrected.bind("table old").relation());
+        assertThatThrownBy(() -> ViewBinder.bind(again, names)).hasMessageContaining("invalid regular expression");
     }
 }

@@ -10,6 +10,7 @@ import io.minitable.sql.function.posix.Part.Lookaround;
 import io.minitable.sql.function.posix.Part.OneOf;
 import io.minitable.sql.function.posix.Part.Repeat;
 import io.minitable.sql.function.posix.Part.Sequence;
+import io.minitable.sql.function.regex.Ctype;
 import io.minitable.sql.function.regex.NamedClass;
 import java.math.BigInteger;
 import java.util.IdentityHashMap;
@@ -153,6 +154,6 @@ final class Places {
     }
 
     private boolean isWord(int index) {
-        return index >= 0 && index < text.length && NamedClass.WORD.has(text[index]);
+        return index >= 0 && index < text.length && Ctype.LIBC.has(NamedClass.WORD, text[index]);
     }
 }

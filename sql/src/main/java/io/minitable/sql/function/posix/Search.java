@@ -120,9 +120,7 @@ public final class Search {
                     case BackReference(int number) ->
                         start(number) != UNSET
                                 && end - start == end(number) - start(number)
-                                && (pattern.ignoreCase
-                                        ? text(start, end).equalsIgnoreCase(group(number))
-                                        : text(start, end).equals(group(number)));
+                                && pattern.isRepeat.test(text(start, end), group(number));
                     default -> true;
                 };
     }

@@ -22,7 +22,7 @@ public final class FormerPatterns {
             case UPPER -> "\\p{Lu}";
             case LOWER -> "\\p{Ll}";
             case PUNCT -> "\\pP\\pS";
-            case SPACE -> named.members();
+            case SPACE -> Ctype.LIBC.membersOf(named);
             case CNTRL, PRINT, GRAPH -> "[:" + named.name().toLowerCase(Locale.ROOT) + ":]";
         };
     }

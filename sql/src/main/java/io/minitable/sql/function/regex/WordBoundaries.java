@@ -14,9 +14,9 @@ import java.util.stream.IntStream;
 public final class WordBoundaries {
     /** The characters of words that RE2's boundary does not know. */
     public static final String BEYOND_ASCII =
-            "[^\\PL\\x00-\\x7f]|[" + NamedClass.ALPHA.members().replace("\\pL", "") + "]";
+            "[^\\PL\\x00-\\x7f]|[" + Ctype.LIBC.membersOf(NamedClass.ALPHA).replace("\\pL", "") + "]";
 
-    static final OneOf WORD = RegexSets.of("[" + NamedClass.WORD.members() + "]");
+    static final OneOf WORD = RegexSets.of("[" + Ctype.LIBC.membersOf(NamedClass.WORD) + "]");
 
     private static final ImmutableRangeSet<Integer> UNDERSCORES =
             WORD.codePoints().difference(RegexSets.of("[0-9A-Za-z]").codePoints());
