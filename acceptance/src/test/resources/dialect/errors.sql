@@ -120,3 +120,5 @@ select t ~ '***C\w' from mixed
 select t ~ '***A\w' from mixed
 select t ~ ('***A' || id) from mixed
 select to_timestamp(x, 'yyyy-MM-dd HH:mm:ss') from unnest(array['2024-05-02 10:06:00']) x
+select x::numeric(6, 1) from unnest(array[16777216::real]) x
+select x::numeric(6, 1) from unnest(array['1.67772e7']) x

@@ -415,3 +415,9 @@ select (timestamp '2024-01-01', timestamp '2024-01-03') overlaps ('2024-01-02', 
 select (select max(x) from generate_series(1, 5) x where x < n), rank() over (order by (select max(x) from generate_series(1, 5) x where x < n)) from generate_series(1, 9) n group by 1
 select (select n / 3) + 1, not (n in (select 2)), count(*) from generate_series(1, 9) n group by grouping sets ((select n / 3), ((select n / 3), n in (select 2))) having (select n / 3) < 3
 select '{pg_class,pg_type}'::regclass[]::text, array_to_string(array[oid::regtype, 'int8'], ' '), to_json('{int4,NULL}'::regtype[]), null::regclass[]::text from pg_type where oid in (16, 23)
+-- Whether a correlated IN is false or NULL depends on the rows for that outer row alone.
+select v, v in (select n from generate_series(1, hi) n), v not in (select nullif(n, 7) from generate_series(1, 9) n where n < 90 / (hi + 1)), v in (select (select 1 where false) from generate_series(1, 3) n where n < hi) from (values (2, 5), (null, 0), (20, 29), (20, 2)) t (v, hi)
+select v, v in (select nullif(n, 7) from generate_series(1, 9) n where n < hi - random() / 2), v > all (select n from generate_series(1, hi) n where n not in (select generate_series(2, n))) from (values (2, 5), (null, 0), (20, 3), (20, 9)) t (v, hi)
+with b as (select * from langs order by code desc limit 5) select (select code from b where code <= lang limit 1), count(*) from docs group by 1
+select id, coalesce(nullif(id % 2, 0), (select n + 1 from (select n from unnest(array[5, 3, 9]) n union all select 99) q where n > 2 limit 1)) from mixed
+select d in ('2026-11-01 23:30-08', tz) from (values (date '2026-11-01', timestamptz '2020-01-01')) t (d, tz)

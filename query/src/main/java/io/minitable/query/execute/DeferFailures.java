@@ -3,6 +3,7 @@ package io.minitable.query.execute;
 import com.google.common.collect.Streams;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.sql.emit.GuardSubqueries;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.ShareCommonTables;
@@ -57,8 +58,8 @@ record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relat
     }
 
     /**
-     * A correlated subquery cannot be tried alone, and the engine runs its own series or recursion whatever the outer rows are. So each
-     * such subquery is replaced by an error that names it, and is put back if a trial of the whole query raises that.
+     * A correlated subquery cannot be tried alone, and the engine runs a part with its {@linkplain GuardSubqueries#hasOwnOrder own order}
+     * whatever the outer rows are. So each such subquery is replaced by an error that names it, and is put back if a trial of the whole query raises that.
      */
     private Relation withoutUnreached(Relation query) {
         if (Trees.containsScalar(query, Scalars::isVolatile)) {
@@ -67,7 +68,7 @@ record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relat
         Map<Scalar, String> names = new HashMap<>();
         for (Set<String> reached = new HashSet<>(); ; ) {
             Relation trial = Trees.replaceAll(query, part -> {
-                String name = hasOwnSource(part) ? names.computeIfAbsent(part, _ -> REACHED + names.size()) : null;
+                String name = isUnguarded(part) ? names.computeIfAbsent(part, _ -> REACHED + names.size()) : null;
                 return name == null || reached.contains(name)
                         ? part
                         : raising(SqlState.FEATURE_NOT_SUPPORTED.error(name), part);
@@ -86,13 +87,10 @@ record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relat
         }
     }
 
-    private static boolean hasOwnSource(Scalar part) {
+    private static boolean isUnguarded(Scalar part) {
         return part instanceof Subquery subquery
                 && !Trees.outerVariables(subquery.relation()).isEmpty()
-                && Trees.contains(
-                        subquery.relation(),
-                        rows -> (rows instanceof Relation.Unnest || rows instanceof Relation.Recursion)
-                                && Trees.outerVariables(rows).isEmpty());
+                && Trees.contains(subquery.relation(), GuardSubqueries::hasOwnOrder);
     }
 
     private static Scalar raising(MinitableException failure, Scalar replaced) {

@@ -135,8 +135,17 @@ final class ComparisonBinder {
         }
         List<Scalar> candidates = expressions.bindAll(list.candidates());
         return Collections.disjoint(Typing.kinds(Trees.append(candidates, value.getFirst())), LOSSY)
+                        && !mayTypeByColumn(value.getFirst(), candidates)
                 ? among(value.getFirst(), candidates)
                 : amongLossy(value.getFirst(), candidates);
+    }
+
+    /** Whether a candidate without a type could take that of a column among the others, which it never does in PostgreSQL. */
+    private static boolean mayTypeByColumn(Scalar value, List<Scalar> candidates) {
+        return Typing.kinds(candidates).contains(PgType.UNKNOWN)
+                && candidates.stream()
+                        .anyMatch(candidate -> !candidate.type().is(value.type().kind())
+                                && !Trees.variables(candidate).isEmpty());
     }
 
     /**

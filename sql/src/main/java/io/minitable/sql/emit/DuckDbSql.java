@@ -25,12 +25,20 @@ public final class DuckDbSql {
                 drawn, operator -> KeepOuterValues.rewrite(HoldFrameEdges.rewrite(operator, variables), variables));
         // A guard makes a subquery correlated, so the totals are split last.
         Relation guarded = Trees.rewrite(exact, operator -> GuardSubqueries.rewrite(operator, variables));
-        return new ScalarPrinter(DuckDbSql::name).relations().print(Trees.rewrite(guarded, SplitGrandTotals::rewrite));
+        Relation split = Trees.rewrite(guarded, SplitGrandTotals::rewrite);
+        return new ScalarPrinter(DuckDbSql::name)
+                .relations()
+                .print(Trees.rewrite(split, new CountUnknowns(variables)::rewrite));
     }
 
     /** An expression or aggregate, with {@code names} giving the SQL of each variable that it uses. */
     public static String scalar(Scalar scalar, Function<Variable, String> names) {
         return new ScalarPrinter(names).print(scalar);
+    }
+
+    /** Whether PostgreSQL gives these rows in an order, which {@link #query} keeps only if it sees where that comes from. */
+    public static boolean hasOrder(Relation rows) {
+        return new RowOrder(Variables.forEmitter(), true).placed(rows).isPresent();
     }
 
     /** What a variable is called in {@link #query}. */

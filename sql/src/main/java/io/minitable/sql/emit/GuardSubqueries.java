@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  *      FROM (SELECT *, CASE WHEN n &gt; 0 THEN 0 ELSE 1 END AS branch FROM t)
  * </pre>
  */
-final class GuardSubqueries {
+public final class GuardSubqueries {
 
     private final Variables variables;
 
@@ -143,7 +143,7 @@ final class GuardSubqueries {
     }
 
     private static Relation onlyWhere(Scalar reached, Relation rows) {
-        if (needsStreamedOrder(rows)) {
+        if (hasOwnOrder(rows)) {
             return rows;
         }
         Relation operator = Trees.mapChildren(rows, child -> onlyWhere(reached, child));
@@ -155,17 +155,28 @@ final class GuardSubqueries {
                 scalar -> operator instanceof Values ? nullUnless(reached, scalar) : scalar);
     }
 
-    /** Whether it cuts or numbers the rows of a set or a recursion as they come. A guard below would make them correlated, and scramble them. */
-    private static boolean needsStreamedOrder(Relation rows) {
-        return (rows instanceof Relation.Windowing || (rows instanceof Limit limit && !(limit.input() instanceof Sort)))
-                && Trees.contains(rows, part -> part instanceof Relation.Unnest || part instanceof Relation.Recursion)
+    /**
+     * Whether it uses no outer row, and has rows in an order that DuckDB keeps only by streaming them. A guard below would make them
+     * correlated, and scramble them. So such a part can fail though no row reaches it.
+     */
+    public static boolean hasOwnOrder(Relation rows) {
+        return Trees.contains(rows, GuardSubqueries::makesOrder)
                 && Trees.outerVariables(rows).isEmpty();
+    }
+
+    private static boolean makesOrder(Relation operator) {
+        return switch (operator) {
+            case Relation.Unnest _, Relation.Recursion _, Relation.SetOperation _, Relation.Windowing _, Sort _ -> true;
+            case Values values -> values.rows().size() > 1;
+            default -> false;
+        };
     }
 
     /** The filter goes under a sort, whose order it would not keep. */
     static Relation filtered(Relation relation, Scalar condition) {
         return switch (relation) {
-            case Limit _ when needsStreamedOrder(relation) -> new Filter(relation, condition);
+            case Limit limit
+            when !(limit.input() instanceof Sort) && hasOwnOrder(limit) -> new Filter(relation, condition);
             case Project _, Sort _, Limit _ -> relation.map(input -> filtered(input, condition), scalar -> scalar);
             case Filter filter when filter.condition().equals(condition) -> filter;
             default -> new Filter(relation, condition);

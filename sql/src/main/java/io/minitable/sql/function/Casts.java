@@ -68,7 +68,7 @@ public final class Casts {
         if (to.is(PgType.NUMERIC) && (from.is(PgType.FLOAT4) || from.is(PgType.FLOAT8))) {
             return "CASE WHEN NOT isfinite({0}) THEN "
                     + Template.error("0A000", "a numeric that is NaN or infinite is not supported") + " ELSE "
-                    + Literals.cast("printf('%." + (from.is(PgType.FLOAT4) ? 6 : 15) + "g', CAST({0} AS DOUBLE))", to)
+                    + fromDigits("printf('%." + (from.is(PgType.FLOAT4) ? 6 : 15) + "g', CAST({0} AS DOUBLE))", to)
                     + " END";
         } else if (from.isFloatingNumeric() && (to.isFixedNumeric() || to.isInteger())) {
             SqlType fixed = to.isInteger() ? SqlType.numeric(SqlType.MAX_DIGITS, 0) : to;
@@ -85,6 +85,15 @@ public final class Casts {
             return FloatArithmetic.checked(Literals.cast("{0}", to));
         }
         return Literals.type(from).equals(Literals.type(to)) ? "{0}" : Literals.cast("{0}", to);
+    }
+
+    /** Reads a numeric from a text of the argument. DuckDB lets some numbers with an exponent pass the type's precision. */
+    private static String fromDigits(String text, SqlType to) {
+        return to.isFixedNumeric()
+                ? "CASE WHEN abs(CAST({0} AS DOUBLE)) > 1e" + (to.precision() - to.scale()) + " THEN "
+                        + Template.error("22003", "numeric field overflow") + " ELSE " + Literals.cast(text, to)
+                        + " END"
+                : Literals.cast(text, to);
     }
 
     private static String toText(SqlType from) {
@@ -145,7 +154,9 @@ public final class Casts {
         String number = "\\s*[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d+)?\\s*";
         return switch (to.kind()) {
             case INT2, INT4, INT8, OID -> checked("\\s*[-+]?\\d+\\s*", "22P02", to);
-            case NUMERIC -> checked(number, "22P02", to);
+            case NUMERIC ->
+                "CASE WHEN regexp_full_match({0}, " + Template.text(number) + ") THEN " + fromDigits("{0}", to)
+                        + " ELSE " + invalid("22P02", to) + " END";
             case FLOAT4, FLOAT8 -> inRange(checked(number + "|(?i)\\s*(nan|[-+]?inf(inity)?)\\s*", "22P02", to), to);
             case BOOL ->
                 "CASE WHEN regexp_full_match({0}, '(?i)\\s*(t|tr|tru|true|y|ye|yes|on|1)\\s*') THEN true"

@@ -373,7 +373,8 @@ final class TimeLayout {
             throw Errors.unsupported("reading a time with a layout that has neither YYYY nor just IYYY and IW");
         }
         if ((fields.contains("%g") && fields.contains("%f")) || fields.matches("[^mbB]*j[^mbB]*d[^mbB]*")) {
-            throw Errors.unsupported("reading a time with a layout that has both MS and US, or DD after DDD with no month,");
+            throw Errors.unsupported(
+                    "reading a time with a layout that has both MS and US, or DD after DDD with no month,");
         }
         return codes.toString();
     }

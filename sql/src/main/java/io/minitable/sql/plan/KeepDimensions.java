@@ -1,5 +1,6 @@
 package io.minitable.sql.plan;
 
+import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.estimate.Formula;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
@@ -13,7 +14,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Makes a side of each part of a final query that is computed from dimensions alone, so that the gateway can keep it.
+ * Makes a side of each part of a final query that is computed from dimensions alone, so that the gateway can keep it. A side has
+ * no order, so a sort or a set stays above it.
  *
  * <pre>
  * Join(groups of a sample, Filter(read of a dimension))  →  Join(groups of a sample, side)
@@ -62,6 +64,7 @@ final class KeepDimensions {
         if (!dimensions.containsAll(leaves)
                 || relation.columns().isEmpty()
                 || !SideDrafts.canComeFirst(relation)
+                || DuckDbSql.hasOrder(relation)
                 || Trees.containsScalar(
                         relation, scalar -> Scalars.isVolatile(scalar) || Formula.needsGateway(scalar))) {
             return Trees.mapChildren(relation, child -> extract(child, reads, dimensions, sides));

@@ -1,0 +1,73 @@
+package io.minitable.sql.emit;
+
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Subquery;
+import io.minitable.sql.tree.Scalar.SubqueryKind;
+import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
+import java.util.List;
+
+/**
+ * Tells false from NULL where a correlated {@code IN} or {@code ANY} finds no match. DuckDB can go by the rows of all outer rows
+ * together there, as it does if the subquery may raise an error.
+ *
+ * <pre>
+ * x IN (S)  →  CASE WHEN x IN (S) THEN true WHEN S is empty, or neither it nor x has a NULL THEN false END
+ * </pre>
+ */
+record CountUnknowns(Variables variables) {
+    /** The third operand says whether the rows have a NULL, and is NULL if there are none. */
+    private static final String BY_NULLS =
+            "CASE WHEN {0} THEN true WHEN coalesce(CAST({1} IS NULL AS INTEGER) + CAST({2} AS INTEGER), 0) = 0 THEN false END";
+
+    private static final String BY_LIST = """
+            invoke(lambda tests: CASE WHEN list_contains(tests, true) THEN true WHEN list_count(tests) = len(tests) THEN false END, \
+            invoke(lambda sought, members: list_transform(members, lambda member: sought %s member), {0}, {1}))""";
+
+    Relation rewrite(Relation operator) {
+        return operator.map(input -> input, scalar -> rewrite(scalar, operator instanceof Relation.Filter));
+    }
+
+    private Scalar rewrite(Scalar scalar, boolean takesNullForFalse) {
+        boolean isJunction = scalar instanceof Call call
+                && (call.name().equals("and") || call.name().equals("or"));
+        Scalar rewritten = scalar.map(operand -> rewrite(operand, takesNullForFalse && isJunction));
+        return !takesNullForFalse && isCorrelatedAny(rewritten) ? decided((Subquery) rewritten) : rewritten;
+    }
+
+    private static boolean isCorrelatedAny(Scalar part) {
+        return part instanceof Subquery subquery
+                && subquery.kind() == SubqueryKind.ANY
+                && subquery.operands().size() == 1
+                && !Trees.outerVariables(subquery.relation()).isEmpty();
+    }
+
+    private Scalar decided(Subquery any) {
+        Scalar operand = any.operands().getFirst();
+        Relation rows = any.relation();
+        Scalar member = rows.columns().getFirst();
+        if (Scalars.contains(operand, CountUnknowns::mustNotRepeat)
+                || Trees.containsScalar(rows, CountUnknowns::mustNotRepeat)
+                || Trees.contains(rows, Relation.Recursion.class::isInstance)) {
+            var members = new Subquery(SubqueryKind.ARRAY, List.of(), "", rows, SqlType.UNKNOWN);
+            return new Scalar.Raw(BY_LIST.formatted(any.operator()), List.of(operand, members), SqlType.BOOLEAN);
+        }
+        Binding hasNull = variables.bind("has_null", Scalars.aggregate("bool_or", Scalars.call("is null", member)));
+        var nulls = new Aggregation(rows, List.of(), List.of(), List.of(hasNull));
+        return new Scalar.Raw(
+                BY_NULLS,
+                List.of(any, operand, new Subquery(SubqueryKind.SCALAR, List.of(), "", nulls, SqlType.BOOLEAN)),
+                SqlType.BOOLEAN);
+    }
+
+    /** A second copy would draw other numbers, or double the SQL at each level. */
+    private static boolean mustNotRepeat(Scalar part) {
+        return Scalars.isVolatile(part) || isCorrelatedAny(part);
+    }
+}
