@@ -66,10 +66,10 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 The [README](../README.md#known-issues) lists the open bugs. These have no test yet:
 
 - The gaps before `finish_upgrade`, and those of 0.4's views, schedules and increments.
-- A function that is created as a restore begins. A hung bucket on a small heap. The collations of `name` and `pg_c_utf8`.
+- A function that is created as a restore begins. A hung bucket on a small heap.
 - Totals across sites at a fixed rate.
 
-**Worse than 0.4.0:** a computed checkpoint can land before its block's deletes, a reload holds its table's watermark, and a few of 0.4's views no longer bind.
+**Worse than 0.4.0:** a computed checkpoint can land before its block's deletes, a reload holds its table's watermark.
 
 **No independent tester (a model) has tried** 869e5e7a, f7e64318, 1c111d09, e30860e5, 960ec91c, 36dce776, 7331616e, 14a0d9e3, or any fix from f6231c8f on. Most new tests of 3ec4cb08, 856e6362 and 31ca0ec0 were not seen to fail without their code, nor were those of the starting worker and of `import`'s notes.
 Since 0.4.0 the simulator has run only CI's seeds and batches of 100 to 300. Only [plain writes and one panel](cost-of-the-fixes.md#after-the-fourth-release) have been timed.
@@ -116,6 +116,6 @@ A reviewer who wrote none of them found these tests weaker than before:
 
 `PlanCacheTest` wants two of its plans only at the fourth refresh, and none for one rehearsed panel. Many planted bugs' remembered seeds are stale, which costs CI minutes.
 
-Loaders: `ALTER TABLE` in a buffered block is refused. `pg_dump` stops at an unknown setting. [`bench/features`](../docs/performance.md#the-other-features) has run again, and its worst gaps are not mended: small exact sums, small imports and scattered batches. Exact scans are two to three times as slow as [in the first release](earlier-figures.md#the-other-features), on another machine.
+Loaders: `ALTER TABLE` in a buffered block is refused. [`bench/features`](../docs/performance.md#the-other-features) has run again, and its worst gaps are not mended: small exact sums, small imports and scattered batches. Exact scans are two to three times as slow as [in the first release](earlier-figures.md#the-other-features), on another machine.
 
 The manual has 22,900 words outside `docs/internals/`. Its recovery procedures were rewritten, but not rehearsed.

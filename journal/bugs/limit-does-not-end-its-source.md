@@ -9,12 +9,13 @@
 **Fix.** The source is cut at a guess, and a marked row after the others fails the query if the limit reaches it (`GuessedLengths`). The query then runs again with 16 times as many. A `UNION ALL` passes the limit to its branches.
 A `UNION` with `jsonb` that no limit reaches is refused at 100,000 rows. A correlated select list is printed outside its limit.
 
-**Found again** by an independent tester (a model): inside `CASE`, such a limit gave an arbitrary row. The guard of the branch went below the numbering, and made the source correlated. It now stays above. An error in a value of the source itself can therefore be raised though no row takes that branch.
+**Found again** by an independent tester (a model): inside `CASE`, such a limit gave an arbitrary row. The guard of the branch went below the numbering, and made the source correlated. The first fix missed `UNION ALL`, so now no guard enters any uncorrelated part that has an order.
+Such a part can then fail though no row takes that branch. After such a failure, `DeferFailures` replaces each subquery that has one by a named error, and puts back those that a trial reaches.
 
 **Rejected.** Repeating a query with `random()` until a guess holds, which favours early rows. It gets one guess, of 10 million rows of a series or 100,000 of a recursion, and is refused if that is too few. It is repeated only if a row among those fails.
 
 **Cost.** Such a query on a source of 1,000 rows or more is computed whole before its first row is sent, and perhaps several times. A finite source beyond those sizes can be refused needlessly. Not timed.
 
-**Left.** A recursion that itself uses an outer row has no length to cut at. It would have to count each outer row's rows inside its step, and say whether it had ended by itself. That was not tried.
+**A recursion that itself uses an outer row** counts each outer row's rows inside its step, and stops at the guess. The marked row is there only for those that reached it. All outer rows get the same guess, so one that needs a million rows makes every endless one as long: 2 of 180 generated queries took over 10 s for that.
 
-**Test.** `EndlessSourcesTest`, which has what is left as a known bug.
+**Tests.** `EndlessSourcesTest`, and the end of `queries.sql`.

@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| `to_timestamp(x, 'yyyy-MM-dd HH:mm:ss')` took the minutes for the month. `DDD` beside `MM`, and `MS` beside `US`, differed too. | DuckDB keeps a field's last value. | A layout that gives a field twice is refused, even where PostgreSQL would find both values equal. |
+| `to_timestamp(x, 'yyyy-MM-dd HH:mm:ss')` took the minutes for the month. `DDD` beside `MM`, and `MS` beside `US`, differed too. | DuckDB keeps a field's last value. | Such a time is written in its layout again, and gives `22007` unless that is its text. Refusing the layout had broken views of 0.4. |
 | Day 366 of 2023 was 1 January 2024. | DuckDB carries it over. | `22008`. |
 | The text `2024-02-29 24:00:00` was cast to 1 March. | A date was read through a timestamp. | DuckDB reads only ordinary times, and the reader of literals the rest. |
 | `regexp_matches(s, NULL)` and `jsonb_each(NULL)` gave a row. | A strict call with a NULL was folded to NULL. | Sets are not folded. |
@@ -17,6 +17,6 @@
 
 A stored view that these rules would reject is bound again by those of 0.4 (`Relations.expand`). Any other view gives the mended answer.
 
-**Left.** An offset of 16 hours, `AM` without an hour, and a computed interval that repeats a unit are accepted, where PostgreSQL rejects them.
+**Left.** Beside a repeated field, a wrong name of a day or a short fraction before other fields is refused needlessly. An offset of 16 hours, `AM` without an hour, and a computed interval that repeats a unit are accepted, where PostgreSQL rejects them.
 
 **Tests.** `SameAsPostgresTest` (the ends of `queries.sql` and `refused.sql`), `SearchPathTest.aNameInAnotherDatabaseIsRefused` and `ValuesTest`.

@@ -1,13 +1,13 @@
-# `pg_dump` stops at a setting
-
-Open.
+# `pg_dump` stopped at a setting
 
 **Found by** review.
 
-**How it shows.** It ends at `SET synchronize_seqscans TO off`. The manual lists it as unsupported.
+**How it showed.** It ended with "unrecognized configuration parameter", which says nothing of what to do.
 
-**Likely cause.** `KnownSettings` lacks that setting.
+**Cause.** It is not supported. With the setting it would go on to read eleven catalogs that Minitable lacks, such as `pg_cast` and `pg_operator`, so a dump would be a new feature.
 
-**Not yet tried.** Adding it. `pg_dump` goes on to read much of the catalog, so more is likely to be missing.
+**Fix.** The setting gives `0A000`, names `pg_dump`, and points to backups and `export`. It stays a limit, which the manual lists.
 
-**Test.** `PgDumpTest`, marked `@KnownBug`.
+**Cost.** None.
+
+**Test.** `PgDumpTest`.

@@ -10,6 +10,8 @@
 
 **A fault on the way.** The check for the end marker first counted a row's bytes anew after a byte-order mark, and so dropped a second mark that began a value. `ImportTest` caught it.
 
-**Cost.** `N'5'` no longer passes for a number, as in PostgreSQL.
+**Another,** which an independent tester (a model) found: `N'a' EXCEPT …` was then refused, as for any `char`. `INTERSECT` and `EXCEPT` now count such values in windows (`CountedSetOperation`), and aggregates refuse only those that have padding. `min` and `max` had padded their result to the widest value.
+
+**Cost.** `N'5'` no longer passes for a number, as in PostgreSQL, except in what 0.4 stored.
 
 **Test.** `UnlistedDifferencesTest`, whose cases failed before.

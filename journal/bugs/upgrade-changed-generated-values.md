@@ -10,7 +10,7 @@
 
 **Rejected.** Rebuilding the samples at `finish_upgrade`. Until then two builds would forward different rows, and a `NOT NULL` column would still read NULL.
 
-**Faults of the fix,** which an independent tester (a model) found. A regular expression took the `N` from national literals, and also from a plain one after a comment with an apostrophe. The lexer does that now. And the fix of `nullif` of dates had not been kept from such columns. Nothing but a test by hand shows which fixes need that.
+**Faults of the fix,** which an independent tester (a model) found. A regular expression took the `N` from national literals, and also from a plain one after a comment with an apostrophe. The lexer does that now. And the fix of `nullif` of dates had not been kept from such columns, nor that of control characters from their literals. Nothing but a test by hand shows which fixes need that.
 
 **Cost.** The old classes and case folding stay in the code. Such a column can differ from its expression in a query, as a stored one can in PostgreSQL after an upgrade.
 

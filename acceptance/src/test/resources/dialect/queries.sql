@@ -421,3 +421,4 @@ select v, v in (select nullif(n, 7) from generate_series(1, 9) n where n < hi - 
 with b as (select * from langs order by code desc limit 5) select (select code from b where code <= lang limit 1), count(*) from docs group by 1
 select id, coalesce(nullif(id % 2, 0), (select n + 1 from (select n from unnest(array[5, 3, 9]) n union all select 99) q where n > 2 limit 1)) from mixed
 select d in ('2026-11-01 23:30-08', tz) from (values (date '2026-11-01', timestamptz '2020-01-01')) t (d, tz)
+select min(x), max(x) from (select case when id = 1 then N'z' when id % 2 = 0 then N'a ' else N'bbb' end x from mixed) q

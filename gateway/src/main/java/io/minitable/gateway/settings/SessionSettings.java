@@ -359,6 +359,12 @@ public final class SessionSettings {
     }
 
     private static MinitableException unknown(String name) {
+        // It is the first thing that pg_dump needs and does not find.
+        if (name.equals("synchronize_seqscans")) {
+            return SqlState.FEATURE_NOT_SUPPORTED.error(
+                    "pg_dump is not supported, nor is its setting synchronize_seqscans",
+                    "Make a backup, or use minitable export for a table's rows.");
+        }
         return SqlState.UNDEFINED_OBJECT.error(
                 "unrecognized configuration parameter \"" + name + "\"", "SHOW ALL lists the settings.");
     }

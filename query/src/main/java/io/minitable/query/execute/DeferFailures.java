@@ -5,7 +5,6 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.emit.GuardSubqueries;
 import io.minitable.sql.function.PlanFunction;
-import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.ShareCommonTables;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
@@ -37,7 +36,7 @@ import java.util.function.Consumer;
  * @param runner runs a query to its end
  */
 record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relation> runner) {
-    private static final String REACHED = "a row has reached subquery ";
+    private static final String REACHED = "a value has caused an error, perhaps in subquery ";
 
     /** Whether some value is at fault, and not the query or the cluster. */
     static boolean isOfValue(MinitableException failure) {
@@ -62,13 +61,11 @@ record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relat
      * whatever the outer rows are. So each such subquery is replaced by an error that names it, and is put back if a trial of the whole query raises that.
      */
     private Relation withoutUnreached(Relation query) {
-        if (Trees.containsScalar(query, Scalars::isVolatile)) {
-            return query;
-        }
         Map<Scalar, String> names = new HashMap<>();
         for (Set<String> reached = new HashSet<>(); ; ) {
             Relation trial = Trees.replaceAll(query, part -> {
-                String name = isUnguarded(part) ? names.computeIfAbsent(part, _ -> REACHED + names.size()) : null;
+                String name =
+                        isUnguarded(part, query) ? names.computeIfAbsent(part, _ -> REACHED + names.size()) : null;
                 return name == null || reached.contains(name)
                         ? part
                         : raising(SqlState.FEATURE_NOT_SUPPORTED.error(name), part);
@@ -87,10 +84,14 @@ record DeferFailures(Map<String, MinitableException> failedReads, Consumer<Relat
         }
     }
 
-    private static boolean isUnguarded(Scalar part) {
-        return part instanceof Subquery subquery
-                && !Trees.outerVariables(subquery.relation()).isEmpty()
-                && Trees.contains(subquery.relation(), GuardSubqueries::hasOwnOrder);
+    /** A common table may have an order too. */
+    private static boolean isUnguarded(Scalar part, Relation query) {
+        if (!(part instanceof Subquery subquery)) {
+            return false;
+        }
+        Relation rows = subquery.relation();
+        return ShareCommonTables.dependsOnWith(rows, query)
+                || (!Trees.outerVariables(rows).isEmpty() && Trees.contains(rows, GuardSubqueries::hasOwnOrder));
     }
 
     private static Scalar raising(MinitableException failure, Scalar replaced) {

@@ -94,6 +94,11 @@ final class BindContext implements Typing.Session {
         return namespace instanceof LoneTable && clusterVersion().equals(ClusterVersion.FIRST);
     }
 
+    @Override
+    public Scalar.Constant beforeCast(Scalar.Constant value, SqlType type) {
+        return hasFormerMeanings() || relations.isLenient() ? FormerMistakes.trimmed(value, type) : value;
+    }
+
     Effects effects() {
         return effects;
     }

@@ -220,14 +220,23 @@ final class CallBinder {
         if (JsonFunctions.isAggregate(name, arguments)) {
             return JsonFunctions.aggregated(typing, name, call.distinct(), arguments, fold);
         } else if (name.matches("min|max") && Typing.kinds(arguments).equals(List.of(PgType.BPCHAR))) {
-            // The values are compared without their padding, which the result gets back.
-            Scalar width =
-                    fold.apply("max", List.of(typing.call("length", TextFunctions.withPadding(arguments.getFirst()))));
-            return typing.convert(typing.call("rpad", fold.apply(name, arguments), width), PgType.BPCHAR);
+            return paddedExtreme(name, arguments.getFirst(), fold);
         }
         return !call.distinct() && IntervalAggregates.covers(name, arguments)
                 ? IntervalAggregates.fromNumbers(name, arguments, fold)
                 : fold.apply(name, arguments);
+    }
+
+    /** The values are compared without their padding, which the result gets back. Only those of a stored column are all equally wide. */
+    private Scalar paddedExtreme(String name, Scalar value, BiFunction<String, List<Scalar>, Scalar> fold) {
+        Scalar padded = TextFunctions.withPadding(value);
+        Scalar extreme = fold.apply(name, List.of(value));
+        Scalar result = typing.call("rpad", extreme, fold.apply("max", List.of(typing.call("length", padded))));
+        if (!(value instanceof Variable column) || context.primaryKeyOf(column).isEmpty()) {
+            Scalar byText = fold.apply(name, List.of(padded));
+            result = typing.call("case", typing.call("=", typing.call("rtrim", byText), extreme), byText, result);
+        }
+        return typing.convert(result, PgType.BPCHAR);
     }
 
     private Aggregate aggregate(Call call, String name, List<Scalar> arguments, List<SortKey> written) {

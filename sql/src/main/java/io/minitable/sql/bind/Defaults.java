@@ -36,9 +36,14 @@ public final class Defaults {
         if (column.defaultSql() == null) {
             return new Scalar.Constant(column.dropped() ? null : column.defaultValue(), SqlType.of(column.type()));
         }
-        Expression written = Parser.parseExpression(column.defaultSql());
-        return WriteBinder.assigned(
-                context, column, new ExpressionBinder(context, Scope.EMPTY).plain("DEFAULT", written));
+        return context.relations()
+                .bindStored(
+                        column.defaultSql(),
+                        sql -> WriteBinder.assigned(
+                                context,
+                                column,
+                                new ExpressionBinder(context, Scope.EMPTY)
+                                        .plain("DEFAULT", Parser.parseExpression(sql))));
     }
 
     /** The catalog's names of the functions that the default calls, or would call if one more were made. */

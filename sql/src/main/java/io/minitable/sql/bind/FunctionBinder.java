@@ -115,7 +115,18 @@ public final class FunctionBinder {
                         .within(
                                 routine.definition(),
                                 () -> context.collations()
-                                        .inFunction(isQuoted, () -> expand(context, routine.definition(), once))));
+                                        .inFunction(
+                                                isQuoted,
+                                                () -> context.relations()
+                                                        .bindStored(
+                                                                routine.definition()
+                                                                        .getSql(),
+                                                                sql -> expand(
+                                                                        context,
+                                                                        routine.definition().toBuilder()
+                                                                                .setSql(sql)
+                                                                                .build(),
+                                                                        once)))));
         // Functions that each use a parameter twice double the expression at every level.
         context.budget().spend(Trees.size(value));
         return value;

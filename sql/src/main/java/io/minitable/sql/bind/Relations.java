@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -145,35 +146,37 @@ final class Relations {
         return isLenient;
     }
 
-    /** A view that today's rules reject is from an earlier release, and is read as that read it. */
     private Output expand(ViewDescriptor view) {
+        return within(view, () -> bindStored(view.getSql(), sql -> bindText(view, sql)));
+    }
+
+    /** Stored text that today's rules reject is from an earlier release, and is read as that read it. */
+    <T> T bindStored(String sql, Function<String, T> binding) {
         try {
-            return bindText(view);
+            return binding.apply(isLenient ? Parser.withoutNationalPrefixes(sql) : sql);
         } catch (MinitableException rejection) {
-            if (isLenient || !rejection.state().code().matches("42.*|0A000")) {
+            if (isLenient || !isInStoredText() || !rejection.state().code().matches("42.*|0A000|22P02|22007")) {
                 throw rejection;
             }
             isLenient = true;
             try {
-                return bindText(view);
+                return bindStored(sql, binding);
             } finally {
                 isLenient = false;
             }
         }
     }
 
-    private Output bindText(ViewDescriptor view) {
-        context.budget().expectText(view.getSql().length());
-        return within(
-                view,
-                () -> Output.of(new QueryBinder(context)
-                        .bind(Parser.parseQuery(view.getSql()), Scope.EMPTY)
-                        .renamed(
-                                view.getName(),
-                                view.getColumnsList().stream()
-                                        .map(ViewDescriptor.Column::getName)
-                                        .toList())
-                        .project(context)));
+    private Output bindText(ViewDescriptor view, String sql) {
+        context.budget().expectText(sql.length());
+        return Output.of(new QueryBinder(context)
+                .bind(Parser.parseQuery(sql), Scope.EMPTY)
+                .renamed(
+                        view.getName(),
+                        view.getColumnsList().stream()
+                                .map(ViewDescriptor.Column::getName)
+                                .toList())
+                .project(context));
     }
 
     /** Binds the text of a view or a function. */

@@ -26,10 +26,6 @@ record CountUnknowns(Variables variables) {
     private static final String BY_NULLS =
             "CASE WHEN {0} THEN true WHEN coalesce(CAST({1} IS NULL AS INTEGER) + CAST({2} AS INTEGER), 0) = 0 THEN false END";
 
-    private static final String BY_LIST = """
-            invoke(lambda tests: CASE WHEN list_contains(tests, true) THEN true WHEN list_count(tests) = len(tests) THEN false END, \
-            invoke(lambda sought, members: list_transform(members, lambda member: sought %s member), {0}, {1}))""";
-
     Relation rewrite(Relation operator) {
         return operator.map(input -> input, scalar -> rewrite(scalar, operator instanceof Relation.Filter));
     }
@@ -56,7 +52,9 @@ record CountUnknowns(Variables variables) {
                 || Trees.containsScalar(rows, CountUnknowns::mustNotRepeat)
                 || Trees.contains(rows, Relation.Recursion.class::isInstance)) {
             var members = new Subquery(SubqueryKind.ARRAY, List.of(), "", rows, SqlType.UNKNOWN);
-            return new Scalar.Raw(BY_LIST.formatted(any.operator()), List.of(operand, members), SqlType.BOOLEAN);
+            return new Scalar.Raw("""
+                    invoke(lambda tests: CASE WHEN list_contains(tests, true) THEN true WHEN list_count(tests) = len(tests) THEN false END, \
+                    invoke(lambda sought, members: list_transform(members, lambda member: sought %s member), {0}, {1}))""".formatted(any.operator()), List.of(operand, members), SqlType.BOOLEAN);
         }
         Binding hasNull = variables.bind("has_null", Scalars.aggregate("bool_or", Scalars.call("is null", member)));
         var nulls = new Aggregation(rows, List.of(), List.of(), List.of(hasNull));

@@ -4,12 +4,29 @@ import io.minitable.sql.function.regex.PatternSyntax;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.type.Coercions;
+import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
-/** Patterns and flags that PostgreSQL rejects, and that the views, functions and defaults of release 0.4 may have. */
+/** Patterns, flags and literals that PostgreSQL rejects, and that the views, functions and defaults of release 0.4 may have. */
 public final class FormerMistakes {
+    /** What is quoted or escaped in an array's text, or else the space and control characters around a bare element. */
+    private static final Pattern AROUND_ELEMENT = Pattern.compile(
+            "(?s)(\"(?:[^\"\\\\]|\\\\.)*+\"|(?:\\\\.)[\\x01- ]*+(?![,}])|\\\\.)|(?<=^|[{,}])[\\x01- ]++|[\\x01- ]++(?=[,}])");
+
     private FormerMistakes() {}
+
+    /** A constant that is cast to a type, without the control characters that were taken for space around its value. */
+    public static Constant trimmed(Constant value, SqlType type) {
+        if (!(value.value() instanceof String text) || Coercions.isString(type.kind()) || type.is(PgType.BYTEA)) {
+            return value;
+        }
+        return new Constant(
+                type.kind().isArray() ? AROUND_ELEMENT.matcher(text).replaceAll("$1") : text.trim(), value.type());
+    }
 
     /** The call itself if it has none, and otherwise a valid one that gives what it gave. */
     public static Call corrected(Call call) {

@@ -66,6 +66,11 @@ public final class Typing {
             return false;
         }
 
+        /** What is read of a constant that is cast. */
+        default Constant beforeCast(Constant value, SqlType type) {
+            return value;
+        }
+
         /** Is told the value that a quoted literal was given. */
         default void noteLiteral(String text, Constant value) {}
 
@@ -320,7 +325,7 @@ public final class Typing {
         }
         Optional<Constant> folded = value instanceof Constant constant
                 ? Folding.cast(
-                        constant,
+                        session.beforeCast(constant, type),
                         type,
                         keepDigits,
                         from == PgType.UNKNOWN ? session.literalClock() : session.sessionClock())

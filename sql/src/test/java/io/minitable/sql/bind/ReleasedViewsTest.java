@@ -47,6 +47,8 @@ class ReleasedViewsTest {
             strings = {
                 "select distinct lower(s) as s from unnest(array['a']) s order by s collate \"C\"",
                 "select e ->> 'a' from jsonb_array_elements('[]') with ordinality e",
+                "select N'5' + 1",
+                "select 1 + '1\037'",
                 "select date '2024-03-10' + '7'",
                 "(select distinct n from generate_series(1, 2) n limit 1) order by -n"
             })

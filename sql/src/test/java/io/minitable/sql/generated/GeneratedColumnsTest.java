@@ -50,6 +50,7 @@ class GeneratedColumnsTest {
             text    | concat(url /* it's */, 'n', $$n'$$) | a       | ann' | ann'
             text    | nullif((at AT TIME ZONE 'UTC')::date, timestamp '2024-01-03') | a | 1970-01-01 00:00:00 | 1970-01-01
             text    | initcap(url)                       | Ⅱb       | ⅡB   | Ⅱb
+            boolean | url = ANY ('{a\1,b}')              | a        | true | false
             boolean | url = N'a '                        | a        | false | true
             """)
     void aColumnKeepsTheMeaningsOfItsRelease(String type, String sql, String url, String former, String mended) {
