@@ -58,7 +58,7 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 | 400 million rows in 20 shards | no miss, age p99 250 ms, dashboard p99 500 | **missed, and worse than before.** [One run](twenty-shards.md) with G1, answers unchecked: 5 of 3,000 missed, and an age p99 of 5 to 10 s. With ZGC, on other machines, 22c18646 had no miss and 680 ms. The collector is the likely cause, and the first thing to test |
 | 1,000 servers and 20,000 tablets | no miss, age p99 250 ms | **no miss, but the ages miss.** [One run of 175 s](a-thousand-servers.md) (a3761f88): age p99 2.3 s when calm, about 1 s under faults, and 4.2 s at a zone's return. Write p50 1.3 s. `check` passed. Simulated with 60,000 tablets, the controllers' loop is [36% busy](../docs/scale.md#simulated), where the target is 25% |
 | intervals | hold 93% of the time | [the design notes](../docs/internals/intervals.md) have each case. By site they hold 94.5% or more over six laws together, and 91.7% in the worst single one |
-| useful answers; far off | two thirds; a tenth | **missed:** 27 of [100 questions](a-hundred-questions.md) were useful on a million pages, around 0787455b, where the rule of 0.4.0 gave 54. On 3 million pages 4c5c3a65 had 69 and 2, which has not been run again |
+| useful answers; far off | two thirds; a tenth | **missed:** 29 of [100 questions](a-hundred-questions.md) are useful on a million pages, where the rule of 0.4.0 gave 54. On 3 million pages 4c5c3a65 had 69 and 2, which has not been run again |
 | dashboards at `auto` | those for reads | **missed.** [59% refused, 145 misses and a dashboard p99 of 65 s](automatic-rate.md), in one run of the fifth set on 10 million rows (ebc373cb). Joins' look-ups wait for the source, which has no test |
 
 ## Open
@@ -67,7 +67,7 @@ The [README](../README.md#known-issues) lists the open bugs. These have no test 
 
 - The gaps before `finish_upgrade`, and those of 0.4's views, schedules and increments.
 - A function that is created as a restore begins. A hung bucket on a small heap.
-- Totals across sites at a fixed rate.
+- The totals across sites that are still far off at a fixed rate.
 
 **Worse than 0.4.0:** a computed checkpoint can land before its block's deletes, a reload holds its table's watermark.
 
@@ -109,9 +109,8 @@ The cluster:
 
 A reviewer who wrote none of them found these tests weaker than before:
 
-- `KnownMisses` exempts 77 more cells as too cautious, and `CoverageThroughSqlTest` exempts `avg(links)`. The wider low bounds caused both. The floor of 93% is unchanged.
+- `KnownMisses` exempts 77 more cells as too cautious, and `CoverageThroughSqlTest` one. The wider low bounds caused both. The floor of 93% is unchanged, and a cautious cell's shorter side now has a limit.
 - `FailedCommitsTest` has one block only as a stopped commit. `ChainTest` has a heap of 64 MB where it had 32. `SpoolsTest` has no rival reader.
-- 891a4d3c tests one set of data in the place of 35.
 - `EvolvingSinkTest` asserts the refusals. `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
 
 `PlanCacheTest` wants two of its plans only at the fourth refresh, and none for one rehearsed panel. Many planted bugs' remembered seeds are stale, which costs CI minutes.

@@ -8,7 +8,7 @@
 
 **Fix.** The column's tail is followed as if each row were a site, and the bound also reaches what may hide from it.
 
-**Left.** A site's ratio of two amounts has no such tail, so its bound is open. At a fixed rate a total across sites can still be 60% off, with a notice and bounds that hold.
+**Left.** A site's ratio of two amounts has no such tail, so its bound is open. At a fixed rate a total across sites [can still be far off](fixed-rates-passed-far-off-figures.md).
 
 **Cost.** The first such query scans the table for the column's tail.
 

@@ -134,6 +134,7 @@ class AutomaticAccuracyTest {
                 "SELECT 'all', count(*) || ' pages' FROM (SELECT sum(bytes) total FROM $ GROUP BY url) t WHERE total > 9000",
                 "SELECT 'all', sum(total) FROM (SELECT sum(bytes) total FROM $ GROUP BY lang) t",
                 "SELECT lang, sum(sum(bytes)) OVER (ORDER BY lang) FROM $ GROUP BY 1",
+                "SELECT tag, sum(bytes) FROM $, unnest(ARRAY[lang]) tag GROUP BY 1",
                 "SELECT lang, count(DISTINCT host) FROM $ GROUP BY 1",
                 "SELECT 'all', avg(n) || ' pages' FROM (SELECT count(*) n FROM $ GROUP BY host) t",
                 "SELECT n > 3, count(*) FROM (SELECT count(*) n FROM $ GROUP BY host) t GROUP BY 1"
@@ -145,7 +146,7 @@ class AutomaticAccuracyTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT tag, sum(bytes) FROM $, unnest(ARRAY[lang]) tag GROUP BY 1",
+                "SELECT lang, avg(bytes / (length(url) + 1.0)) FROM $ GROUP BY 1",
                 "SELECT lang, stddev(bytes) FROM $ GROUP BY 1",
                 "SELECT lang, sum(length(bytes::text) * bytes) FROM $ GROUP BY 1",
                 "SELECT type, avg(bytes) FROM $ GROUP BY 1",
@@ -182,6 +183,8 @@ class AutomaticAccuracyTest {
                 "SELECT k || family, sum(bytes) FROM $ JOIN fetch_types USING (type) GROUP BY 1",
                 "SELECT k || t.type, sum(bytes) FROM $ JOIN fetch_types t ON t.type <= f.type GROUP BY k, t.type",
                 "SELECT k, count(*) FROM (SELECT k, sum(bytes) total FROM $ GROUP BY k, url) t WHERE total > 9000 GROUP BY 1",
+                "SELECT k || tag, sum(bytes) FROM $, unnest(ARRAY[lang, type]) tag GROUP BY k, tag",
+                "SELECT k || '/' || step, avg(sum(bytes)) OVER (PARTITION BY k ORDER BY step ROWS 1 PRECEDING) FROM (SELECT *, right(url, 1)::int / 4 step FROM $) t GROUP BY k, step",
                 "SELECT k, count(DISTINCT host) FROM $ GROUP BY 1",
                 "SELECT k, avg(n) FROM (SELECT k, count(*) n FROM $ GROUP BY k, host) t GROUP BY 1",
                 "SELECT k, sum(n) FROM (SELECT k, count(*) n FROM $ GROUP BY k, host HAVING count(*) > 1) t GROUP BY 1",

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AutomaticRateTest {
     private static final int ROWS = 200_000;
     private static final String AUTO = "SET minitable.sample = 'auto'";
-    private static final String ALLOW = "SET minitable.allow_large_scans = on";
+    private static final String ALLOW = "SET minitable.allow_large_scans = on; SET minitable.max_staleness = '1h'";
     private static final String TOTAL = "SELECT count(*) FROM numbers";
     private static final String BY_KIND = "SELECT kind, count(*) FROM numbers GROUP BY 1 ORDER BY 1";
     private static final String RARE = "SELECT count(*) FROM numbers WHERE weight < 5";
@@ -535,11 +535,44 @@ class AutomaticRateTest {
                 "SELECT kind, lag(avg(weight)) OVER (ORDER BY kind) FROM numbers GROUP BY 1",
                 "SELECT kind, sum(weight) FILTER (WHERE kind > 0), sum(CASE WHEN kind > 0 THEN 1 END) FROM numbers GROUP BY 1",
                 "SELECT * FROM generate_series(0, 7) k LEFT JOIN (SELECT kind, count(*), sum(weight) FROM numbers GROUP BY 1) t ON kind = k",
+                "SELECT tag, count(*), sum(weight), avg(weight) FROM numbers, unnest(ARRAY['all', kind::text]) tag GROUP BY 1",
+                "SELECT tag, count(*) FROM (SELECT unnest(string_to_array('all,' || kind, ',')) tag FROM numbers) t GROUP BY 1 ORDER BY 2 DESC LIMIT 20",
+                "SELECT kind, avg(count(*)) OVER (ORDER BY kind ROWS 2 PRECEDING) FROM numbers WHERE kind BETWEEN 1 AND 9 GROUP BY 1",
+                "SELECT kind, round(avg(m) OVER (ORDER BY kind ROWS 2 PRECEDING), 1) FROM (SELECT kind, avg(weight) m FROM numbers WHERE kind >= 0 GROUP BY 1) t",
+                "SELECT k, sum(coalesce(w, 0)) OVER (ORDER BY k ROWS 2 PRECEDING) FROM generate_series(0, 6, 2) k LEFT JOIN (SELECT kind, sum(weight) w FROM numbers GROUP BY 1) t ON kind = k",
+                "SELECT kind, sum(weight / (kind + 9.0)), avg(extract(epoch FROM weight * interval '1 second')) FROM numbers GROUP BY 1",
+                "SELECT kind, avg(extract(hour FROM to_timestamp(id * 100))) FROM numbers GROUP BY 1",
                 "SELECT name, count(*) FROM numbers, jsonb_object_keys(jsonb_build_object('a', kind, 'b', 2)) name GROUP BY 1"
             })
     void whatASampleCanBoundIsAnsweredByOne(String sql) throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
             assertThat(rateOf(analyst, sql)).isIn("1%", "10%");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT tag, count(*) FROM numbers, unnest(ARRAY[1, kind]) tag GROUP BY 1",
+                "SELECT kind, avg(count(*)) OVER (ORDER BY kind ROWS 2 PRECEDING) FROM numbers WHERE kind >= -1 GROUP BY 1",
+                "SELECT kind, avg(count(*)) OVER (ORDER BY kind ROWS 2 PRECEDING) FROM numbers WHERE kind >= 0 AND kind <> 3 GROUP BY 1",
+                "SELECT avg(1000 + weight / (id - 0.99999)) FROM numbers"
+            })
+    void whatOnlyLooksLikeThatIsNot(String sql) throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+            analyst.assertFails(sql, "0A000", "minitable.sample");
+        }
+    }
+
+    @Test
+    void aMeanOfLengthsAllowsForTheLongestValueThatCanBeStored() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE notes (title text PRIMARY KEY, body text)",
+                "INSERT INTO notes SELECT n || repeat('t', 100 + n % 50), repeat('b', 100 + n % 50) FROM generate_series(1, 60000) n");
+        cluster.createSamples("notes", "30%");
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW, "SET minitable.max_staleness = '1h'")) {
+            assertThat(rateOf(analyst, "SELECT avg(length(title)) FROM notes")).isEqualTo("30%");
+            assertThat(rateOf(analyst, "SELECT avg(length(body)) FROM notes")).isEqualTo("off");
         }
     }
 

@@ -37,10 +37,9 @@ class CoverageThroughSqlTest {
 
     /**
      * A distinct count's interval must span the tables that a sample cannot tell apart, and these lie inside it. A ratio or a
-     * difference of a few rows adds up what its two sides allow for skewness. The mean of a few {@code links} is mostly open above, and its low bound
-     * trusts no large row.
+     * difference of a few rows adds up what its two sides allow for skewness.
      */
-    private static final Pattern MAY_HOLD_ALWAYS = Pattern.compile("DISTINCT|\\) [/-] [a-z]|avg\\(links");
+    private static final Pattern MAY_HOLD_ALWAYS = Pattern.compile("DISTINCT|\\) [/-] [a-z]");
 
     /** A side that is open is infinite. */
     private record Trial(double truth, double estimate, double low, double high) {}
@@ -132,8 +131,14 @@ class CoverageThroughSqlTest {
         System.out.println(cells.stream()
                 .map(CoverageThroughSqlTest::describe)
                 .collect(joining(" | ", "| `" + aggregate + "` | ", " |")));
-        double most = MAY_HOLD_ALWAYS.matcher(aggregate).find() ? 1 : 0.99 + chance(0.99);
-        assertThat(cells).allSatisfy(trials -> assertThat(coverage(trials)).isBetween(0.93 - chance(0.93), most));
+        for (int i = 0; i < cells.size(); i++) {
+            // The mean of the fewest links is mostly open above, and its low bound trusts no large row.
+            boolean mayHoldAlways =
+                    MAY_HOLD_ALWAYS.matcher(aggregate).find() || (i == 0 && aggregate.equals("avg(links)"));
+            assertThat(coverage(cells.get(i)))
+                    .as(RATES.get(i))
+                    .isBetween(0.93 - chance(0.93), mayHoldAlways ? 1 : 0.99 + chance(0.99));
+        }
     }
 
     /** Two standard errors of a share of so many trials. */

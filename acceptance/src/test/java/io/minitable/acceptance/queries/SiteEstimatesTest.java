@@ -81,7 +81,8 @@ class SiteEstimatesTest {
     @Test
     void boundsAllowForALargeSiteThatOnlyRowsShow() throws SQLException {
         try (var analyst = new Analyst(TestCluster.shared(), 0, "SET minitable.sample = '10%'")) {
-            assertAnswer(analyst, "SELECT sum(n) FROM " + PER_HOST + " WHERE n > 2", 30_000, "10% by=host");
+            analyst.assertFails("SELECT sum(n) FROM " + PER_HOST + " WHERE n > 2", "0A000", "the largest sites");
+            assertAnswer(analyst, "SELECT sum(n) FROM " + PER_HOST + " WHERE n < 9", 30_000, "10% by=host");
             assertThat(analyst.notices()).anyMatch(notice -> notice.contains("lacks most of the largest sites"));
             String high = "SELECT minitable_high(sum(n)) FROM " + PER_HOST + " WHERE n > 2";
             assertThat(analyst.number(high)).isBetween(60_000L, 70_000L);

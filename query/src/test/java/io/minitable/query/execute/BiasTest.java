@@ -38,6 +38,8 @@ class BiasTest {
     private static final int SAMPLES = Integer.getInteger("bias.samples", 12);
     private static final String SHAPES = System.getProperty("bias.shapes", "(?!TIED).*");
 
+    private static final double FAR_OFF = 0.3;
+
     private enum Verdict {
         BIASED,
         /** The sample has no row of a rare group, and the query would be fair if the source had none either. */
@@ -47,7 +49,7 @@ class BiasTest {
         BETWEEN
     }
 
-    private record Run(Verdict verdict, boolean isAnswered, String description) {}
+    private record Run(Verdict verdict, boolean isAnswered, boolean isFarOff, String description) {}
 
     /** The mean error of a query's answers and their standard deviation, added up over its rows, as shares of the truth. */
     private record Errors(double bias, double deviation) {
@@ -94,8 +96,12 @@ class BiasTest {
                     long count = some.stream().filter(Run::isAnswered).count();
                     answered.put(verdict, (double) count / some.size());
                     System.out.printf(
-                            "%s: %d of %d answered (%.1f%%)%n",
-                            verdict, count, some.size(), 100.0 * count / some.size());
+                            "%s: %d of %d answered (%.1f%%), %d far off%n",
+                            verdict,
+                            count,
+                            some.size(),
+                            100.0 * count / some.size(),
+                            some.stream().filter(Run::isFarOff).count());
                 });
         String mistakes = runs.stream()
                 .filter(run -> run.verdict == (run.isAnswered ? Verdict.BIASED : Verdict.SAFE_ON_WELL_FILLED_GROUPS))
@@ -165,7 +171,8 @@ class BiasTest {
         List<Map<Long, Double>> unchecked = IntStream.range(0, SAMPLES)
                 .mapToObj(i -> numbers(tables.unsplit(scaled.replace("@", "sample" + i))))
                 .toList();
-        Errors errors = Errors.of(unchecked, numbers(tables.unsplit(plain.replace("@", "source"))));
+        Map<Long, Double> truth = numbers(tables.unsplit(plain.replace("@", "source")));
+        Errors errors = Errors.of(unchecked, truth);
         boolean isFairWithoutRareGroups = errors.isBiased()
                 && lacksRareGroups.contains(true)
                 && !Errors.of(unchecked, numbers(tables.unsplit(plain.replace("@", "common"))))
@@ -187,7 +194,9 @@ class BiasTest {
             answer.ifPresent(numbers -> assertThat(Errors.of(List.of(numbers, numbers), unchecked.get(i)).bias)
                     .as("%s", description)
                     .isLessThan(1e-6));
-            return new Run(verdict, answer.isPresent(), description);
+            boolean isFarOff = answer.filter(numbers -> Errors.of(List.of(numbers, numbers), truth).bias > FAR_OFF)
+                    .isPresent();
+            return new Run(verdict, answer.isPresent(), isFarOff, description);
         });
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.estimate.Unsettled;
+import io.minitable.testing.KnownBug;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,33 @@ class GroupedDistinctCountsTest extends OnNumbers {
         assertThat(tables.run(COUNTS + "SELECT d, minitable_high(d) FROM t ORDER BY k", "1%", 2)
                         .getFirst())
                 .doesNotContainNull();
+    }
+
+    @Test
+    @KnownBug(
+            value = "at a fixed rate, some distinct counts that are shown are off twofold",
+            failsWith = "counts that are too low")
+    void aCountThatIsShownIsAtLeastHalfOfTheTruth() {
+        String sql =
+                "SELECT count(DISTINCT CASE WHEN copy %% 4 = 0 THEN copy ELSE -(copy %% %d) END) FROM numbers GROUP BY copy < 0";
+        for (int common = 401; common < 4_000; common += 200) {
+            double truth = first(sql.formatted(common), null);
+            assertThat(tables.run(sql.formatted(common), "3%", 2))
+                    .as("counts that are too low")
+                    .noneMatch(row -> row.getFirst() instanceof Number count && count.doubleValue() < truth / 2);
+        }
+    }
+
+    @Test
+    void noNumberOfCommonValuesHidesTheSingleOnes() {
+        String sql =
+                "SELECT count(DISTINCT CASE WHEN copy %% 4 = 0 THEN copy ELSE -(copy %% %d) END) FROM numbers GROUP BY copy < 0";
+        for (int common = 51; common < 400; common += 10) {
+            double truth = first(sql.formatted(common), null);
+            assertThat(tables.run(sql.formatted(common), "1%", 2))
+                    .as("%s values", truth)
+                    .noneMatch(row -> row.getFirst() instanceof Number count && count.doubleValue() < truth / 8);
+        }
     }
 
     /** Values with a few sampled rows each make the single ones look like more of their kind. The bounds are under 16 times apart. */

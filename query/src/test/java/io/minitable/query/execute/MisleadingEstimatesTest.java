@@ -39,6 +39,17 @@ class MisleadingEstimatesTest extends OnNumbers {
         assertNearOrRefused("groups over a bar", "SELECT count(*) FILTER (%s) %s".formatted(bar, totals), "10%", 20);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {8, 10, 16, 20})
+    void theGroupsOverABarThatOnlyTheLuckiestPasses(int groups) {
+        String totals = "SELECT count(*) n FROM numbers GROUP BY copy % " + groups;
+        long luckiest = tables.run(totals, "10%", 1).stream()
+                .mapToLong(row -> (Long) row.getFirst())
+                .max()
+                .orElseThrow();
+        assertRefused("SELECT avg(n) FROM (%s) t WHERE n > %d".formatted(totals, luckiest - 25), "10%");
+    }
+
     @Test
     void theFirstOfEqualGroups() {
         String first = "SELECT count(*) n FROM numbers GROUP BY copy % 22 ORDER BY 1 DESC LIMIT ";

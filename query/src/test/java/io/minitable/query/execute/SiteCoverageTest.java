@@ -1,6 +1,7 @@
 package io.minitable.query.execute;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
@@ -9,6 +10,7 @@ import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.core.Sampling;
 import io.minitable.core.TableSchema;
+import io.minitable.sql.estimate.Unsettled;
 import io.minitable.sql.sampling.SamplingHash;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import org.assertj.core.api.SoftAssertions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -30,6 +33,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class SiteCoverageTest {
     private static final int TRIALS = Integer.getInteger("sites.trials", 200);
+    private static final int BARE_TRIALS = TRIALS / 10;
     private static final int HOSTS = Integer.getInteger("sites.hosts", 1_000);
     private static final int SEED = Integer.getInteger("sites.seed", 1);
     private static final Rate RATE = Rate.parse(System.getProperty("sites.rate", "5%"));
@@ -101,7 +105,7 @@ class SiteCoverageTest {
     @MethodSource("sizes")
     void intervalsHoldTheTruth(Sizes sizes, @TempDir Path directory) {
         try (var tables = new LocalTables(directory)) {
-            List<List<Host>> crawls = load(sizes, tables);
+            List<List<Host>> crawls = load(sizes, TRIALS, tables);
             var softly = new SoftAssertions();
             int allHeld = 0;
             for (Question question : QUESTIONS) {
@@ -144,12 +148,38 @@ class SiteCoverageTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aBareTotalIsRefusedOrSeldomFarOff(Sizes sizes, @TempDir Path directory) {
+        try (var tables = new LocalTables(directory)) {
+            List<List<Host>> crawls = load(sizes, BARE_TRIALS, tables);
+            List<Double> errors = new ArrayList<>();
+            for (int trial = 0; trial < BARE_TRIALS; trial++) {
+                String sql =
+                        "SELECT sum(n) FROM (SELECT count(*) n FROM docs WHERE trial = %d GROUP BY host) t WHERE n > 1"
+                                .formatted(trial);
+                try {
+                    var total = (Number) requireNonNull(
+                            tables.choosing(sql, RATE.toString()).getFirst().getFirst());
+                    errors.add(Math.abs(
+                            total.doubleValue() / sum(crawls.get(trial), host -> host.pages > 1, Host::pages) - 1));
+                } catch (Unsettled refusal) {
+                    assertThat(sizes).as("%s", refusal).isNotEqualTo(Sizes.EVEN);
+                }
+            }
+            long farOff = errors.stream().filter(error -> error > 0.5).count();
+            System.out.printf(
+                    "BARE %s | %d of %d answered | %d over 50%% off%n", sizes, errors.size(), BARE_TRIALS, farOff);
+            assertThat(farOff).isLessThanOrEqualTo(BARE_TRIALS / 4);
+        }
+    }
+
     private static double median(List<Double> values) {
         return values.stream().sorted().toList().get(values.size() / 2);
     }
 
     /** Large hosts have larger pages, so that missing them spoils an average too. */
-    private static List<List<Host>> load(Sizes sizes, LocalTables tables) {
+    private static List<List<Host>> load(Sizes sizes, int trials, LocalTables tables) {
         TableSchema schema = TableSchema.of(
                 List.of(
                         Column.of("host", ColumnType.BIGINT),
@@ -164,7 +194,7 @@ class SiteCoverageTest {
         var random = new SplittableRandom(SEED + sizes.name().hashCode());
         List<List<Host>> crawls = new ArrayList<>();
         List<List<@Nullable Object>> rows = new ArrayList<>();
-        for (int trial = 0; trial < TRIALS; trial++) {
+        for (int trial = 0; trial < trials; trial++) {
             crawls.add(new ArrayList<>());
             for (int host = 0; host < HOSTS; host++) {
                 long id = random.nextLong();

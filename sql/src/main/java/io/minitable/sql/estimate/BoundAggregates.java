@@ -1,5 +1,6 @@
 package io.minitable.sql.estimate;
 
+import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
@@ -111,14 +112,14 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         Growth growth = growthOf(aggregate);
         Optional<Histogram> table = surveyOf(aggregate, growth);
         Growth.Reach reach = isLow ? growth.below() : growth.above();
-        boolean isOfWholeSites = reach == Growth.Reach.UNKNOWN
-                && scaling.isBySite(rows)
-                && Trees.contains(rows, Relation.Aggregation.class::isInstance);
-        boolean lacksRows = isOfWholeSites
-                && !scaling.inquiry()
-                        .haveRowSamples(scaling.rowScans(rows)
-                                .filter(Relation.Scan::isBySite)
-                                .toList());
+        if (reach == Growth.Reach.UNKNOWN
+                && scaling.inquiry().isGauged()
+                && !scaling.isBySite(rows)
+                && GrowthReader.isUntracked(aggregate.arguments().getFirst(), rows, scaling.inquiry())) {
+            return withinLimit(aggregate, formula);
+        }
+        boolean isOfWholeSites = isOfWholeSites(reach);
+        boolean lacksRows = isOfWholeSites && !haveRowSamples();
         // The first rewriting knows of no sample of rows, and must still ask for these tails.
         Growth ofRow = isOfWholeSites
                 ? GrowthReader.ofLoneRows(rows, scaling.inquiry())
@@ -171,6 +172,28 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         bound = Numbers.stored(bound, aggregate.type());
         // Whatever the unseen sites hold only adds to amounts that are never negative.
         return lacksRows ? Numbers.onlyIf(Reals.compare(extreme, ">=", 0), bound) : bound;
+    }
+
+    /** No tail shows the argument's outliers. So the few rows that a sample may lack are taken to lie at the {@link Limits} of the source. */
+    private Scalar withinLimit(Aggregate aggregate, Formula formula) {
+        Scalar limit = scaling.kinds().limits().of(aggregate.arguments().getFirst(), aggregate.side());
+        if (Scalars.isNull(limit)) {
+            return withoutTail(aggregate);
+        }
+        boolean isSum = formula != Formula.AVERAGE;
+        Sampled values = sampled(aggregate);
+        List<Scalar> inputs = new ArrayList<>(values.moments);
+        inputs.addAll(TailSums.NONE);
+        Histogram.EMPTY.upperTail().numbers().mapToObj(Numbers::real).forEach(inputs::add);
+        Scalar sign = signOf(aggregate.side());
+        Scalar ofOneRow =
+                Reals.times(sign, isSum ? limit : Reals.minus(limit, Reals.over(values.sum(), values.count())));
+        Scalar lacking = Reals.times(
+                Numbers.real(GroupTail.MOST_LACKING),
+                Numbers.choice(Reals.compare(ofOneRow, "<", 0), Reals.ZERO, ofOneRow));
+        Scalar reach = Reals.over(Reals.times(sign, lacking), isSum ? scaling.fraction() : values.count());
+        return FinalFunction.STORED_OR_NULL.call(
+                aggregate.type(), Reals.plus(formula.call(aggregate.side(), scaling.fraction(), inputs), reach));
     }
 
     /** The bound that the automatic rate judges by. A sum of no sampled value has one too, and it allows for the {@link UnlistedGroups}. Without a tail, no value exceeds the size. */
@@ -262,6 +285,38 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
                 .mapToObj(Numbers::real)
                 .forEach(inputs::add);
         return Formula.HIDDEN.call(Side.HIGH, scaling.fraction(), inputs);
+    }
+
+    /** What the sites that a sample of rows shows to be larger than any sampled one add to a sum, or to the sum behind a mean. */
+    Optional<Scalar> ofLargerSites(Aggregate amounts) {
+        // Beyond a window or a second grouping, a large site may count for no more than a small one.
+        boolean growsWithRows = Trees.operators(rows).stream()
+                        .filter(operator ->
+                                operator instanceof Relation.Aggregation || operator instanceof Relation.Windowing)
+                        .count()
+                == 1;
+        if (!growsWithRows || !isOfWholeSites(growthOf(amounts).above()) || !haveRowSamples()) {
+            return Optional.empty();
+        }
+        Scalar largest = aggregates.add(Aggregates.call(
+                "max",
+                amounts.filter(),
+                SqlType.DOUBLE,
+                Numbers.asDouble(amounts.arguments().getFirst())));
+        return Optional.of(
+                groupTail(amounts.withSide(Side.HIGH), largest, true, true).certainExcess());
+    }
+
+    private boolean isOfWholeSites(Growth.Reach reach) {
+        return reach == Growth.Reach.UNKNOWN
+                && scaling.isBySite(rows)
+                && Trees.contains(rows, Relation.Aggregation.class::isInstance);
+    }
+
+    private boolean haveRowSamples() {
+        return scaling.inquiry()
+                .haveRowSamples(
+                        scaling.rowScans(rows).filter(Relation.Scan::isBySite).toList());
     }
 
     private boolean hasTails(Growth growth) {

@@ -21,6 +21,7 @@ import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
+import io.minitable.sql.tree.Relation.Unnest;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
@@ -317,6 +318,13 @@ record FollowTails(Inquiry inquiry, Variables variables) {
                 below.get().filter(input -> !isOfSites(input)).map(input -> sites(bySite, input, outer));
             case Join join -> follow(join, sample, tail, outer);
             case Relation.Sort _, Relation.Windowing _ -> below.get();
+            case Unnest unnest ->
+                below.get()
+                        .map(input -> unnest.scalars().stream().allMatch(array -> canUse(array, input.usable))
+                                ? input.with(
+                                        new Unnest(input.relation, unnest.arrays()),
+                                        union(input.usable, Binding.variables(unnest.arrays())))
+                                : input);
             default -> Optional.empty();
         };
     }

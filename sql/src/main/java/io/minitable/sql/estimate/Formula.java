@@ -38,6 +38,10 @@ public enum Formula {
     AVERAGE(inputs -> amounts(inputs).averageLow(), inputs -> amounts(inputs).averageHigh()),
     /** A bound that lies at least so far from an estimate. */
     WIDENED(inputs -> Math.min(inputs[1], inputs[2] - inputs[3]), inputs -> Math.max(inputs[1], inputs[2] + inputs[3])),
+    /** A bound that is open if the input after it is above zero. */
+    OPENED(inputs -> inputs[2] > 0
+            ? new Bounds(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY)
+            : new Bounds(inputs[1], inputs[1])),
     HIDDEN(inputs -> new Bounds(
             0, TableTail.of(Arrays.copyOfRange(inputs, 2, inputs.length)).hiddenBeyond(inputs[1], inputs[0]))),
     SUBTOTAL(inputs -> new Subtotal(inputs[0], inputs[1], inputs[2], inputs[3], inputs[4]).bounds()),

@@ -1,6 +1,7 @@
 package io.minitable.sql.estimate;
 
 import io.minitable.sql.estimate.Growth.Reach;
+import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
@@ -9,6 +10,7 @@ import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Relation.Unnest;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
@@ -27,12 +29,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Growth} of one expression over sampled rows. Only one table's tails can be followed. */
 final class GrowthReader {
+    private static final Set<String> CYCLIC_FIELDS =
+            Set.of("second", "minute", "hour", "day", "dow", "isodow", "doy", "week", "month", "quarter");
+
     private final Inquiry inquiry;
     private final boolean entersSites;
     private final Map<Variable, Scalar> definitions = new HashMap<>();
     private final Map<Variable, Scan> scans = new HashMap<>();
     private final Map<Variable, Growth> known = new HashMap<>();
     private @Nullable Scan followed;
+    private Reach withoutTail = Reach.UNKNOWN;
 
     GrowthReader(Relation rows, Inquiry inquiry) {
         this(rows, inquiry, false);
@@ -49,6 +55,13 @@ final class GrowthReader {
         collect(rows);
     }
 
+    /** Whether a side of the expression would be unknown even if all its columns' tails were at hand. */
+    static boolean isUntracked(Scalar value, Relation rows, Inquiry inquiry) {
+        var reader = new GrowthReader(rows, inquiry);
+        reader.withoutTail = Reach.KNOWN;
+        return reader.read(value).absolute().above() == Reach.UNKNOWN;
+    }
+
     private void collect(Relation rows) {
         switch (rows) {
             case Scan scan -> scan.columns().forEach(column -> scans.put(column, scan));
@@ -59,7 +72,8 @@ final class GrowthReader {
                 collect(project.input());
             }
             case Relation.Aggregation bySite when entersSites -> collect(FollowTails.ofLoneRows(bySite));
-            case Filter _, Join _, Sort _, Windowing _ -> rows.inputs().forEach(this::collect);
+            case Filter _, Join _, Sort _, Windowing _, Unnest _ ->
+                rows.inputs().forEach(this::collect);
             default -> {}
         }
     }
@@ -114,7 +128,7 @@ final class GrowthReader {
                         Reach.KNOWN,
                         tail.typicalSize(),
                         columns))
-                .orElse(new Growth(Reach.UNKNOWN, Reach.UNKNOWN, 1, columns));
+                .orElse(new Growth(withoutTail, withoutTail, 1, columns));
         return columns.isEmpty() ? growth.unlimited() : growth;
     }
 
@@ -138,6 +152,11 @@ final class GrowthReader {
             case "round", "trunc", "floor", "ceil", "ceiling", "cbrt" -> read(arguments.getFirst());
             // A logarithm of any double lies within a few hundred of zero.
             case "ln", "log", "log10", "sign", "sin", "cos", "tanh", "atan" -> Growth.between(-1, 1);
+            case "extract" ->
+                !arguments.getLast().type().is(PgType.INTERVAL)
+                                && CYCLIC_FIELDS.contains(TimeFields.field(arguments.getFirst()))
+                        ? Growth.between(0, 1)
+                        : Growth.UNKNOWN;
             case "random", "width_bucket" -> Growth.between(0, 1);
             case "length", "char_length", "character_length", "octet_length", "cardinality", "array_length", "exp" ->
                 Growth.UNKNOWN.absolute();

@@ -14,15 +14,21 @@ import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Table;
+import io.minitable.sql.type.Coercions;
 import io.minitable.sql.type.SqlType;
+import io.minitable.sql.value.PgType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /** The least and the greatest that an exact expression is in any row of the source, from the {@link ColumnLimits} of its columns. */
 final class Limits {
     /** Nested queries could double an expression at each level. */
     private static final int MAX_PARTS = 200;
+
+    private static final Set<String> LENGTHS = Set.of("length", "char_length", "character_length", "octet_length");
 
     private static final Bound ANY_TRUTH = new Bound(side -> Logic.truth(side == Side.HIGH), false);
 
@@ -87,10 +93,23 @@ final class Limits {
             return switch (value) {
                 case Call call when call.name().equals("case") -> either(Logic.resultsOf(call.arguments()), call);
                 case Call call when call.name().equals("coalesce") -> either(call.arguments(), call);
+                case Call call
+                when LENGTHS.contains(call.name()) ->
+                    input(call, lengthOf(call.arguments().getFirst()));
                 case Call _, Cast _ -> value.map(this::of);
                 default ->
                     definitions.containsKey(value) ? of(definitions.get(value)) : input(value, ValueKind.UNKNOWN);
             };
+        }
+
+        private ValueKind lengthOf(Scalar text) {
+            boolean isWidened = text instanceof Cast cast
+                    && Coercions.isString(cast.value().type().kind())
+                    && cast.type().is(PgType.TEXT);
+            return Optional.ofNullable(stored.get(isWidened ? text.children().getFirst() : text))
+                    .flatMap(StoredColumn::mostBytes)
+                    .<ValueKind>map(most -> new Bound(side -> Scalars.integer(side == Side.LOW ? 0 : most), false))
+                    .orElse(ValueKind.UNKNOWN);
         }
 
         private Scalar either(List<Scalar> results, Call choice) {

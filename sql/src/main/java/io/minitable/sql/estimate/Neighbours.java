@@ -7,8 +7,11 @@ import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.syntax.Frame;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Filter;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
@@ -77,6 +80,78 @@ final class Neighbours {
         });
     }
 
+    /**
+     * A number that is above zero where the source may have other groups in a frame of so many preceding ones. It is empty for any other frame.
+     *
+     * @param isCalendar whether the rows are the source's, whichever groups they are joined to
+     */
+    static Optional<Scalar> lackOf(
+            Window window, Relation groups, boolean isCalendar, Function<Window, Variable> columnOf) {
+        Frame<Scalar> frame = window.frame();
+        Scalar preceding = frame == null ? null : frame.start().offset();
+        if (frame == null
+                || frame.unit() != Frame.Unit.ROWS
+                || frame.exclusion() != Frame.Exclusion.NO_OTHERS
+                || frame.end().position() != Frame.Position.CURRENT_ROW
+                || preceding == null
+                || window.order().size() != 1
+                || window.order().getFirst().descending()) {
+            return Optional.empty();
+        } else if (isCalendar) {
+            return Optional.of(Reals.ZERO);
+        }
+        Scalar key = window.order().getFirst().value();
+        Map<Variable, Scalar> definitions = Definitions.in(groups).byColumn();
+        Function<Aggregate, Scalar> ofFrame =
+                function -> columnOf.apply((Window) Aggregates.inPlaceOf(window, function));
+        return stepOf(key, definitions).map(step -> {
+            // A frame is short by right only where a condition lets no earlier key pass.
+            Scalar steps = startOf(key, definitions, groups)
+                    .map(start -> Reals.call(
+                            "least", preceding, Reals.over(Reals.minus(numberOf(key), numberOf(start)), step)))
+                    .orElse(preceding);
+            Scalar spanned = Reals.over(
+                    Reals.minus(numberOf(key), ofFrame.apply(Scalars.aggregate("min", numberOf(key)))), step);
+            Scalar others = Reals.minus(ofFrame.apply(Aggregates.countRows(null)), Reals.ONE);
+            return Reals.minus(
+                    Reals.call(
+                            "greatest",
+                            Reals.call("abs", Reals.minus(spanned, steps)),
+                            Reals.call("abs", Reals.minus(others, steps))),
+                    Numbers.real(LONGEST_STEP - 1));
+        });
+    }
+
+    /** What a key is at the lower end of a condition on the one column that it rises with. */
+    private static Optional<Scalar> startOf(Scalar key, Map<Variable, Scalar> definitions, Relation groups) {
+        if (key instanceof Variable column) {
+            return definitions.containsKey(column)
+                    ? startOf(definitions.get(column), definitions, groups)
+                    : lowerEndOf(column, groups);
+        }
+        List<Scalar> varying =
+                key.children().stream().filter(operand -> !isFixed(operand)).toList();
+        return varying.size() == 1
+                        && Derivation.monotonicityIn(key, key.children().indexOf(varying.getFirst()))
+                                == Monotonicity.INCREASING
+                ? startOf(varying.getFirst(), definitions, groups)
+                        .map(start -> key.map(operand -> isFixed(operand) ? operand : start))
+                : Optional.empty();
+    }
+
+    private static Optional<Scalar> lowerEndOf(Variable column, Relation rows) {
+        Stream<Scalar> own =
+                rows instanceof Filter filter ? Scalars.conjuncts(filter.condition()).stream() : Stream.empty();
+        return own.filter(test -> (Logic.isCall(test, ">") || Logic.isCall(test, ">="))
+                        && test.children().getFirst().equals(column))
+                .map(test -> test.children().getLast())
+                .filter(end -> isFixed(end) && end.type().is(column.type().kind()))
+                .findFirst()
+                .or(() -> rows.inputs().stream()
+                        .flatMap(input -> lowerEndOf(column, input).stream())
+                        .findFirst());
+    }
+
     /** A time is counted in seconds. */
     private static Scalar numberOf(Scalar value) {
         return Reals.of(
@@ -105,7 +180,7 @@ final class Neighbours {
                     case "extract" ->
                         switch (TimeFields.field(operands.getFirst())) {
                             case "epoch" -> ofOperand.apply(1);
-                            case "second", "milliseconds", "julian" -> Optional.empty();
+                            case "second", "millisecond", "julian" -> Optional.empty();
                             default -> Optional.of(Reals.ONE);
                         };
                     case "*" ->

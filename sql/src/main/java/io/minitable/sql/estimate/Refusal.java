@@ -38,6 +38,9 @@ public enum Refusal {
     GIANT_SITE(
             "one sampled site makes most of a total or an average, and cannot stand for the others",
             "Select minitable_low() and minitable_high() beside the estimate, leave that site out"),
+    UNSAMPLED_GIANT(
+            "the largest sites make much of a total or an average, and are not sampled",
+            "Select minitable_low() and minitable_high() beside the estimate, leave those sites out"),
     CLOSE_RIVALS(
             "the groups are so nearly equal that sampling noise decides which are the largest, the smallest or over a threshold",
             "List the groups with their bounds, use a larger sample or coarser groups"),

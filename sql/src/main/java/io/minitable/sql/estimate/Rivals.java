@@ -31,6 +31,9 @@ record Rivals(Lineage input, Scaling scaling) {
 
     private static final double MOST_CLOSE = 0.75;
 
+    /** Unless one group leads a bar by so many standard errors, the source may have none above it. */
+    private static final double CLEAR_LEAD = 2;
+
     /** The groups, with a test for an aggregate of those that a bar picks: that they do not crowd within their noise of it. */
     Relation testedAtBar(Relation groups, Read size, Scalar bar) {
         return probed(groups, size, Reals.minus(size.scalar(), bar), false, List.of());
@@ -122,7 +125,8 @@ record Rivals(Lineage input, Scaling scaling) {
     private static boolean crowdAtBar(List<Tie> ties) {
         double close = Tie.sum(ties, tie -> tie.value() * tie.value() < tie.variance() ? 1 : 0);
         double above = Tie.sum(ties, tie -> tie.value() >= 0 ? 1 : 0);
-        return close >= CROWD && close > MOST_CLOSE * above && above > 0;
+        double clear = Tie.sum(ties, tie -> tie.value() >= CLEAR_LEAD * tie.error() ? 1 : 0);
+        return above > 0 && (clear == 0 || (close >= CROWD && close > MOST_CLOSE * above));
     }
 
     /** The share of the groups' distances from their mean that noise does not explain. */

@@ -64,7 +64,7 @@ final class RowAggregates {
      */
     Scalar sampledKeys(Scalar count) {
         if (repeatSites()) {
-            return sites(null);
+            return draws(null);
         }
         List<Scalar> values = keys.stream().map(Binding::value).toList();
         Set<Variable> grouped =
@@ -96,6 +96,34 @@ final class RowAggregates {
                                 : List.of());
     }
 
+    /** Whether the copies that {@code unnest} makes of a row may well fall into different groups, as those for its tags do. */
+    private boolean areGroupedByElement() {
+        Set<Variable> grouped = Trees.variables(
+                keys.stream().map(key -> path.inline(key.value())).toList());
+        List<Unnest> unnests = Trees.operators(input.relation()).stream()
+                .filter(Unnest.class::isInstance)
+                .map(Unnest.class::cast)
+                .toList();
+        return aggregation.groupingSets().isEmpty()
+                && !scaling.isBySite(input.relation())
+                && Trees.scans(input.relation()).size() == 1
+                && unnests.size() == 1
+                && grouped.stream()
+                        .anyMatch(column -> Definitions.in(input.relation())
+                                .reaches(
+                                        column,
+                                        Binding.variables(unnests.getFirst().arrays())::contains))
+                && new RepeatedRows(scaling).identified(rows).isPresent();
+    }
+
+    /** The bound for independent rows, which is open in a group that has two copies of a sampled one. */
+    private Scalar unlessRepeated(Aggregate bound) {
+        Scalar copies = Reals.minus(aggregates.add(Aggregates.countRows(null)), draws(null));
+        return Numbers.stored(
+                Formula.OPENED.call(bound.side(), scaling.fraction(), List.of(bounds().of(bound, true), copies)),
+                bound.type());
+    }
+
     /** Whether a group may have several rows of one site, which are one draw. */
     boolean repeatSites() {
         return !areIndependent() && scaling.isBySite(input.relation());
@@ -106,17 +134,38 @@ final class RowAggregates {
         return ThinGroups.withoutGiants(
                 sites,
                 keys.stream().map(Binding::value).filter(Trees::isMovable).toList(),
-                aggregates.bindings().stream()
-                        .map(column -> (Aggregate) column.value())
-                        .filter(figure -> addsUpAmounts(figure)
-                                && Numbers.isNumber(figure.type())
-                                && Trees.isMovable(figure)
-                                && !repeatSites())
-                        .toList());
+                amountsOfSites());
     }
 
-    /** The number of sites that have a row which passes the filter. */
-    private Scalar sites(@Nullable Scalar filter) {
+    private List<Aggregate> amountsOfSites() {
+        return aggregates.bindings().stream()
+                .map(column -> (Aggregate) column.value())
+                .filter(figure -> addsUpAmounts(figure)
+                        && Numbers.isNumber(figure.type())
+                        && Trees.isMovable(figure)
+                        && !repeatSites())
+                .toList();
+    }
+
+    /** For each such amount, what unsampled sites that outdo all the sampled ones would add to its total, and then that total's estimate. */
+    List<Binding> lacksOfSites() {
+        List<Binding> columns = new ArrayList<>();
+        for (Aggregate amounts : amountsOfSites()) {
+            bounds().ofLargerSites(amounts).ifPresent(lack -> {
+                Scalar sizes = aggregates.add(Aggregates.call(
+                        "sum",
+                        amounts.filter(),
+                        SqlType.DOUBLE,
+                        Reals.call("abs", amounts.arguments().getFirst())));
+                columns.add(scaling.variables().bind("lack", lack));
+                columns.add(scaling.variables().bind("total", Reals.over(sizes, scaling.fraction())));
+            });
+        }
+        return columns;
+    }
+
+    /** The number of sampled keys or sites that have a row which passes the filter. */
+    private Scalar draws(@Nullable Scalar filter) {
         if (site == null) {
             RepeatedRows.Marked marked = new RepeatedRows(scaling).withKey(rows);
             rows = marked.rows();
@@ -153,7 +202,7 @@ final class RowAggregates {
         String name = written.name();
         if (name.equals(ScaleAggregates.SAMPLE_ROWS)) {
             return new Read(
-                    repeatSites() ? sites(written.filter()) : aggregates.add(Aggregates.countRows(written.filter())),
+                    repeatSites() ? draws(written.filter()) : aggregates.add(Aggregates.countRows(written.filter())),
                     Meaning.STATISTIC.with(Monotonicity.INCREASING));
         }
         // All of a table is its own bound.
@@ -165,7 +214,14 @@ final class RowAggregates {
             throw Refusal.AGGREGATE_OF_DISTINCT.error();
         }
         if (aggregate.side() != Side.ESTIMATE) {
-            return new Read(bounds().of(aggregate, areIndependent()), Meaning.STATISTIC);
+            return new Read(
+                    areIndependent()
+                                    || !areGroupedByElement()
+                                    || EXTREMES.contains(name)
+                                    || !Numbers.isNumber(aggregate.type())
+                            ? bounds().of(aggregate, areIndependent())
+                            : unlessRepeated(aggregate),
+                    Meaning.STATISTIC);
         }
         Variable value = aggregates.add(aggregate);
         if (scaling.isBySite(input.relation()) && (addsUpAmounts(aggregate) || !areIndependent())) {

@@ -109,6 +109,8 @@ final class ScaleAggregates {
         Relation rows = withRivalsTested(doubted(Conditions.filter(ofRows.rows(), census)), aggregation);
         boolean testsSites = support != null && needsEnoughSites(aggregation);
         rows = testsSites ? ofRows.withAmountsTested(rows) : rows;
+        List<Binding> lacks = testsSites ? ofRows.lacksOfSites() : List.of();
+        results.addAll(lacks);
         Relation relation = !isPlain
                         && support != null
                         && scaling.groupingOf(support)
@@ -116,6 +118,7 @@ final class ScaleAggregates {
                                 .isPresent()
                 ? withLevelsTested(rows, keys, aggregation, results, support)
                 : aggregates.over(rows, keys, aggregation.groupingSets(), results);
+        relation = ThinGroups.withLargestSites(relation, Binding.variables(lacks));
         if (dependsOnGrouping && input.shape() == Shape.GROUPS) {
             scaling.note(Caveat.RARE_GROUPS);
         }

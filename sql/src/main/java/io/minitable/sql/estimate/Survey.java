@@ -10,6 +10,7 @@ import io.minitable.sql.tree.Relation.Join;
 import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Scan;
 import io.minitable.sql.tree.Relation.Sort;
+import io.minitable.sql.tree.Relation.Unnest;
 import io.minitable.sql.tree.Relation.Windowing;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
@@ -61,7 +62,7 @@ public record Survey(Scan scan, Scalar value, Set<StoredColumn> tails) {
                 trace(project.input(), Trees.substitute(value, Trees.definitions(project.bindings())), tails);
             case Relation.Aggregation bySite
             when !tails.isEmpty() -> trace(FollowTails.ofLoneRows(bySite), value, tails);
-            case Join _, Sort _, Windowing _ ->
+            case Join _, Sort _, Windowing _, Unnest _ ->
                 rows.inputs().stream()
                         .flatMap(input -> trace(input, value, tails).stream())
                         .findFirst();

@@ -23,6 +23,7 @@ import io.minitable.sql.tree.Scalar.SubqueryKind;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.Variables;
+import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -148,7 +149,14 @@ final class Terms {
         if (shared.isPresent()) {
             return shared.get();
         }
-        return terms.computeIfAbsent(column, _ -> switch (makers.get(column)) {
+        // A window's term is made of others, which join the map meanwhile.
+        Term term = terms.containsKey(column) ? terms.get(column) : made(column);
+        terms.put(column, term);
+        return term;
+    }
+
+    private Term made(Variable column) {
+        return switch (makers.get(column)) {
             case Relation maker when estimated.usesEstimates(maker) -> Term.open(column);
             case Aggregation groups
             when values.get(column) instanceof Aggregate aggregate -> {
@@ -158,10 +166,12 @@ final class Terms {
             }
             case Windowing windowing
             when values.get(column) instanceof Window window ->
-                total(window, windowing, column).orElse(Term.open(column));
+                total(window, windowing, column)
+                        .or(() -> trailing(window, windowing, column))
+                        .orElse(Term.open(column));
             case SetOperation union when union.all() && union.operator() == SetOperator.UNION -> ofUnion(union, column);
             case null, default -> Term.open(column);
-        });
+        };
     }
 
     private AddedAggregates added(Aggregation groups) {
@@ -240,6 +250,43 @@ final class Terms {
                                     squares,
                                     partition.add(parts.squares()),
                                     Reals.minus(whole.side(side), whole.value())));
+                    return new Term(column, bound.apply(Side.LOW), bound.apply(Side.HIGH), null)
+                            .withBoundsOf(window.type());
+                });
+    }
+
+    /** A sum or an average of the last few groups' figures lies between the same of their bounds, if the source has no other group among them. */
+    private Optional<Term> trailing(Window window, Windowing windowing, Variable column) {
+        Aggregate function = window.function();
+        var known = new Definitions(values);
+        if (!Set.of("sum", "avg").contains(function.name())
+                || function.filter() != null
+                || function.side() != Side.ESTIMATE
+                || !Numbers.isNumber(window.type())
+                || known.reaches(function, part -> part instanceof Window || part instanceof Subquery)
+                || Trees.operators(windowing).stream()
+                                .filter(Aggregation.class::isInstance)
+                                .count()
+                        != 1
+                || window.order().stream()
+                        .anyMatch(key -> isEstimate(key.value()) || dependsOnMissingGroups(key.value()))) {
+            return Optional.empty();
+        }
+        Function<Window, Variable> columnOf =
+                other -> windows.computeIfAbsent(windowing, _ -> new Aggregates(variables))
+                        .add(other);
+        Scalar figure = function.arguments().getFirst();
+        return Neighbours.lackOf(window, windowing.input(), dependsOnMissingGroups(figure), columnOf)
+                .map(lack -> {
+                    Function<Side, Scalar> bound = side -> {
+                        Scalar open =
+                                Numbers.real(side == Side.LOW ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
+                        Scalar ofGroup = Reals.call(
+                                "coalesce", new BoundArithmetic(this, rewriter.rate()).bound(side, figure), open);
+                        Variable folded = columnOf.apply((Window) Aggregates.inPlaceOf(
+                                window, Aggregates.call(function.name(), null, SqlType.DOUBLE, ofGroup)));
+                        return Formula.OPENED.call(side, Reals.ONE, List.of(folded, lack));
+                    };
                     return new Term(column, bound.apply(Side.LOW), bound.apply(Side.HIGH), null)
                             .withBoundsOf(window.type());
                 });

@@ -4,9 +4,11 @@ import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Aggregation;
 import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Project;
 import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
@@ -31,6 +33,9 @@ final class ThinGroups {
 
     /** One rare group among ten winners spoils no list. */
     private static final double MOST_THIN_WINNERS = 0.25;
+
+    /** The share of its estimate that a total over sites may be known to lack. */
+    private static final double MOST_IN_UNSAMPLED_GIANTS = 0.5;
 
     static final double NEARLY_ALL = 0.9;
 
@@ -147,6 +152,25 @@ final class ThinGroups {
                                 .mapToDouble(group -> summary.value(group, column))
                                 .sum()
                         > summary.total(column) / 2);
+    }
+
+    /** Asks that totals over sites lack little, by the columns of {@link RowAggregates#lacksOfSites}, and drops those. */
+    static Relation withLargestSites(Relation groups, List<Variable> lacks) {
+        return lacks.isEmpty()
+                ? groups
+                : new Project(
+                        Probe.of(Probe.Test.NO_UNSAMPLED_GIANT, groups, List.of(), List.copyOf(lacks), List.of())
+                                .attached(),
+                        Binding.passThrough(groups.columns().stream()
+                                .filter(column -> !lacks.contains(column))
+                                .toList()));
+    }
+
+    /** Judges what {@link #withLargestSites} asks. A lack that the sample of rows cannot compute is infinite, and proves nothing. */
+    static boolean lackGiant(Summary summary, int sums) {
+        return IntStream.range(0, sums)
+                .filter(sum -> Double.isFinite(summary.total(2 * sum)))
+                .anyMatch(sum -> summary.total(2 * sum) > MOST_IN_UNSAMPLED_GIANTS * summary.total(2 * sum + 1));
     }
 
     /** Asks that so many of the groups are not thin. */

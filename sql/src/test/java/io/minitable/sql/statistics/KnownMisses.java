@@ -1,6 +1,7 @@
 package io.minitable.sql.statistics;
 
 import static io.minitable.sql.statistics.Measurement.Miss.CAUTIOUS;
+import static io.minitable.sql.statistics.Measurement.Miss.SLACK;
 import static io.minitable.sql.statistics.Measurement.Miss.WIDE;
 
 import io.minitable.sql.statistics.Measurement.Miss;
@@ -108,6 +109,9 @@ final class KnownMisses {
             new Cells(CAUTIOUS, "avg, Cauchy around 20", 100, 300, 1_000, 10_000),
             new Cells(CAUTIOUS, "sum with no larger sample, Cauchy around 20", 10, 100, 300, 1_000, 10_000),
             new Cells(CAUTIOUS, "sum, Cauchy around 20", 10, 100, 300, 1_000, 10_000),
+            new Cells(SLACK, "avg, Cauchy around 20", 10, 100, 300, 1_000),
+            new Cells(SLACK, "sum with no larger sample, Cauchy around 20", 1_000),
+            new Cells(SLACK, "sum, Cauchy around 20", 1_000),
 
             // Under two rows of the rare kind are expected, so coverage moves in steps as large as the target's range.
             new Cells(CAUTIOUS, "avg, flag, 3% set", 10),

@@ -16,8 +16,10 @@ import java.util.function.ToDoubleFunction;
  * @param error the median error, relative to the truth
  * @param normalCoverage the coverage of the plain normal interval, where there is one
  * @param width the median width, relative to that interval's
+ * @param nearSide the same for the shorter side alone
  */
-record Measurement(double coverage, double open, double error, double normalCoverage, double width, int trials) {
+record Measurement(
+        double coverage, double open, double error, double normalCoverage, double width, double nearSide, int trials) {
     private static final double LEAST_COVERAGE = 0.93;
     private static final double MOST_COVERAGE = 0.99;
     private static final double MOST_WIDTH = 2;
@@ -28,7 +30,9 @@ record Measurement(double coverage, double open, double error, double normalCove
         /** It holds it more than 99% of the time. */
         CAUTIOUS,
         /** It is more than twice as wide as the normal interval, and that one holds. */
-        WIDE
+        WIDE,
+        /** It is cautious, and even its shorter side is more than twice as long as the normal one. An open side is no excuse for that. */
+        SLACK
     }
 
     /** One sample's answer. {@code standardError} is NaN where there is no normal interval. */
@@ -43,6 +47,10 @@ record Measurement(double coverage, double open, double error, double normalCove
                 median(trials, trial -> Math.abs(trial.estimate / truth - 1)),
                 share(trials, trial -> Math.abs(trial.estimate - truth) <= Bounds.Z * trial.standardError),
                 median(trials, trial -> trial.bounds.width() / (2 * Bounds.Z * trial.standardError)),
+                median(
+                        trials,
+                        trial -> Math.min(trial.estimate - trial.bounds.low(), trial.bounds.high() - trial.estimate)
+                                / (Bounds.Z * trial.standardError)),
                 trials.size());
     }
 
@@ -54,6 +62,9 @@ record Measurement(double coverage, double open, double error, double normalCove
         }
         if (coverage > MOST_COVERAGE + chance(MOST_COVERAGE)) {
             misses.add(Miss.CAUTIOUS);
+            if (nearSide > MOST_WIDTH) {
+                misses.add(Miss.SLACK);
+            }
         }
         if (isWide()) {
             misses.add(Miss.WIDE);
