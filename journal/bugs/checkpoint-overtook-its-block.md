@@ -16,11 +16,16 @@ Where the client has seen a table's rows, its deletes wait for later writes that
 A second tester lost rows in the first version. An archive that had the block's last statement passed for a checkpoint, and was sent after the deletes. Its new rows now keep their place, and only the last statements wait.
 A reload did not wait for a total, and now counts as an erasure.
 
-**What lost.** Sending each statement in turn takes a round trip for each, and would part a key's delete from its insert again.
+That let `n = n + 1` overtake the deletes of any table that the block had read. The last statement now keeps a recipe, by which the commit computes its rows anew if a rival comes after the checks.
+So it cannot miss, and stays last. After `DELETE … RETURNING` it stays last if another table gets as many rows as were returned. A commit that erases takes no cancel after its checks, which used to part the deletes from a write that had gone ahead.
 
-**What is left.** The gateway cannot tell a copy that the client made from a checkpoint, so no order is right for every block. The manual says which order is safe.
+**What lost.** The block's own order without any exception loses the rows of `DELETE … RETURNING; INSERT` when the gateway dies between them. Putting deleted rows back needs a live gateway, and cannot
+undo a delete that is in doubt. Sending each statement in turn takes a round trip for each, and would part a key's delete from its insert again.
+
+**What is left.** The gateway cannot tell a copy that the client made from a checkpoint, so no order is right for every block. `DELETE … RETURNING` and one `INSERT` are the same bytes for a summary, which must go first, and for a checkpoint, which must go last.
+A compare-and-set cannot be computed anew. Both go first, since an early checkpoint leaves every row in place.
 
 **Cost.** A block that repeats a key in several rounds folds its rows twice, and others can see the earlier value. Speed was not measured.
 
 **Tests.** `HalfwayCommitsTest` stops each commit at a tablet without a majority. It replaces a test in `FailedCommitsTest` that compared timestamps, which a row that is written twice no longer passes.
-`HalfwayCommitsTest.soDoesACheckpointThatIsComputedFromItsRow` is the `@KnownBug` test of what is left.
+`FailedCommitsTest` has the rival and the cancel.

@@ -132,6 +132,47 @@ class FailedCommitsTest {
         assertThat(rows("t@")).isEqualTo("2|21");
     }
 
+    /** The row that is updated is written twice, and so bears the later time. */
+    @Test
+    void aCopyThatIsUpdatedLaterIsStillStoredBeforeTheReload() throws Exception {
+        begin(loader, "INSERT INTO u@ SELECT * FROM t@; " + RELOAD + "; UPDATE u@ SET n = 0 WHERE id = 1");
+
+        assertThat(commit()).isEqualTo("C Z");
+        assertThat(rows("t@") + ", " + rows("u@")).isEqualTo("1|11 2|21, 1|0 2|20");
+        assertThat(other.rows(named("SELECT u@.id, count(*) FROM u@, t@ WHERE u@._commit_ts > t@._commit_ts GROUP BY 1")))
+                .isEqualTo("1|2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE u@ SET n = n + 30",
+                "UPDATE u@ SET n = n + 0 WHERE id = 2; UPDATE u@ SET n = n + 30 WHERE id = 1",
+                "INSERT INTO u@ VALUES (1, 30) ON CONFLICT (id) DO UPDATE SET n = u@.n + excluded.n"
+            })
+    void aClosingTotalThatARivalChangesAfterTheChecksIsComputedAnew(String total) throws Exception {
+        beside("INSERT INTO u@ VALUES (1, 0)");
+        begin(loader, MANY_TABLES + "SELECT * FROM t@; DELETE FROM t@; " + total);
+        loader.send(query("COMMIT"));
+        awaitRows("SELECT count(*) FROM pg_tables WHERE tablename = 'x0@'", "1");
+        beside("UPDATE u@ SET n = n + 5");
+
+        assertThat(loader.readThrough('Z')).isEqualTo("C Z");
+        assertThat(rows("t@") + rows("u@")).isEqualTo("1|35");
+    }
+
+    @Test
+    void aCancelDoesNotKeepTheDeletesFromFollowingAWriteThatWentAhead() throws Exception {
+        beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i");
+        begin(loader, "DELETE FROM u@ RETURNING id; INSERT INTO t@ VALUES (3, 0)");
+        loader.send(query("COMMIT"));
+        awaitRows("SELECT n FROM t@ WHERE id = 3", "0");
+        other.run("SELECT pg_cancel_backend(" + loader.processId() + ")");
+
+        assertThat(loader.readThrough('Z')).isIn("C Z", "40003 Z");
+        assertThat(other.rows(named("SELECT count(*) FROM u@"))).isEqualTo("0");
+    }
+
     @Test
     void anUpdatedCheckpointFollowsTheDeletes() throws Exception {
         beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i");

@@ -55,12 +55,7 @@ class HalfwayCommitsTest {
     @TestFactory
     List<DynamicTest> aCheckpointFollowsAllThatCameBeforeItAndNoRowIsErasedAheadOfItsCopy() throws Exception {
         cluster.execute("CREATE TABLE stuck (id int PRIMARY KEY, n int)");
-        for (List<String> server : cluster.query("SELECT unnest(replicas) FROM minitable.tablets LIMIT 2")) {
-            cluster.kill(cluster.node(server.getFirst()));
-        }
-        await().atMost(TestCluster.PATIENCE)
-                .until(() -> cluster.value("SELECT count(*) FROM minitable.nodes WHERE state = 'down'")
-                        .equals("2"));
+        killMajorityOfStuck();
         List<Case> cases = new ArrayList<>();
         for (String line : CASES.lines().toList()) {
             cases.add(begin(
@@ -76,34 +71,54 @@ class HalfwayCommitsTest {
                 .toList();
     }
 
-    @Test
-    @KnownBug(
-            value = "a computed UPDATE overtakes the deletes of a table that its block has read",
-            failsWith = "the checkpoint of a delete that was not made")
-    void soDoesACheckpointThatIsComputedFromItsRow() throws Exception {
-        cluster.execute("""
-                CREATE TABLE stuck (id int PRIMARY KEY, n int); INSERT INTO stuck VALUES (1, 1);
-                CREATE TABLE progress (id int PRIMARY KEY, n int); INSERT INTO progress VALUES (0, 0)""");
-        List<List<String>> majority = cluster.query("""
-                SELECT server FROM (SELECT table_name, unnest(replicas) AS server FROM minitable.tablets) r
-                GROUP BY server HAVING bool_or(table_name = 'stuck') ORDER BY count(*), server LIMIT 2""");
-        try (var session = new Wire(cluster)) {
+    @TestFactory
+    List<DynamicTest> aComputedOrInsertedCheckpointFollowsTheDeletesOfRowsThatItsClientHasSeen() throws Exception {
+        List<String> endings = List.of(
+                "; UPDATE progress SET n = n + 1 WHERE id = @",
+                "; UPDATE progress SET n = n + 1 WHERE id % 100 = @",
+                "; INSERT INTO progress VALUES (@, 1) ON CONFLICT (id) DO UPDATE SET n = progress.n + excluded.n",
+                " RETURNING id; INSERT INTO archive VALUES (@), (-@); UPDATE progress SET n = n + 1 WHERE id = @",
+                " RETURNING id; INSERT INTO archive VALUES (@), (-@); INSERT INTO progress VALUES (200 + @, 1)");
+        cluster.execute("CREATE TABLE stuck (id int PRIMARY KEY, n int); INSERT INTO stuck VALUES (1, 1)");
+        List<Wire> sessions = new ArrayList<>();
+        for (int i = 0; i < endings.size(); i++) {
+            sessions.add(new Wire(cluster));
             // After the upsert the deletes have no condition, so the commit's checks do not read the tablet.
-            session.send(query("""
-                    SET minitable.transactions = buffered; BEGIN;
-                    SELECT * FROM stuck; %s; DELETE FROM stuck WHERE id = 1; DELETE FROM stuck WHERE id = 2;
-                    UPDATE progress SET n = n + 1""".formatted(STOP)));
-            assertThat(session.readThrough('Z')).doesNotContainPattern("\\d{2}");
-            for (List<String> server : majority) {
-                cluster.kill(cluster.node(server.getFirst()));
-            }
-            session.send(query("COMMIT"));
-            assertThat(session.readThrough('Z')).containsPattern("^\\d{2}");
+            hold(sessions.getLast(), "SET minitable.transactions = buffered; BEGIN; SELECT * FROM stuck; " + STOP);
         }
+        killMajorityOfStuck();
+        cluster.execute("""
+                CREATE TABLE archive (id int PRIMARY KEY); CREATE TABLE progress (id int PRIMARY KEY, n int);
+                INSERT INTO progress SELECT i, 0 FROM generate_series(0, 199) i""");
+        List<DynamicTest> tests = new ArrayList<>();
+        for (Wire session : sessions) {
+            String id = Integer.toString(tests.size());
+            String rest = "DELETE FROM stuck WHERE id IN (1, 2)" + endings.get(tests.size()).replace("@", id);
+            hold(session, rest);
+            session.send(query("COMMIT"));
+            tests.add(dynamicTest(rest, () -> {
+                try (session) {
+                    assertThat(session.readThrough('Z')).containsPattern("^\\d{2}");
+                }
+                assertThat(cluster.value("SELECT sum(n) FROM progress WHERE id % 100 = " + id))
+                        .as("the checkpoint of a delete that was not made")
+                        .isEqualTo("0");
+            }));
+        }
+        return tests;
+    }
 
-        assertThat(cluster.value("SELECT n FROM progress"))
-                .as("the checkpoint of a delete that was not made")
-                .isEqualTo("0");
+    private void killMajorityOfStuck() throws Exception {
+        for (List<String> server : cluster.query("SELECT unnest(replicas) FROM minitable.tablets LIMIT 2")) {
+            cluster.kill(cluster.node(server.getFirst()));
+        }
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> cluster.value("SELECT count(*) FROM minitable.nodes WHERE state = 'down'")
+                        .equals("2"));
+    }
+
+    private static void hold(Wire session, String statements) throws IOException {
+        assertThat(session.send(query(statements)).readThrough('Z')).doesNotContainPattern("\\d");
     }
 
     private Case begin(String suffix, List<String> parts) throws SQLException, IOException {
@@ -114,8 +129,7 @@ class HalfwayCommitsTest {
         var session = new Wire(cluster);
         String block =
                 parts.get(2).replace("STOP", STOP).replace("UPSERT", UPSERT).replace("@", suffix);
-        session.send(query("SET minitable.transactions = buffered; BEGIN; " + block));
-        assertThat(session.readThrough('Z')).doesNotContainPattern("\\d");
+        hold(session, "SET minitable.transactions = buffered; BEGIN; " + block);
         return new Case(suffix, parts.get(0) + "/" + parts.get(1), parts.get(2), session);
     }
 

@@ -43,7 +43,6 @@ public final class BlockCommit {
 
     private StatementContext context;
     private long chargedBytes;
-    private long sendsLeft;
 
     private BlockCommit(HeldBlock block, StatementContext context) {
         this.block = block;
@@ -91,7 +90,7 @@ public final class BlockCommit {
     }
 
     private void checkRows(Written written) {
-        long bytes = written.rows().prepare(context, written.table());
+        long bytes = block.prepare(context, written);
         if (context.session().isChargedFor(written.table().name())) {
             chargedBytes += bytes;
             context.session().temporaries().requireRoomForBytes(chargedBytes);
@@ -162,7 +161,13 @@ public final class BlockCommit {
     private void write(Successors successors) {
         List<CommitOrder.Action> actions = block.actions(context);
         carryOutAll(change -> !change.erases() && due.keySet().stream().noneMatch(change::makes));
-        sendsLeft = actions.stream().filter(CommitOrder.Send.class::isInstance).count();
+        context.cancellation().check();
+        if (changes.stream().anyMatch(TableChange::erases)
+                || due.values().stream().anyMatch(written -> written.rows().removesRows())) {
+            // No cancel or time limit may part an erasure from the writes that replace its rows, or vouch for it.
+            context = new StatementContext(
+                    context.services(), context.session(), context.namespace(), new Cancellation());
+        }
         for (CommitOrder.Action action : actions) {
             switch (action) {
                 case CommitOrder.Send(long tableId, long round) -> {
@@ -171,7 +176,6 @@ public final class BlockCommit {
                             .holding(written)
                             .ifPresentOrElse(
                                     id -> swapIn(written, id), () -> onTable(written, () -> write(written, round)));
-                    sendsLeft--;
                 }
                 case CommitOrder.Erase(String table) -> erase(table);
             }
@@ -181,14 +185,12 @@ public final class BlockCommit {
     private void swapIn(Written written, long successorId) {
         TableChange maker = makerOf(written.table());
         changes.remove(maker);
-        beginErasing(true);
         maker.swapIn(successorId, context);
     }
 
     private void erase(String table) {
         for (Written written : due.values()) {
             if (written.table().name().equals(table) && written.rows().removesRows()) {
-                beginErasing(false);
                 onTable(written, () -> written.rows().sendRemovals(context, written.table()));
             }
         }
@@ -218,19 +220,7 @@ public final class BlockCommit {
 
     private long carryOut(TableChange change) {
         context.cancellation().check();
-        if (change.erases()) {
-            beginErasing(change.replaces());
-        }
         return change.carryOut(context);
-    }
-
-    /** Once rows may be gone, no cancel or time limit keeps out what may be meant to take their place. */
-    private void beginErasing(boolean makesTable) {
-        context.cancellation().check();
-        if (makesTable || sendsLeft > 0) {
-            context = new StatementContext(
-                    context.services(), context.session(), context.namespace(), new Cancellation());
-        }
     }
 
     /** The tablets may know of another gateway's TRUNCATE or DROP before this gateway's catalog does. */

@@ -14,7 +14,7 @@ final class BlockFacts implements CommitOrder.Facts {
     private final StatementContext context;
     private final Map<Long, Written> due;
     private final Set<String> queried;
-    private final Set<String> handedOut;
+    private final Map<String, Long> handedOut;
     private final Set<String> ended = new HashSet<>();
     private final Set<String> deletedFrom = new HashSet<>();
 
@@ -23,7 +23,7 @@ final class BlockFacts implements CommitOrder.Facts {
             Map<Long, Written> due,
             List<Definition> definitions,
             Set<String> queried,
-            Set<String> handedOut) {
+            Map<String, Long> handedOut) {
         this.context = context;
         this.due = due;
         this.queried = queried;
@@ -54,11 +54,28 @@ final class BlockFacts implements CommitOrder.Facts {
         return rowsOf(tableId).addsRows(context);
     }
 
-    /** A client may add what it has seen to a total, which any rival's write makes miss. What a DELETE returns it can copy only afterwards. */
+    /** A client may add what it has seen to a total. What a DELETE returns it can copy only afterwards. */
     @Override
     public boolean mayTakeRows(long tableId, String source) {
         return (queried.contains(source) && rowsOf(tableId).computesFromRows())
-                || (handedOut.contains(source) && getsNewRows(tableId));
+                || (handedOut.containsKey(source) && getsNewRows(tableId));
+    }
+
+    @Override
+    public boolean canFollowErasure(long tableId, String source) {
+        HeldRows rows = rowsOf(tableId);
+        Long returned = handedOut.get(source);
+        if (rows.yieldsToRivals() || returned == null) {
+            return !rows.yieldsToRivals();
+        }
+        return (rows.count() == 1 || !getsNewRows(tableId))
+                && due.keySet().stream()
+                        .anyMatch(other -> other != tableId && mayCopy(other, source, returned));
+    }
+
+    private boolean mayCopy(long tableId, String source, long rows) {
+        Written written = requireNonNull(due.get(tableId));
+        return !written.table().name().equals(source) && written.rows().count() >= rows && getsNewRows(tableId);
     }
 
     private HeldRows rowsOf(long tableId) {

@@ -71,6 +71,9 @@ public final class CommitOrder {
 
         /** Whether the writes to one may hold what is erased from the other, even if they came later. */
         boolean mayTakeRows(long tableId, String source);
+
+        /** Whether they can wait for that all the same: no rival makes them miss, and rows that a DELETE returned have a copy elsewhere. */
+        boolean canFollowErasure(long tableId, String source);
     }
 
     /** The state at a savepoint. */

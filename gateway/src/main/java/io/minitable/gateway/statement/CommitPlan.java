@@ -1,5 +1,6 @@
 package io.minitable.gateway.statement;
 
+import java.util.Collections;
 import io.minitable.gateway.statement.CommitOrder.Action;
 import io.minitable.gateway.statement.CommitOrder.Erase;
 import io.minitable.gateway.statement.CommitOrder.Facts;
@@ -22,6 +23,7 @@ final class CommitPlan {
     private final List<Step> tables;
 
     private final Step closing;
+    private final Step last;
 
     /** By table, the rows that replace its old ones. Sending them is its erasure. */
     private final Map<String, Step> reloads = new HashMap<>();
@@ -35,6 +37,7 @@ final class CommitPlan {
         this.tables =
                 spans.stream().sorted(Comparator.comparingLong(Step::last)).toList();
         this.closing = tables.getLast();
+        this.last = Collections.max(steps, Comparator.comparingLong(Step::last));
         this.unerased = new LinkedHashSet<>(tables.reversed());
     }
 
@@ -77,7 +80,7 @@ final class CommitPlan {
         List<Step> behind = unerased.stream()
                 .filter(table -> table.table().equals(step.table())
                         || precedesErasure(step, table)
-                        || (step.hasRows() && facts.mayTakeRows(step.tableId(), table.table())))
+                        || overtakesErasure(step, table))
                 .toList();
         for (Step table : behind) {
             if (unerased.remove(table)) {
@@ -98,6 +101,17 @@ final class CommitPlan {
                                 && facts.losesRows(table.table())
                                 && (facts.isQueried(table.table()) || closing.first() < table.first())
                                 && facts.getsNewRows(step.tableId())));
+    }
+
+    /** If the last step may hold a table's rows, and yet follows their erasure, nothing else comes between the two. */
+    private boolean overtakesErasure(Step step, Step table) {
+        return step.equals(last)
+                ? mayTakeRows(last, table) && !facts.canFollowErasure(last.tableId(), table.table())
+                : mayTakeRows(step, table) || mayTakeRows(last, table);
+    }
+
+    private boolean mayTakeRows(Step step, Step table) {
+        return step.hasRows() && facts.mayTakeRows(step.tableId(), table.table());
     }
 
     private boolean isClosing(Step step) {

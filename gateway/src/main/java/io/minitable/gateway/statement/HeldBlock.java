@@ -1,5 +1,7 @@
 package io.minitable.gateway.statement;
 
+import static java.util.Objects.requireNonNull;
+import java.util.HashMap;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.minitable.client.Write;
@@ -52,10 +54,14 @@ public final class HeldBlock implements AutoCloseable {
     /** A statement that has queried its own table. It has a round to itself, since the next may overwrite what it has copied. */
     private @Nullable StatementContext selfCopier;
 
-    /** The tables whose rows the client has seen, and those among them whose deleted rows it has. */
+    /** The tables whose rows the client has seen. */
     private final Set<String> queried = new HashSet<>();
 
-    private final Set<String> handedOut = new HashSet<>();
+    /** By table, how many deleted rows it has been given. */
+    private final Map<String, Long> handedOut = new HashMap<>();
+
+    /** By table id, those of the latest writes alone, which may be a checkpoint. */
+    private Map<Long, Map<Key, HeldRows.Recipe>> lastRecipes = Map.of();
 
     private @Nullable Run run;
     private Privilege needed = Privilege.ANALYST;
@@ -76,7 +82,7 @@ public final class HeldBlock implements AutoCloseable {
 
     /** Holds a statement's writes to a table of the block's {@linkplain HeldDefinitions#applyTo catalog}, as {@link HeldRows#add} does. */
     public List<CompletableFuture<WriteResult>> add(
-            StatementContext statement, Table.Stored table, List<Write> writes, Supplier<HeldRows> empty) {
+            StatementContext statement, Table.Stored table, List<Write> writes, Map<Key, HeldRows.Recipe> recipes, Supplier<HeldRows> empty) {
         Written written = byTableId.get(table.id());
         if (written == null) {
             if (byTableId.size() == MAX_TABLES) {
@@ -99,6 +105,7 @@ public final class HeldBlock implements AutoCloseable {
                         : null;
             }
             order.addWrites(written.table().name(), table.id(), sources);
+            lastRecipes = Map.of(table.id(), recipes);
         }
         return results;
     }
@@ -124,9 +131,9 @@ public final class HeldBlock implements AutoCloseable {
     }
 
     /** Notes that a DELETE has returned rows of this table. */
-    public void noteHandedOut(String table) {
+    public void noteHandedOut(String table, long rows) {
         queried.add(table);
-        handedOut.add(table);
+        handedOut.merge(table, rows, Long::sum);
     }
 
     /** By table id, the writes that are to be sent: none to a table that the block has gone on to drop or truncate. */
@@ -137,7 +144,12 @@ public final class HeldBlock implements AutoCloseable {
                         && !definitions.hasEnded(written.table().id())));
     }
 
-    /** What the commit is to do in turn, once the {@link #due} writes are {@linkplain HeldRows#prepare prepared}. */
+    /** As {@link HeldRows#prepare}. */
+    public long prepare(StatementContext context, Written written) {
+        return written.rows().prepare(context, written.table(), lastRecipes.getOrDefault(written.table().id(), Map.of()));
+    }
+
+    /** What the commit is to do in turn, once the {@link #due} writes are {@linkplain #prepare prepared}. */
     public List<CommitOrder.Action> actions(StatementContext context) {
         Map<Long, Written> due = due();
         return order.actions(due.keySet(), new BlockFacts(context, due, definitions.net(), queried, handedOut));
@@ -188,6 +200,9 @@ public final class HeldBlock implements AutoCloseable {
         definitions.keepFirst(mark.definitions());
         order.rollBackTo(mark.order());
         run = mark.run();
+        lastRecipes = Map.copyOf(Maps.filterKeys(
+                lastRecipes,
+                id -> requireNonNull(byTableId.get(id)).rows().count() == mark.rowsByTableId().getOrDefault(id, 0L)));
         byTableId.forEach(
                 (id, written) -> written.rows().keepFirst(mark.rowsByTableId().getOrDefault(id, 0L)));
     }

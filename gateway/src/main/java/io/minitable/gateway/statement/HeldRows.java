@@ -1,5 +1,7 @@
 package io.minitable.gateway.statement;
 
+import java.util.Optional;
+import java.util.Map;
 import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
@@ -9,6 +11,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** The writes to one table that a {@link HeldBlock} keeps, in the order of their statements. */
 public interface HeldRows extends AutoCloseable {
+    /** Computes a write anew from its row as it is now. Empty if its statement would no longer change that row. */
+    interface Recipe {
+        Optional<Write> recompute(StatementContext context);
+    }
+
     /** Keeps those of the writes that would be applied now, and gives each the result that it would have, with a made-up timestamp. */
     List<CompletableFuture<WriteResult>> add(StatementContext context, long round, List<Write> writes);
 
@@ -26,15 +33,19 @@ public interface HeldRows extends AutoCloseable {
      * Makes one write of each key's in a round, and fails if one would no longer have the result that it was given. It changes nothing in the
      * table. After it the writes can only be sent.
      *
+     * @param recipes for the writes that are to be computed anew if another session comes between after this
      * @return the bytes of their keys and values
      */
-    long prepare(StatementContext context, Table.Stored table);
+    long prepare(StatementContext context, Table.Stored table, Map<Key, Recipe> recipes);
 
     /** Whether the prepared writes may give a key its first row. */
     boolean addsRows(StatementContext context);
 
     /** Whether a prepared write has new values that rest on the old ones. */
     boolean computesFromRows();
+
+    /** Whether such a write has no recipe, so that any rival's write makes it miss. */
+    boolean yieldsToRivals();
 
     /** Whether {@link #sendRemovals} has anything to send. */
     boolean removesRows();

@@ -100,7 +100,7 @@ final class GroupByKey extends WriteGroup {
         progress.await(() -> {
             List<Integer> sent = new ArrayList<>();
             List<Change> changes = changes(wave, stored, sent);
-            List<CompletableFuture<WriteResult>> results = sendAll(changes);
+            List<CompletableFuture<WriteResult>> results = sendAll(changes, i -> statements.get(sent.get(i)));
             Outcomes outcomes = Outcomes.await(context, changes, results);
             for (int i = 0; i < sent.size(); i++) {
                 settle(sent.get(i), results.get(i));

@@ -1,5 +1,6 @@
 package io.minitable.gateway.write;
 
+import io.minitable.gateway.statement.HeldRows;
 import com.google.protobuf.ByteString;
 import io.minitable.client.Row;
 import io.minitable.client.WriteResult;
@@ -70,6 +71,10 @@ public final class LoneWrite {
     /** Whether its mutation is made from a row that was read ahead, and applies only if that row has not changed. */
     boolean isGuess() {
         return rule != null;
+    }
+
+    Optional<HeldRows.Recipe> recipe() {
+        return rule == null ? Optional.empty() : RowChanges.recipeOf(wanted, rule, values);
     }
 
     int sizeBytes() {

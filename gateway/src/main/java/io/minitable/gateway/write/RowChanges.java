@@ -1,5 +1,7 @@
 package io.minitable.gateway.write;
 
+import io.minitable.client.Write;
+import io.minitable.gateway.statement.HeldRows;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.client.Row;
@@ -25,12 +27,37 @@ final class RowChanges implements Sender.Revision {
     private final StatementContext context;
     private final Table table;
     private final RowRule rule;
+    private final List<@Nullable Object> values;
     private final ReadSize readSize = new ReadSize(64, Spool.BATCH_ROWS);
 
     RowChanges(StatementContext context, Table table, RowRule rule) {
+        this(context, table, rule, List.of());
+    }
+
+    private RowChanges(StatementContext context, Table table, RowRule rule, List<@Nullable Object> values) {
+        this.values = values;
         this.context = context;
         this.table = table;
         this.rule = rule;
+    }
+
+    /** @param values those of the parameters, if the statement was bound without them */
+    static Optional<HeldRows.Recipe> recipeOf(Change change, RowRule rule, List<@Nullable Object> values) {
+        if (!rule.outlastsRivals()) {
+            return Optional.empty();
+        }
+        List<Change> wanted = List.of(change.withoutCells());
+        return Optional.of(commit -> {
+            List<Write> made = new ArrayList<>();
+            new RowChanges(commit, commit.source(rule.table()), rule, values)
+                    .revise(wanted, revised -> made.add(revised.write()));
+            return made.stream().findFirst();
+        });
+    }
+
+    @Override
+    public Optional<HeldRows.Recipe> recipeOf(Change change) {
+        return recipeOf(change, rule, values);
     }
 
     /** Adds the changes that the rows to be read call for, sends them all, and returns the number of rows written. */
@@ -83,7 +110,7 @@ final class RowChanges implements Sender.Revision {
             places.put(change.key(), place);
             stored.get(place)
                     .ifPresentOrElse(
-                            row -> rows.add(rule.input(row, change.proposed(), List.of())),
+                            row -> rows.add(rule.input(row, change.proposed(), values)),
                             () -> rule.ifAbsent(change).ifPresent(insertion -> insertions.put(place, insertion)));
         }
         rule.changes(context, rows, change -> {

@@ -1,5 +1,6 @@
 package io.minitable.gateway.write;
 
+import io.minitable.sql.tree.Table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -93,6 +94,10 @@ final class RowRule {
         return new RowRule(write, List.of(conflict.condition()), conflict.assignments(), conflict.excluded());
     }
 
+    Table.Stored table() {
+        return write.table();
+    }
+
     /** Whether a change has to be made from the whole row, for the sake of RETURNING. */
     boolean needsImage() {
         return needsImage;
@@ -103,6 +108,18 @@ final class RowRule {
         return Arguments.isSelfContained(condition)
                 && outputs.stream().allMatch(Arguments::isSelfContained)
                 && compiled.get().isPresent();
+    }
+
+    /** Whether a change can be made anew after a rival like it, without its client having been told anything else. */
+    boolean outlastsRivals() {
+        List<Scalar.Variable> columns = write.target().columns();
+        List<Scalar> changing = new ArrayList<>(List.of(columns.getLast()));
+        assignments.forEach(assignment -> changing.add(columns.get(assignment.column())));
+        return !assignments.isEmpty()
+                && write.returning().isEmpty()
+                && !Scalars.contains(condition, changing::contains)
+                && Stream.concat(Stream.of(condition), outputs.stream())
+                        .noneMatch(scalar -> Scalars.contains(scalar, Scalar.Subquery.class::isInstance));
     }
 
     /** Scans the table for the rows that meet the condition. */

@@ -1,5 +1,7 @@
 package io.minitable.gateway.write;
 
+import java.util.Optional;
+import io.minitable.gateway.statement.HeldRows;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.client.Table;
@@ -36,6 +38,11 @@ final class Sender {
 
         /** Gives the changes to try instead. */
         void revise(List<Change> missed, Consumer<Change> sink);
+
+        /** How a block's commit can do the same. */
+        default Optional<HeldRows.Recipe> recipeOf(Change change) {
+            return Optional.empty();
+        }
     }
 
     private record Flight(List<Change> changes, List<CompletableFuture<WriteResult>> outcomes) {}
@@ -96,7 +103,7 @@ final class Sender {
 
     private Flight launch(List<Change> changes) {
         context.cancellation().check();
-        return new Flight(changes, SpooledRows.sendOrHold(context, table, changes));
+        return new Flight(changes, SpooledRows.sendOrHold(context, table, changes, i -> revision.recipeOf(changes.get(i))));
     }
 
     /** Reports the written changes in the order in which they were given, even those that had to be tried again. */

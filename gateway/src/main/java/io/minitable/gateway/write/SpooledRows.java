@@ -1,5 +1,6 @@
 package io.minitable.gateway.write;
 
+import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -70,6 +71,8 @@ final class SpooledRows implements HeldRows {
 
     private @Nullable Key unreadKey;
     private boolean computesFromRows;
+    private boolean yieldsToRivals;
+    private Map<Key, Recipe> recipes = Map.of();
 
     /** Each key is marked if its last change leaves a row. */
     private SeenKeys keys;
@@ -80,18 +83,24 @@ final class SpooledRows implements HeldRows {
         this.keys = new SeenKeys(services.memory(), services.spools());
     }
 
-    /** Gives the changes to their tablets all at once or, inside a block, holds them. */
+    /**
+     * Gives the changes to their tablets all at once or, inside a block, holds them.
+     *
+     * @param recipeAt by the place of the change
+     */
     static List<CompletableFuture<WriteResult>> sendOrHold(
-            StatementContext context, Table table, List<Change> changes) {
+            StatementContext context, Table table, List<Change> changes, IntFunction<Optional<Recipe>> recipeAt) {
         List<Write> writes = changes.stream().map(Change::write).toList();
-        return context.isInBlock()
-                ? context.held()
-                        .add(
-                                context,
-                                new Stored(table.name(), table.id(), table.schema()),
-                                writes,
-                                () -> new SpooledRows(context.services(), table))
-                : context.send(table, writes, table::writeAll);
+        if (!context.isInBlock()) {
+            return context.send(table, writes, table::writeAll);
+        }
+        Map<Key, Recipe> recipes = new HashMap<>();
+        for (int i = 0; i < changes.size(); i++) {
+            Key key = changes.get(i).key();
+            recipeAt.apply(i).ifPresent(recipe -> recipes.put(key, recipe));
+        }
+        var stored = new Stored(table.name(), table.id(), table.schema());
+        return context.held().add(context, stored, writes, recipes, () -> new SpooledRows(context.services(), table));
     }
 
     @Override
@@ -213,7 +222,8 @@ final class SpooledRows implements HeldRows {
     }
 
     @Override
-    public long prepare(StatementContext context, Stored stored) {
+    public long prepare(StatementContext context, Stored stored, Map<Key, Recipe> recipes) {
+        this.recipes = recipes;
         keys.close();
         if (!hasRewrites || byRound.size() == 1) {
             foldRounds(context, stored);
@@ -266,7 +276,10 @@ final class SpooledRows implements HeldRows {
         Map<Key, Change> byKey = new LinkedHashMap<>();
         for (Change change : changes) {
             ByteString cells = change.write().value();
-            computesFromRows |= change.write().ifCommitTimestamp() != 0 && !cells.isEmpty();
+            if (change.write().ifCommitTimestamp() != 0 && !cells.isEmpty()) {
+                computesFromRows = true;
+                yieldsToRivals |= !recipes.containsKey(change.key());
+            }
             if (isConditional(change.write())
                     || (change.isPatch()
                             && stored.schema().mostBytesBesides(cells) + cells.size() > RowValue.MAX_BYTES)) {
@@ -293,8 +306,11 @@ final class SpooledRows implements HeldRows {
         }
         var firstMiss = new AtomicReference<@Nullable Change>();
         try (Spool changes = spoolOf(round)) {
-            Sender.Revision note = (missed, _) -> firstMiss.compareAndSet(null, missed.getFirst());
-            var _ = new Sender(context, context.source(stored), note, _ -> {}).sendAll(changes);
+            Sender.Revision revision = (missed, sink) -> missed.forEach(change -> Optional.ofNullable(recipes.get(change.key()))
+                    .flatMap(recipe -> recipe.recompute(context))
+                    .map(Change::of)
+                    .ifPresentOrElse(sink, () -> firstMiss.compareAndSet(null, change)));
+            var _ = new Sender(context, context.source(stored), revision, _ -> {}).sendAll(changes);
         }
         Change missed = firstMiss.get();
         if (missed != null) {
@@ -314,6 +330,11 @@ final class SpooledRows implements HeldRows {
     @Override
     public boolean computesFromRows() {
         return computesFromRows;
+    }
+
+    @Override
+    public boolean yieldsToRivals() {
+        return yieldsToRivals;
     }
 
     @Override

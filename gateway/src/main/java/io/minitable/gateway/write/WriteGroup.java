@@ -1,5 +1,6 @@
 package io.minitable.gateway.write;
 
+import java.util.function.IntFunction;
 import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.client.WriteResult;
@@ -91,12 +92,12 @@ public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
 
     abstract int send(Progress progress);
 
-    final List<CompletableFuture<WriteResult>> sendAll(List<Change> changes) {
+    final List<CompletableFuture<WriteResult>> sendAll(List<Change> changes, IntFunction<LoneWrite> origins) {
         if (context.isInBlock()) {
             // Holding them reads rows too, and must not wait for memory that this group has.
             oldRows.close();
         }
-        return SpooledRows.sendOrHold(context, table, changes);
+        return SpooledRows.sendOrHold(context, table, changes, i -> origins.apply(i).recipe());
     }
 
     /** For each of some first statements, at least one, its row if it is a guess and has one. */

@@ -117,7 +117,7 @@ public final class Writes {
                     && rows > 0
                     && write.action() instanceof BoundWrite.Delete
                     && !write.returning().isEmpty()) {
-                context.held().noteHandedOut(context.source(write.table()).name());
+                context.held().noteHandedOut(context.source(write.table()).name(), rows);
             }
             return new Result(returning, sent -> tag(write, rows));
         } catch (RuntimeException failure) {
