@@ -1,5 +1,9 @@
 package io.minitable.query.fetch;
 
+import java.util.concurrent.FutureTask;
+import java.time.Duration;
+import io.minitable.core.SqlState;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -95,7 +99,7 @@ class SpoolsTest {
     }
 
     @Test
-    void cursorsThatRestOnLargeRowsKeepNoOtherWaiting() {
+    void cursorsThatRestOnLargeRowsKeepNoOtherWaiting() throws InterruptedException {
         var spools = new Spools(folder, memory, settings, new SimpleMeterRegistry());
         List<Object[]> rows =
                 List.of(new Object[] {"a", null}, new Object[] {"x".repeat(ROW_BYTES), new EngineInterval(1, 2, 3)});
@@ -114,6 +118,18 @@ class SpoolsTest {
 
             assertThat(memory.usedBytes(Use.OPEN_ROWS)).isZero();
         }
+        var cancellation = new Cancellation();
+        Spools.Spool rival = newSpool(cancellation);
+        rival.add(LARGE_ROW);
+        var fetch = new FutureTask<>(rival::next);
+        Thread reader = Thread.startVirtualThread(fetch);
+        await().atMost(Duration.ofMinutes(2)).until(() -> fetch.isDone() || memory.waitingCount() > 0);
+        int waiting = memory.waitingCount();
+        cancellation.cancel(SqlState.QUERY_CANCELED.error("the test has seen enough"));
+        reader.join();
+
+        assertThat(waiting).as("readers that wait").isZero();
+        assertThat(fetch.resultNow()).isNotNull();
         for (FeedRows cursor : cursors) {
             try (cursor) {
                 assertThat(cursor.toList()).containsExactly(rows.getLast());
