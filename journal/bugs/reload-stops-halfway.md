@@ -10,12 +10,14 @@
 
 The successor has the samples from the start, so none is built again. A read of them waits for the time of the swap, as after a rename. Nobody gets routes to it until the old tablets are sealed.
 
-A second tester found two faults in the first version. The old table's watermark passed the new rows' timestamps, so it now stands still while it has a successor. A `REPEATABLE READ` block pinned a successor half filled, and now leaves it out.
+A second tester found two faults in the first version. The old table's watermark passed the new rows' timestamps, so a reader that follows `_commit_ts` from its last watermark missed them. After the swap the commit now gives each row a new timestamp, by an empty update. A `REPEATABLE READ` block pinned a successor half filled, and now leaves it out.
 
-**What lost.** Overwriting the rows in place and then deleting the rest needs no command, but leaves a mixture, and cannot change the columns. A drop and a rename are two commands, and the gateway can die between them.
+A third found that a query which waited for the old table's watermark went on waiting after the swap, for all of `max_staleness`. `WatermarkReader` now stops once a table is gone, and the statement starts over.
 
-**Cost.** Disks and sample servers hold both generations for a moment. Two fields, under cluster version 0.5: before it a reload goes the old way. A filling that outlasts `max_staleness` makes sample reads fail with `72000` until it ends.
+**What lost.** Holding the watermark during the filling made the samples stale, which 0.4.0 did not. Reading every `_commit_ts` as at least the time of the swap would have to be done alike in tablets, samples, conditions and backups. Overwriting the rows in place and then deleting the rest needs no command, but leaves a mixture, and cannot change the columns. A drop and a rename are two commands, and the gateway can die between them.
+
+**Cost.** Disks and sample servers hold both generations for a moment. Two fields, under cluster version 0.5: before it a reload goes the old way. Each row is written twice, and its key waits in the spool. A commit that stops after the swap leaves all the new rows, some with the times of the filling, until the block is repeated.
 An `ALTER` during the filling fails the commit with `40001`. Speed was not measured.
 
 **Tests.** `InterruptedWritesTest.aGatewayThatDiesDuringAReloadLeavesTheOldRows`, and the two of reloads in `BufferedBlocksTest`.
-`ReloadedSamplesTest.theyStayFreshWhileTheSuccessorFills` is the `@KnownBug` test of the watermark that stands still.
+`ReloadedSamplesTest` has the watermark and the wait.

@@ -139,7 +139,8 @@ class FailedCommitsTest {
 
         assertThat(commit()).isEqualTo("C Z");
         assertThat(rows("t@") + ", " + rows("u@")).isEqualTo("1|11 2|21, 1|0 2|20");
-        assertThat(other.rows(named("SELECT u@.id, count(*) FROM u@, t@ WHERE u@._commit_ts > t@._commit_ts GROUP BY 1")))
+        assertThat(other.rows(
+                        named("SELECT u@.id, count(*) FROM u@, t@ WHERE u@._commit_ts > t@._commit_ts GROUP BY 1")))
                 .isEqualTo("1|2");
     }
 

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.google.common.base.Splitter;
 import io.minitable.acceptance.TestCluster;
-import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** What stays of a buffered block whose commit is stopped by a write to {@code stuck}, a table whose tablet has lost its majority. */
@@ -93,7 +91,8 @@ class HalfwayCommitsTest {
         List<DynamicTest> tests = new ArrayList<>();
         for (Wire session : sessions) {
             String id = Integer.toString(tests.size());
-            String rest = "DELETE FROM stuck WHERE id IN (1, 2)" + endings.get(tests.size()).replace("@", id);
+            String rest = "DELETE FROM stuck WHERE id IN (1, 2)"
+                    + endings.get(tests.size()).replace("@", id);
             hold(session, rest);
             session.send(query("COMMIT"));
             tests.add(dynamicTest(rest, () -> {

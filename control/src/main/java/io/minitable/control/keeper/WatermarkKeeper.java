@@ -26,7 +26,6 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.cluster.LagMeter;
-import io.minitable.rpc.cluster.TemporaryName;
 import io.minitable.rpc.methods.KeeperMethods;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -183,11 +182,6 @@ public final class WatermarkKeeper implements ControlPlugin {
             return;
         }
         WatermarkRecords.Builder command = WatermarkRecords.newBuilder();
-        // The rows of a table's successor bear the times of its filling, so no watermark that lacks them may pass
-        // those.
-        context.catalog().tables().stream()
-                .filter(table -> table.descriptor().getSucceedsId() != 0 && TemporaryName.is(table.name()))
-                .forEach(table -> tablesToJudge.remove(table.descriptor().getSucceedsId()));
         for (long tableId : tablesToJudge) {
             context.catalog().table(tableId).flatMap(this::next).ifPresent(command::addTables);
         }

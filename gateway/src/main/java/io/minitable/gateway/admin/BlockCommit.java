@@ -182,10 +182,20 @@ public final class BlockCommit {
         }
     }
 
+    /** The name's watermark has passed the times of the filling without its rows, so they get later ones. */
     private void swapIn(Written written, long successorId) {
         TableChange maker = makerOf(written.table());
         changes.remove(maker);
         maker.swapIn(successorId, context);
+        Table.Stored table = written.table();
+        try {
+            written.rows().restamp(context, new Table.Stored(table.name(), successorId, table.schema()));
+        } catch (MinitableException failure) {
+            // Another session may erase the table as soon as it has the name.
+            if (!failure.is(SqlState.UNDEFINED_TABLE)) {
+                throw failure;
+            }
+        }
     }
 
     private void erase(String table) {

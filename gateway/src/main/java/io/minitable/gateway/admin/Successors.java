@@ -1,7 +1,6 @@
 package io.minitable.gateway.admin;
 
 import io.minitable.control.ControlClient;
-import io.minitable.gateway.statement.CommitOrder;
 import io.minitable.gateway.statement.HeldBlock.Written;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.statement.TemporaryTables;
@@ -48,7 +47,7 @@ final class Successors implements AutoCloseable {
                     .orElseGet(() -> controllers.createLike(change.definition().name(), name)));
             var table = new Table.Stored(
                     written.table().name(), id.get(), written.table().schema());
-            written.rows().send(context, table, CommitOrder.FILLING_ROUND);
+            written.rows().sendAhead(context, table);
         });
         // After the swap, the controllers let nobody in until the old rows can no longer be read.
         context.services().client().forgetRoutes(id.get());

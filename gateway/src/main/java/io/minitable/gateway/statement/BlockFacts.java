@@ -69,8 +69,7 @@ final class BlockFacts implements CommitOrder.Facts {
             return !rows.yieldsToRivals();
         }
         return (rows.count() == 1 || !getsNewRows(tableId))
-                && due.keySet().stream()
-                        .anyMatch(other -> other != tableId && mayCopy(other, source, returned));
+                && due.keySet().stream().anyMatch(other -> other != tableId && mayCopy(other, source, returned));
     }
 
     private boolean mayCopy(long tableId, String source, long rows) {

@@ -1,12 +1,12 @@
 package io.minitable.gateway.statement;
 
-import java.util.Collections;
 import io.minitable.gateway.statement.CommitOrder.Action;
 import io.minitable.gateway.statement.CommitOrder.Erase;
 import io.minitable.gateway.statement.CommitOrder.Facts;
 import io.minitable.gateway.statement.CommitOrder.Step;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -1,7 +1,7 @@
 package io.minitable.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
-import java.util.HashMap;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.minitable.client.Write;
@@ -12,6 +12,7 @@ import io.minitable.core.SqlState;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,7 +83,11 @@ public final class HeldBlock implements AutoCloseable {
 
     /** Holds a statement's writes to a table of the block's {@linkplain HeldDefinitions#applyTo catalog}, as {@link HeldRows#add} does. */
     public List<CompletableFuture<WriteResult>> add(
-            StatementContext statement, Table.Stored table, List<Write> writes, Map<Key, HeldRows.Recipe> recipes, Supplier<HeldRows> empty) {
+            StatementContext statement,
+            Table.Stored table,
+            List<Write> writes,
+            Map<Key, HeldRows.Recipe> recipes,
+            Supplier<HeldRows> empty) {
         Written written = byTableId.get(table.id());
         if (written == null) {
             if (byTableId.size() == MAX_TABLES) {
@@ -146,7 +151,11 @@ public final class HeldBlock implements AutoCloseable {
 
     /** As {@link HeldRows#prepare}. */
     public long prepare(StatementContext context, Written written) {
-        return written.rows().prepare(context, written.table(), lastRecipes.getOrDefault(written.table().id(), Map.of()));
+        return written.rows()
+                .prepare(
+                        context,
+                        written.table(),
+                        lastRecipes.getOrDefault(written.table().id(), Map.of()));
     }
 
     /** What the commit is to do in turn, once the {@link #due} writes are {@linkplain #prepare prepared}. */
@@ -202,7 +211,8 @@ public final class HeldBlock implements AutoCloseable {
         run = mark.run();
         lastRecipes = Map.copyOf(Maps.filterKeys(
                 lastRecipes,
-                id -> requireNonNull(byTableId.get(id)).rows().count() == mark.rowsByTableId().getOrDefault(id, 0L)));
+                id -> requireNonNull(byTableId.get(id)).rows().count()
+                        == mark.rowsByTableId().getOrDefault(id, 0L)));
         byTableId.forEach(
                 (id, written) -> written.rows().keepFirst(mark.rowsByTableId().getOrDefault(id, 0L)));
     }

@@ -1,12 +1,12 @@
 package io.minitable.gateway.statement;
 
-import java.util.Optional;
-import java.util.Map;
 import io.minitable.client.Write;
 import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.sql.tree.Table;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The writes to one table that a {@link HeldBlock} keeps, in the order of their statements. */
@@ -55,6 +55,12 @@ public interface HeldRows extends AutoCloseable {
 
     /** The same for the writes of all rounds that remove a row. */
     void sendRemovals(StatementContext context, Table.Stored table);
+
+    /** Sends all the rows of a table that the block has made or emptied, and keeps their keys for {@link #restamp}. */
+    void sendAhead(StatementContext context, Table.Stored table);
+
+    /** Gives those rows the present time as their commit timestamp, unless they have been written since. */
+    void restamp(StatementContext context, Table.Stored table);
 
     @Override
     void close();

@@ -85,15 +85,7 @@ public final class TemporaryTables {
         return tables.stream()
                 .filter(table -> table.gatewayId() == gatewayId
                         ? !openSessions.contains(table.session())
-                        : sweepsMissed.count(table.gatewayId()) > graceOf(table));
-    }
-
-    /** A successor has none, since it holds back another table's watermark. */
-    private int graceOf(TemporaryName name) {
-        return cluster.catalog().table(name.toString()).stream()
-                        .anyMatch(table -> table.descriptor().getSucceedsId() != 0)
-                ? 0
-                : SWEEPS_OF_GRACE;
+                        : sweepsMissed.count(table.gatewayId()) > SWEEPS_OF_GRACE);
     }
 
     /** One session's tables. Only its thread uses it. */

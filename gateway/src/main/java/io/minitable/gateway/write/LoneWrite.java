@@ -1,12 +1,12 @@
 package io.minitable.gateway.write;
 
-import io.minitable.gateway.statement.HeldRows;
 import com.google.protobuf.ByteString;
 import io.minitable.client.Row;
 import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.HeldRows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.Mutation;
 import io.minitable.sql.bind.BoundWrite;

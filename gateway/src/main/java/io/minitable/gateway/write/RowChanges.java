@@ -1,12 +1,12 @@
 package io.minitable.gateway.write;
 
-import io.minitable.client.Write;
-import io.minitable.gateway.statement.HeldRows;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.client.Row;
 import io.minitable.client.Table;
+import io.minitable.client.Write;
 import io.minitable.core.Key;
+import io.minitable.gateway.statement.HeldRows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.Use;

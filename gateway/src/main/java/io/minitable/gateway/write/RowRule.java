@@ -1,6 +1,5 @@
 package io.minitable.gateway.write;
 
-import io.minitable.sql.tree.Table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -22,6 +21,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Table;
 import io.minitable.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;

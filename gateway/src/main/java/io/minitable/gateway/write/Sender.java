@@ -1,7 +1,5 @@
 package io.minitable.gateway.write;
 
-import java.util.Optional;
-import io.minitable.gateway.statement.HeldRows;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.client.Table;
@@ -9,6 +7,7 @@ import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.HeldRows;
 import io.minitable.gateway.statement.SendWindows;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.rpc.memory.Claim;
@@ -20,6 +19,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -103,7 +103,8 @@ final class Sender {
 
     private Flight launch(List<Change> changes) {
         context.cancellation().check();
-        return new Flight(changes, SpooledRows.sendOrHold(context, table, changes, i -> revision.recipeOf(changes.get(i))));
+        return new Flight(
+                changes, SpooledRows.sendOrHold(context, table, changes, i -> revision.recipeOf(changes.get(i))));
     }
 
     /** Reports the written changes in the order in which they were given, even those that had to be tried again. */

@@ -1,6 +1,5 @@
 package io.minitable.gateway.write;
 
-import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +11,7 @@ import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.CommitOrder;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.HeldRows;
 import io.minitable.gateway.statement.Services;
@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No lock keeps that true. The commit tests every condition before it writes, and sends each write with its condition.
  *
- * <p>The timestamp of a change that is held here is its {@linkplain io.minitable.gateway.statement.CommitOrder round}.
+ * <p>The timestamp of a change that is held here is its {@linkplain CommitOrder round}.
  */
 final class SpooledRows implements HeldRows {
     private static final WriteResult APPLIED = new WriteResult(Long.MAX_VALUE);
@@ -53,6 +54,9 @@ final class SpooledRows implements HeldRows {
 
     /** The same for the keys that the block has given their first rows and deleted again, which are tested, and never sent. */
     private static final long UNSENT = -2;
+
+    /** The same for the empty updates that give rows new timestamps. */
+    private static final long RESTAMPS = -3;
 
     private final Services services;
     private final Table table;
@@ -301,16 +305,40 @@ final class SpooledRows implements HeldRows {
 
     @Override
     public void send(StatementContext context, Stored stored, long round) {
+        send(context, stored, round, _ -> {});
+    }
+
+    @Override
+    public void sendAhead(StatementContext context, Stored stored) {
+        send(
+                context,
+                stored,
+                CommitOrder.FILLING_ROUND,
+                written -> spoolOf(RESTAMPS)
+                        .add(Change.of(
+                                Mutation.Kind.UPDATE,
+                                written.key(),
+                                stored.schema().encodePatch(Map.of()),
+                                written.timestamp())));
+    }
+
+    @Override
+    public void restamp(StatementContext context, Stored stored) {
+        var _ = new Sender(context, context.source(stored), Sender.Revision.DROP, _ -> {}).sendAll(spoolOf(RESTAMPS));
+    }
+
+    private void send(StatementContext context, Stored stored, long round, Consumer<Change> onWritten) {
         if (!byRound.containsKey(round)) {
             return;
         }
         var firstMiss = new AtomicReference<@Nullable Change>();
         try (Spool changes = spoolOf(round)) {
-            Sender.Revision revision = (missed, sink) -> missed.forEach(change -> Optional.ofNullable(recipes.get(change.key()))
-                    .flatMap(recipe -> recipe.recompute(context))
-                    .map(Change::of)
-                    .ifPresentOrElse(sink, () -> firstMiss.compareAndSet(null, change)));
-            var _ = new Sender(context, context.source(stored), revision, _ -> {}).sendAll(changes);
+            Sender.Revision revision =
+                    (missed, sink) -> missed.forEach(change -> Optional.ofNullable(recipes.get(change.key()))
+                            .flatMap(recipe -> recipe.recompute(context))
+                            .map(Change::of)
+                            .ifPresentOrElse(sink, () -> firstMiss.compareAndSet(null, change)));
+            var _ = new Sender(context, context.source(stored), revision, onWritten).sendAll(changes);
         }
         Change missed = firstMiss.get();
         if (missed != null) {

@@ -1,6 +1,5 @@
 package io.minitable.gateway.write;
 
-import java.util.function.IntFunction;
 import io.minitable.client.Row;
 import io.minitable.client.Table;
 import io.minitable.client.WriteResult;
@@ -14,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** Neighbouring statements of a batch, for one table, that are sent together. */
@@ -97,7 +97,8 @@ public abstract sealed class WriteGroup permits OrderedGroup, GroupByKey {
             // Holding them reads rows too, and must not wait for memory that this group has.
             oldRows.close();
         }
-        return SpooledRows.sendOrHold(context, table, changes, i -> origins.apply(i).recipe());
+        return SpooledRows.sendOrHold(
+                context, table, changes, i -> origins.apply(i).recipe());
     }
 
     /** For each of some first statements, at least one, its row if it is a guess and has one. */

@@ -3,7 +3,9 @@ package io.minitable.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.rpc.cluster.TemporaryName;
-import io.minitable.testing.KnownBug;
+import io.minitable.rpc.cluster.WatermarkReader;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -14,9 +16,6 @@ class ReloadedSamplesTest {
     private final SampleScene scene = new SampleScene(1, Map.of(), "100%");
 
     @Test
-    @KnownBug(
-            value = "a table's watermark stands still while its successor fills",
-            failsWith = "the age during the filling")
     void theyStayFreshWhileTheSuccessorFills() {
         scene.runSeconds(20);
         assertThat(scene.ageMillis()).isLessThan(FRESH_MILLIS);
@@ -26,5 +25,19 @@ class ReloadedSamplesTest {
         scene.runSeconds(20);
 
         assertThat(scene.ageMillis()).as("the age during the filling").isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
+    void aWaitForTheWatermarkEndsWithItsTable() {
+        scene.runSeconds(20);
+        long tableId = scene.table().id();
+        var reader = new WatermarkReader(
+                scene.cluster.operator().process(), scene.cluster.operator().agent());
+        var reading = reader.readAtLeast(List.of(tableId), Long.MAX_VALUE, Duration.ofHours(1));
+
+        scene.world.await(scene.cluster.control().truncateTable(SampleScene.TABLE));
+        scene.runSeconds(2);
+
+        assertThat(reading).isCompleted();
     }
 }

@@ -1,23 +1,23 @@
 package io.minitable.query.fetch;
 
-import java.util.concurrent.FutureTask;
-import java.time.Duration;
-import io.minitable.core.SqlState;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Settings;
+import io.minitable.core.SqlState;
 import io.minitable.engine.EngineInterval;
 import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
 import io.minitable.rpc.memory.MemoryAccount;
 import io.minitable.rpc.memory.Use;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

@@ -54,7 +54,7 @@ public final class WatermarkReader {
     }
 
     /**
-     * As {@link #read}, but waits until every table's watermark has reached the minimum. When the timeout passes first,
+     * As {@link #read}, but waits until every table's watermark has reached the minimum. When the timeout passes first, or a table is gone,
      * it gives the last reading, so the caller must look.
      */
     public CompletableFuture<WatermarkReading> readAtLeast(Collection<Long> tableIds, long minimum, Duration timeout) {
@@ -65,7 +65,9 @@ public final class WatermarkReader {
     private CompletableFuture<WatermarkReading> poll(
             WatermarkReading latest, Collection<Long> tableIds, long minimum, long deadlineNanos) {
         Duration wait = Duration.ofNanos(Math.min(deadlineNanos - loop.nanoTime(), LONGEST_POLL.toNanos()));
-        if (wait.toMillis() <= 0 || tableIds.stream().allMatch(id -> latest.hasReached(id, minimum))) {
+        if (wait.toMillis() <= 0
+                || tableIds.stream().anyMatch(id -> latest.catalog().table(id).isEmpty())
+                || tableIds.stream().allMatch(id -> latest.hasReached(id, minimum))) {
             return CompletableFuture.completedFuture(latest);
         }
         WatermarkRequest request = WatermarkRequest.newBuilder()
