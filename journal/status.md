@@ -65,8 +65,7 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 
 The [README](../README.md#known-issues) lists the open bugs. These have no test yet:
 
-- The gaps before `finish_upgrade`, and those of 0.4's views, schedules and increments.
-- A function that is created as a restore begins. A hung bucket on a small heap.
+- The gaps before `finish_upgrade`, and those of 0.4's views.
 - The totals across sites that are still far off at a fixed rate.
 
 **Worse than 0.4.0:** a computed checkpoint can land before its block's deletes, a reload holds its table's watermark.
@@ -110,7 +109,7 @@ The cluster:
 A reviewer who wrote none of them found these tests weaker than before:
 
 - `KnownMisses` exempts 77 more cells as too cautious, and `CoverageThroughSqlTest` one. The wider low bounds caused both. The floor of 93% is unchanged, and a cautious cell's shorter side now has a limit.
-- `FailedCommitsTest` has one block only as a stopped commit. `ChainTest` has a heap of 64 MB where it had 32. `SpoolsTest` has no rival reader.
+- `FailedCommitsTest` has one block only as a stopped commit. `SpoolsTest` has no rival reader.
 - `EvolvingSinkTest` asserts the refusals. `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
 
 `PlanCacheTest` wants two of its plans only at the fourth refresh, and none for one rehearsed panel. Many planted bugs' remembered seeds are stale, which costs CI minutes.

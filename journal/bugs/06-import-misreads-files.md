@@ -25,7 +25,10 @@ plain numbers in their columns of numbers, or later lines that fit when they are
 A second independent tester (a model) then had 999 of 1,001 rows joined. A quoted comma in another value of the first row, or a field too many in a line with a quote, made that line unfit, however many rows lay between.
 Commas in such values no longer count, and it is enough that most lines between are rows: two of them, or one with its numbers. At first that refused addresses and indented JSON in files of two columns, so a line does not count if its only comma is at its end.
 
-**What is left.** Stray quotes join rows if the table has no numbers to judge by, and the later lines are rows only by commas with a space after them, or most are no rows. That is how a quoted letter looks, and the file is valid CSV. Both files can have the same bytes, so no rule can be right for both, and the import now says how many rows span several lines, and where the first is. Demanding `--quotes` for each would refuse ordinary exports.
+Lines that were rows only by commas with a space after them were still joined. Those are now judged at the end of the file (`StrayQuotes`). It stops if it is valid without its quotes too, and either three lines of one value fit, or another row has such a space.
+
+**What no rule can tell.** `a,"12 High St` / `Bath, UK"` under two columns of text is an address, and also two rows of which the second begins with a space. The bytes are the same, so refusing one refuses the other, and with it ordinary exports.
+Such a file is read as RFC 4180 says, as is one that is not valid without its quotes. A note says how many rows span several lines.
 A last row such as `Total Recall` and a title such as `Report,,` stop the import and name their option, as the manual says: they cannot be told from `Total bytes` and from a row with only a key.
 
 **Cost.** Some files that loaded now stop, and name their option. Each word of `--null` costs up to two more passes over a delimited file; not timed.

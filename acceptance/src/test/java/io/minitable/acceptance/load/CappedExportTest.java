@@ -9,7 +9,6 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,23 +35,46 @@ class CappedExportTest {
 
     @AfterEach
     void drop() throws SQLException {
-        cluster.execute("DROP TABLE capped_export", "DROP ROLE capped_exporter");
+        cluster.execute("DROP TABLE capped_export CASCADE", "DROP ROLE capped_exporter");
     }
 
     @Test
     void sheExportsHerSample() {
-        assertThat(export("--sample=10%")).as("%s", output).isZero();
+        assertThat(export("capped_export")).as("%s", output).isZero();
     }
 
-    private int export(String... options) {
-        Stream<String> common = Stream.of(
-                folder.resolve("out").toString(),
-                "--table=capped_export",
-                "--user=capped_exporter",
-                "--port=" + cluster.sqlPort());
+    @Test
+    void aViewsEstimatesAreNoSample() throws SQLException {
+        cluster.execute("CREATE VIEW capped_export_total AS SELECT count(*) AS n FROM capped_export");
+
+        assertThat(export("capped_export_total")).isOne();
+        assertThat(output.toString()).contains("is a view");
+    }
+
+    @Test
+    void norAreSampledSites() throws SQLException {
+        cluster.execute("CREATE TABLE capped_export_sites (site int, page int, PRIMARY KEY (site, page))");
+        try {
+            cluster.execute(
+                    "INSERT INTO capped_export_sites SELECT n / 5, n FROM generate_series(1, 5000) n",
+                    "CALL minitable.create_sample('capped_export_sites', '10%', by => 'site', wait => true)");
+
+            assertThat(export("capped_export_sites")).isOne();
+            assertThat(output.toString()).contains("has no sample of rows");
+        } finally {
+            cluster.execute("DROP TABLE capped_export_sites");
+        }
+    }
+
+    private int export(String table) {
         return Commands.of(new ExportCommand())
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(output))
-                .execute(Stream.concat(common, Stream.of(options)).toArray(String[]::new));
+                .execute(
+                        folder.resolve("out").toString(),
+                        "--table=" + table,
+                        "--sample=10%",
+                        "--user=capped_exporter",
+                        "--port=" + cluster.sqlPort());
     }
 }

@@ -485,6 +485,7 @@ class ImportTest {
             f.csv   | url,page_title,"a, b"/a, x ,1      | --skip-unknown-columns | page_title | ` x `
             f.csv   | url,page_title/a,"Hi/thanks, Ada"  | ``                  | page_title | Hi/thanks, Ada
             f.csv   | url,page_title/a,"Ada,/High St,/Bath,/UK" | ``             | page_title | Ada,/High St,/Bath,/UK
+            f.csv   | url,page_title/a,"Hi/so, yes/bye, Ada"/b,"x, y" | ``       | page_title | Hi/so, yes/bye, Ada/x, y
             f.csv   | score,url/1,"Hi/thanks,Ada"        | ``                  | url        | Hi/thanks,Ada
             f.csv   | All pages,/Made:,today/,/url,score/a,1 | ``                | url        | a
             f.csv   | url,page_title/a,"Home/"           | ``                  | url        | a
@@ -608,6 +609,8 @@ class ImportTest {
                         "f.csv",
                         "url,page_title\na,\"Hi,1\nb,x\nc,y\nbye\"\n",
                         "pass --no-quotes"),
+                file("spaced rows in quotes", "f.csv", "url,page_title\na,\"Hi\nb, x\nc, bye\"\n", "pass --no-quotes"),
+                file("among spaced rows", "f.csv", "url,page_title\na,\"Hi\nb, bye\"\nc, x\n", "pass --no-quotes"),
                 file("a row before a short one", "f.csv", "score,url\n1,\"Hi\n2,x\nbye\"\n", "pass --no-quotes"),
                 file("a short row in quotes", "f.csv", "url,page_title\na,\"Hi\nb\nc,bye\"\n", "pass --no-quotes"),
                 file("a short row in quotes", "f.tsv", "url\tpage_title\na\t\"Hi\nb\nc\tbye\"\n", "pass --no-quotes"),

@@ -27,6 +27,8 @@ final class DelimitedRows implements RowSource {
     private final List<Integer> positions;
     private final int namedFields;
     private final Lookalikes lookalikes;
+    private final StrayQuotes strayQuotes;
+    private final boolean trustsQuotes;
     private final QuotedNulls quotedNulls;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
@@ -48,6 +50,8 @@ final class DelimitedRows implements RowSource {
         RowShape shape = new RowShape(header.names(), options, target);
         this.namedFields = shape.names().size();
         this.lookalikes = new Lookalikes(file, options, header.format(), shape, this::place);
+        this.strayQuotes = new StrayQuotes(header.format(), shape, this::place);
+        this.trustsQuotes = options.quotes;
     }
 
     static DelimitedRows open(Path file, FileOptions options, Target target, String usualDelimiter) throws IOException {
@@ -70,6 +74,7 @@ final class DelimitedRows implements RowSource {
                 skippedRows++;
             }
         }
+        strayQuotes.checkWhole();
         if (totalsPlace != null) {
             throw RowSource.badFile(
                     totalsPlace,
@@ -107,6 +112,9 @@ final class DelimitedRows implements RowSource {
                     "A value that holds the delimiter or a line break needs quotes. Remove totals and notes.");
         }
         lookalikes.check(record.toList());
+        if (!trustsQuotes) {
+            strayQuotes.check(record.toList());
+        }
         Map<Integer, Value> row = new HashMap<>();
         for (int field = 0; field < Math.min(record.size(), positions.size()); field++) {
             String value = record.get(field);
@@ -169,7 +177,7 @@ final class DelimitedRows implements RowSource {
     public List<String> closingNotes() {
         return Stream.concat(
                         Stream.of("blank rows are skipped: " + skippedRows).filter(_ -> skippedRows > 0),
-                        lookalikes.doubt().stream())
+                        strayQuotes.note().stream())
                 .toList();
     }
 

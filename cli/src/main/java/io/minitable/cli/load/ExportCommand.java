@@ -3,6 +3,7 @@ package io.minitable.cli.load;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Streams;
 import io.minitable.core.DurableFiles;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -110,6 +112,10 @@ public final class ExportCommand implements Callable<Integer> {
             boolean isCapped = sample != null && !setIfAllowed(statement, "minitable.sample = 'off'");
             statement.execute(
                     "SET minitable.sample = '%s'".formatted(isCapped ? Rate.parse(requireNonNull(sample)) : "off"));
+            if (isCapped) {
+                requireTable(connection);
+            }
+            statement.execute("SET client_min_messages = notice");
             setIfAllowed(statement, "minitable.allow_large_scans = on");
             setIfAllowed(statement, "statement_timeout = 0");
             // Only in a block does the driver fetch a result in pages.
@@ -117,9 +123,8 @@ public final class ExportCommand implements Callable<Integer> {
             statement.setFetchSize(FETCHED_ROWS);
             statement.setEscapeProcessing(false);
             try (ResultSet rows = statement.executeQuery(query(columns, isCapped))) {
-                if (isCapped && statement.getWarnings() == null) {
-                    // A session with a rate reads a small table whole.
-                    throw SqlState.UNDEFINED_OBJECT.error("\"" + table + "\" has no sample at " + sample);
+                if (isCapped && !namesSampleOfRows(statement.getWarnings())) {
+                    throw SqlState.UNDEFINED_OBJECT.error("\"" + table + "\" has no sample of rows at " + sample);
                 }
                 // A sample's notice names its watermark.
                 PrintWriter notes = command.commandLine().getErr();
@@ -129,6 +134,26 @@ public final class ExportCommand implements Callable<Integer> {
                 return new Written(copy(rows, columns.size(), parts), parts.finish());
             }
         }
+    }
+
+    /** In a session with a rate, a view would give estimates. */
+    private void requireTable(Connection connection) throws SQLException {
+        try (PreparedStatement view = connection.prepareStatement(
+                "SELECT 1 FROM pg_class WHERE oid = CAST(? AS regclass) AND relkind = 'v'")) {
+            view.setString(1, Sql.identifier(table));
+            if (view.executeQuery().next()) {
+                throw SqlState.WRONG_OBJECT_TYPE.error(
+                        "\"" + table + "\" is a view, and has no sample", "Export a sample of its table.");
+            }
+        }
+    }
+
+    /** A session with a rate reads a small table whole, and a sample by site where there is no other. */
+    private static boolean namesSampleOfRows(@Nullable SQLWarning notices) {
+        return notices != null
+                && Streams.stream(notices)
+                        .map(notice -> String.valueOf(notice.getMessage()))
+                        .anyMatch(text -> text.matches("sample=\\d.*") && !text.contains(" by="));
     }
 
     /** A user whose role has a ceiling can export what fits below it. */

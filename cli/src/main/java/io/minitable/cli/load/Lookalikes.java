@@ -1,17 +1,12 @@
 package io.minitable.cli.load;
 
-import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
@@ -29,12 +24,8 @@ final class Lookalikes {
     private final int columns;
     private final Set<String> names;
     private final Supplier<String> place;
-    private final RowShape shape;
     private final boolean isOfSpark;
-    private final boolean isPadded;
     private final boolean isDump;
-    private long longRows;
-    private String firstLongRow = "";
 
     Lookalikes(Path file, FileOptions options, CSVFormat format, RowShape shape, Supplier<String> place) {
         this.isOfSpark = SPARK_PART.matcher(String.valueOf(file.getFileName())).lookingAt();
@@ -43,8 +34,6 @@ final class Lookalikes {
         this.columns = shape.names().size();
         this.names = shape.names().stream().map(Lookalikes::plain).collect(toUnmodifiableSet());
         this.place = place;
-        this.shape = shape;
-        this.isPadded = format.getIgnoreSurroundingSpaces();
         this.isDump = delimiter.equals("\t") && options.nulls.contains(DUMPED_NULL);
     }
 
@@ -71,17 +60,6 @@ final class Lookalikes {
                 checkBackslashes(value);
             }
         }
-        if (!options.quotes && row.stream().anyMatch(value -> value != null && hasLineBreak(value))) {
-            checkLineBreaks(row);
-            firstLongRow = longRows++ == 0 ? place.get() : firstLongRow;
-        }
-    }
-
-    /** Two stray quotes can give the very bytes of a quoted letter, so the user is told of each file that has one. */
-    Optional<String> doubt() {
-        return Optional.of("rows that span several lines: " + longRows + ", the first at " + firstLongRow
-                        + ". If those lines are rows of their own, import again with --no-quotes.")
-                .filter(_ -> longRows > 0);
     }
 
     private boolean isHeader(List<? extends @Nullable String> row) {
@@ -105,7 +83,7 @@ final class Lookalikes {
                     "it has \\N, which is how a database dump writes NULL",
                     "If it means NULL, pass --null '\\N'. If it is text, pass --plain-backslashes.");
         }
-        if (isOfSpark && value.contains("\\\\") && (value.contains(delimiter) || hasLineBreak(value))) {
+        if (isOfSpark && value.contains("\\\\") && (value.contains(delimiter) || StrayQuotes.hasLineBreak(value))) {
             throw RowSource.badFile(
                     place.get(),
                     "it has two backslashes in quotes, which is how Spark writes one",
@@ -117,55 +95,5 @@ final class Lookalikes {
                     "it has a backslash that is an escape in a database dump",
                     "Load a dump with psql's \\copy. If the backslash is text, pass --plain-backslashes.");
         }
-    }
-
-    private static boolean hasLineBreak(String value) {
-        return value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0;
-    }
-
-    private void checkLineBreaks(List<? extends @Nullable String> row) {
-        // A delimiter in a value of one line was in quotes of its own, and parts nothing.
-        String text = row.stream()
-                .map(value -> Objects.toString(value, ""))
-                .map(value -> hasLineBreak(value) ? value : value.replace(delimiter, ""))
-                .collect(joining(delimiter));
-        List<String> lines = text.lines().filter(line -> !line.isEmpty()).toList();
-        if (lines.size() > 1 && looksLikeRows(lines)) {
-            throw RowSource.badFile(
-                    place.get(),
-                    "a quotation mark here joins lines that each look like a row",
-                    "If they are rows, pass --no-quotes. If they are one value, pass --quotes.");
-        }
-    }
-
-    /**
-     * Either the lines with the quotes fit the columns, or most of those between them do. Text often holds commas and semicolons,
-     * with a space after each, so it also takes numbers in their places, or later lines that are parted without such a space.
-     */
-    private boolean looksLikeRows(List<String> lines) {
-        Splitter atAll = Splitter.on(delimiter);
-        boolean isCommon = delimiter.equals(",") || delimiter.equals(";");
-        Splitter atTight = isPadded ? atAll : Splitter.onPattern(delimiter + "(?! )");
-        Predicate<String> isRow = line -> isCommon
-                ? shape.fits(atTight.splitToList(line))
-                : atAll.splitToList(line).size() >= columns;
-        Predicate<String> mayBeRow = isRow.or(line -> shape.fits(atAll.splitToList(line)));
-        List<String> between = lines.subList(1, lines.size() - 1);
-        // Lists, addresses and code end their lines with a comma.
-        List<String> rowsBetween = between.stream()
-                .filter(isRow.and(line -> CharMatcher.anyOf(delimiter + " ")
-                        .trimTrailingFrom(line)
-                        .contains(delimiter)))
-                .toList();
-        if (2 * rowsBetween.size() > between.size()
-                && (rowsBetween.size() > 1 || shape.hasItsNumbers(atAll.splitToList(rowsBetween.getFirst())))) {
-            return true;
-        }
-        List<String> ends = List.of(lines.getFirst(), lines.getLast());
-        long laterRows = lines.stream().skip(1).filter(isRow).count();
-        return ends.stream().allMatch(mayBeRow)
-                && (2 * laterRows >= lines.size() - 1
-                        || (laterRows > 0 && lines.stream().allMatch(mayBeRow))
-                        || ends.stream().map(atAll::splitToList).allMatch(shape::hasItsNumbers));
     }
 }

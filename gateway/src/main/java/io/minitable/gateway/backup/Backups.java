@@ -58,7 +58,7 @@ public final class Backups {
             TabletServers servers = serversAt(run.job().getLocation());
             return switch (run.job().getKind()) {
                 case BACKUP -> new Backup(run, servers, planner, snapshots, partBytes);
-                case RESTORE -> new Restore(run, servers, cluster, commands, new RowCounter(queries));
+                case RESTORE -> new Restore(run, servers, cluster, commands, new RowCounter(queries, client));
                 case VERIFY -> new StoredBackup(run, servers)::verify;
                 case DROP -> () -> new StoredBackup(run, servers).drop(this::list, cluster.version());
                 case UNRECOGNIZED ->

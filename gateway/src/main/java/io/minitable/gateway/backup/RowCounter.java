@@ -2,8 +2,10 @@ package io.minitable.gateway.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Table;
+import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
 import io.minitable.engine.Sql;
 import io.minitable.engine.query.Requester;
 import io.minitable.query.execute.QueryContext;
@@ -17,32 +19,40 @@ import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.LoneTable;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.parse.Parser;
-import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Counts the rows that a table has now. Any thread may use it, and is blocked meanwhile. */
-record RowCounter(QueryRunner queries) {
-    private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+record RowCounter(QueryRunner queries, MinitableClient client) {
+    private static final Logger LOG = LoggerFactory.getLogger(RowCounter.class);
+    private static final int ROWS_A_PAGE = 10_000;
 
+    /** A query is far quicker, but a restore must not fail for want of a worker, or over a limit that was set for analysts. */
     long count(Catalog.Table table, Cancellation cancellation) {
-        long firstFailureNanos = 0;
-        for (int attempt = 0; ; attempt++) {
-            try {
-                return countOnce(table, cancellation);
-            } catch (MinitableException failure) {
-                firstFailureNanos = attempt == 0 ? System.nanoTime() : firstFailureNanos;
-                boolean mayPass = TabletServers.mayPass(failure)
-                        || failure.is(SqlState.SERIALIZATION_FAILURE)
-                        || failure.is(SqlState.OUT_OF_MEMORY);
-                if (!mayPass || System.nanoTime() - firstFailureNanos > Retries.LIMIT.toNanos()) {
-                    throw failure;
-                }
-                cancellation.pause(RETRY_PAUSE);
-            }
+        try {
+            return new Retries(cancellation).get(() -> countByQuery(table, cancellation));
+        } catch (MinitableException failure) {
+            cancellation.check();
+            LOG.warn("Counting {} a page at a time, as its query failed: {}", table.name(), failure.getMessage());
+            return countByPages(client.table(table), cancellation);
         }
     }
 
-    private long countOnce(Catalog.Table table, Cancellation cancellation) {
+    private static long countByPages(Table table, Cancellation cancellation) {
+        long rows = 0;
+        for (Optional<KeyRange> rest = Optional.of(KeyRange.ALL); rest.isPresent(); ) {
+            KeyRange keys = rest.get();
+            Table.Page page =
+                    new Retries(cancellation).get(() -> cancellation.await(table.scanPage(keys, ROWS_A_PAGE)));
+            rows += page.rows().size();
+            rest = page.rest();
+        }
+        return rows;
+    }
+
+    private long countByQuery(Catalog.Table table, Cancellation cancellation) {
         var namespace = new LoneTable(table.schema().ofTable(table.id()), Instant.EPOCH);
         var context = new QueryContext(
                 ReadSettings.DEFAULTS.allowingLargeScans(),
