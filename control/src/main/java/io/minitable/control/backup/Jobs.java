@@ -73,7 +73,7 @@ public final class Jobs {
                 continue;
             }
             if (job.getMarks().getDropped()) {
-                known.addDroppedIds(job.getBackupId());
+                known.addDroppedBuilder().setId(job.getBackupId()).setLocation(job.getLocation());
             } else {
                 known.addKeptIds(job.getBackupId());
             }

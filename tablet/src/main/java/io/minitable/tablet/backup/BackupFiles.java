@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -95,12 +96,16 @@ record BackupFiles(Archive archive, String location, long id) {
         return archive.exists(folder() + COMPLETE_PLAN);
     }
 
-    /** Whether the location has a finished backup that uses parts of the one with this id. */
-    boolean namesAsBase(long baseId) {
+    /** Whether the location has a finished backup that uses parts of such a one. */
+    boolean namesAsBase(Predicate<BackupRef> which) {
         return manifest().exists()
                 && manifest().find().stream()
-                        .flatMap(found -> found.getBasesList().stream())
-                        .anyMatch(base -> base.getId() == baseId);
+                        .flatMap(found -> withAbsoluteBases(found).getBasesList().stream())
+                        .anyMatch(which);
+    }
+
+    boolean is(BackupRef backup) {
+        return backup.getId() == id && backup.getLocation().equals(location);
     }
 
     /** Notes which backups it claims. */

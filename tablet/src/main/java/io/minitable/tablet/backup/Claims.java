@@ -3,11 +3,13 @@ package io.minitable.tablet.backup;
 import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.BackupRef;
 import io.minitable.protocol.KnownIncrements;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -70,7 +72,7 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
                 .filter(BackupFiles::isBegun)
                 .map(BackupFiles::location)
                 .findFirst()
-                .or(() -> incrementAmong(neighbours(claimants), claimants))
+                .or(() -> incrementAmong(neighbours(claimants), named -> named.getId() == base.id(), claimants))
                 .ifPresent(this::refuseFor);
         for (BackupFiles claimant : claimants) {
             if (holds(claimant, known)) {
@@ -81,7 +83,8 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
                                 .formatted(base.location(), claimOf(claimant)));
             }
         }
-        incrementAmong(cousins(claimants), claimants).ifPresent(this::refuseFor);
+        // One that was copied with its base needs only that copy.
+        incrementAmong(cousins(claimants), base::is, claimants).ifPresent(this::refuseFor);
     }
 
     private void refuseFor(String increment) {
@@ -92,7 +95,7 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
 
     private boolean holds(BackupFiles claimant, KnownIncrements known) {
         // Its drop may not have found the base.
-        return !known.getDroppedIdsList().contains(claimant.id())
+        return known.getDroppedList().stream().noneMatch(claimant::is)
                 && isOpen(claimant)
                 && (known.getKeptIdsList().contains(claimant.id())
                         || base.archive().exists(claimOf(claimant) + FIRM)
@@ -131,11 +134,12 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
                 .flatMap(this::locationsIn);
     }
 
-    private Optional<String> incrementAmong(Stream<String> locations, List<BackupFiles> claimants) {
+    private Optional<String> incrementAmong(
+            Stream<String> locations, Predicate<BackupRef> isBase, List<BackupFiles> claimants) {
         return locations
                 .gather(Gatherers.mapConcurrent(
                         MANIFESTS_AT_ONCE,
-                        location -> Optional.of(location).filter(_ -> buildsOnBase(location, claimants))))
+                        location -> Optional.of(location).filter(_ -> buildsOnBase(location, isBase, claimants))))
                 .flatMap(Optional::stream)
                 .findFirst();
     }
@@ -192,9 +196,9 @@ record Claims(Function<String, Archive> archives, BackupFiles base) {
     }
 
     /** A backup with a damaged manifest cannot be restored, and so needs nothing. */
-    private boolean buildsOnBase(String location, List<BackupFiles> claimants) {
+    private boolean buildsOnBase(String location, Predicate<BackupRef> isBase, List<BackupFiles> claimants) {
         try {
-            return new BackupFiles(archives.apply(location), location, 0).namesAsBase(base.id());
+            return new BackupFiles(archives.apply(location), location, 0).namesAsBase(isBase);
         } catch (MinitableException failure) {
             if (!isNoLocation(failure) && !failure.is(SqlState.DATA_CORRUPTED) && mayBeIncrement(location, claimants)) {
                 throw failure;

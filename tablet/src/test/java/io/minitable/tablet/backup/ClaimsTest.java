@@ -255,6 +255,26 @@ class ClaimsTest {
         assertBaseGoes();
     }
 
+    @Test
+    void aCopyThatHasItsOwnCopyOfTheBaseHoldsNothing() {
+        increment.delete();
+        BackupRef.Builder copied = BackupRef.newBuilder().setId(1).setLocation(root + "/attic/kept/monday");
+        begin(root.resolve("attic/kept/tuesday"), 2)
+                .own()
+                .finish(BackupManifest.newBuilder().setId(2).addBases(copied).build());
+
+        assertBaseGoes();
+    }
+
+    @Test
+    void aRememberedDropEndsNoClaimInACopyOfTheChain() throws IOException {
+        Files.move(share, root.resolve("away"));
+        KnownIncrements.Builder known = KnownIncrements.newBuilder();
+        known.addDroppedBuilder().setId(2).setLocation("/original/tuesday");
+
+        assertThatThrownBy(() -> base.delete(known.build())).hasMessageContaining("may be the base");
+    }
+
     private void finishIncrement() {
         increment
                 .own()
