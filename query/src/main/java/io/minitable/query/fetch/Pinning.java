@@ -42,7 +42,11 @@ final class Pinning {
 
     private record Target(Table table, Key key) {}
 
-    private record Held(Table table, PinResponse answer) {}
+    private record Held(Table table, PinResponse answer) {
+        KeyRange keys() {
+            return Messages.range(answer.getTablet().getKeys());
+        }
+    }
 
     private record Unfixed(Table table, KeyRange range) {}
 
@@ -114,7 +118,8 @@ final class Pinning {
             TabletRoute tablet = answers.get(i).getTablet();
             Table table = targets.get(i).table();
             lease.add(tablet);
-            held.put(tablet.getTabletId(), new Held(table, answers.get(i)));
+            // Several targets can reach one tablet, which may split between its answers.
+            held.merge(tablet.getTabletId(), new Held(table, answers.get(i)), (one, other) -> other.keys().encloses(one.keys()) ? other : one);
             covered(table).put(Messages.range(tablet.getKeys()), tablet.getTabletId());
         }
         return true;
@@ -141,7 +146,7 @@ final class Pinning {
         List<Unfixed> left = held.values().stream()
                 .map(tablet -> new Unfixed(
                         tablet.table(),
-                        Messages.range(tablet.answer().getTablet().getKeys())))
+tablet.keys()))
                 .toList();
         held.clear();
         while (!left.isEmpty()) {

@@ -1,0 +1,107 @@
+package io.minitable.query.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.MessageLite;
+import io.minitable.client.ClientOptions;
+import io.minitable.client.MinitableClient;
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import io.minitable.core.TableSchema;
+import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.LocateResponse;
+import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.PinRequest;
+import io.minitable.protocol.PinResponse;
+import io.minitable.protocol.Redirect;
+import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.TabletRoute;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.Method;
+import io.minitable.rpc.Rpc;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.net.ProcessEnvironment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class PinningTest {
+    private static final long TABLE = 1;
+    private static final KeyRange LEFT = new KeyRange(Key.EMPTY, Key.of(5L));
+    private static final KeyRange RIGHT = new KeyRange(Key.of(5L), Key.EMPTY);
+
+    @AutoClose
+    private final ProcessEnvironment process = ProcessEnvironment.startClient(Optional.empty());
+
+    /** Tablet 1 has absorbed tablet 2, and splits tablet 3 off between its answers for the two. */
+    private static final class Reshaping implements Rpc {
+        @Override
+        @SuppressWarnings("unchecked")
+        public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+                String address, Method<Q, R> method, Q request, Duration timeout) {
+            MessageLite response = request instanceof PinRequest pin
+                    ? answer(pin).build()
+                    : LocateResponse.newBuilder().addRoutes(route(1, LEFT, 1)).addRoutes(route(2, RIGHT, 1)).build();
+            return CompletableFuture.completedFuture((R) response);
+        }
+
+        private static PinResponse.Builder answer(PinRequest request) {
+            PinResponse.Builder response = PinResponse.newBuilder().setAt(100);
+            boolean isLeft = request.getKey().isEmpty();
+            if (request.getTabletId() == 2) {
+                return response.setRedirect(Redirect.newBuilder().addRoutes(route(1, KeyRange.ALL, 2)));
+            } else if (request.getTabletId() == 3) {
+                return response.setTablet(route(3, RIGHT, 3));
+            } else if (request.getStep().hasHold()) {
+                return response.setTablet(isLeft ? route(1, KeyRange.ALL, 2) : route(1, LEFT, 3));
+            }
+            return isLeft ? response.setTablet(route(1, LEFT, 3)) : response.setRedirect(Redirect.newBuilder().addRoutes(route(3, RIGHT, 3)));
+        }
+
+        private static TabletRoute.Builder route(long tabletId, KeyRange keys, long epoch) {
+            return TabletRoute.newBuilder()
+                    .setTableId(TABLE)
+                    .setTabletId(tabletId)
+                    .setKeys(Messages.of(keys))
+                    .setEpoch(epoch)
+                    .addReplicas(NodeRef.newBuilder().setId(1).setAddress("server:1"))
+                    .setLeaderId(1);
+        }
+
+        @Override
+        public <Q extends MessageLite> void send(String address, Method<Q, Empty> method, Q message) {}
+
+        @Override
+        public <Q extends MessageLite, R extends MessageLite> void serve(
+                Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    @Test
+    void aSnapshotHasAllKeysThoughOneTabletAnswersBeforeAndAfterItsSplit() {
+        var rpc = new Reshaping();
+        Environment environment = Reflection.newProxy(
+                Environment.class,
+                (_, method, arguments) -> method.getName().equals("rpc") ? rpc : method.invoke(process, arguments));
+        var table = TableDescriptor.newBuilder()
+                .setId(TABLE)
+                .setSchema(Messages.of(TableSchema.of(List.of(Column.of("id", ColumnType.BIGINT)), "id")));
+        var catalog = new Catalog(CatalogState.newBuilder().addTables(table).build());
+
+        try (MinitableClient client = MinitableClient.on(environment, List.of("controller:1"), ClientOptions.DEFAULTS);
+                Snapshot snapshot = new Snapshots(environment)
+                        .take(List.of(Snapshots.Wanted.whole(client.table(catalog.table(TABLE).orElseThrow()))), new Cancellation())) {
+            assertThat(snapshot.covers(TABLE, List.of(KeyRange.ALL))).isTrue();
+        }
+    }
+}
