@@ -20,6 +20,7 @@ import io.minitable.protocol.PinRequest;
 import io.minitable.protocol.PinResponse;
 import io.minitable.protocol.PinStep;
 import io.minitable.protocol.StoredRow;
+import io.minitable.protocol.VersionRequest;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.VirtualServers.Server;
@@ -99,6 +100,20 @@ class PinTest {
             cluster.awaitSameRows(0, server);
             assertThat(rows(server, ref(1, timestamp))).hasSize(5).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void noWriteFallsAtOrBelowTheTimestampToWhichAVersionIsComplete() {
+        long watermark = cluster.write(puts(0, 1, "a")).getLast() + 50_000;
+        VersionRequest request = VersionRequest.newBuilder()
+                .setTableId(TABLE)
+                .setTabletId(TABLET)
+                .setKey(key(0).toByteString())
+                .setCompleteTo(watermark)
+                .build();
+        assertThat(cluster.call(cluster.leader(0), TabletMethods.VERSION, request).getUnchangedSince())
+                .isBetween(1L, watermark);
+        assertThat(cluster.write(puts(0, 1, "b")).getLast()).isGreaterThan(watermark);
     }
 
     @Test

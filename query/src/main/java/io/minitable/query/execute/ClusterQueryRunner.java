@@ -468,7 +468,8 @@ public final class ClusterQueryRunner implements QueryRunner {
         ReadSettings settings = context.settings();
         var options = new SourceReader.Options(
                 settings.readAt(), context.snapshot(), settings.allowLargeScans(), context.trace());
-        try (var reading = source.new Reading(plan.allReads(), options, context.cancellation())) {
+        OptionalLong watermark = view == null ? OptionalLong.empty() : OptionalLong.of(view.watermark());
+        try (var reading = source.new Reading(plan.allReads(), watermark, options, context.cancellation())) {
             plans.feed(
                     execution,
                     plan,
@@ -476,9 +477,7 @@ public final class ClusterQueryRunner implements QueryRunner {
                     reading,
                     read -> fetch(read, view, reading, context),
                     context.cancellation());
-            if (view != null) {
-                reading.requireAsAt(view.watermark());
-            }
+            reading.requireAsAtWatermark();
         }
     }
 

@@ -3,6 +3,7 @@ package io.minitable.query.fetch;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
+import io.minitable.core.ClusterVersion;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletVersion;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class SourceReader {
     /** Finding the start of a range costs a tablet about as much as reading so many rows. */
     private static final int ROWS_FOR_A_SEEK = 10;
+
+    private static final ClusterVersion COMPLETE_VERSIONS_SINCE = new ClusterVersion(5);
 
     private final Cluster cluster;
     private final MinitableClient client;
@@ -81,12 +84,14 @@ public final class SourceReader {
         private final Map<Stored, Set<TabletVersion>> latestVersions = new HashMap<>();
 
         private final int readCount;
+        private final OptionalLong watermark;
         private final Options options;
         private final Cancellation cancellation;
         private @Nullable Snapshot own;
 
-        /** Those of the reads that are not of the source are left out. */
-        public Reading(List<Read> reads, Options options, Cancellation cancellation) {
+        /** Those of the reads that are not of the source are left out. The watermark is the query's, if it has one. */
+        public Reading(List<Read> reads, OptionalLong watermark, Options options, Cancellation cancellation) {
+            this.watermark = watermark;
             this.options = options;
             this.cancellation = cancellation;
             List<Keys> all =
@@ -102,16 +107,24 @@ public final class SourceReader {
 
         /** Stands for what the table holds now. It equals an earlier answer only if no row has changed since. */
         public Object version(Stored table) {
-            Set<TabletVersion> versions = TabletVersions.of(open(client, table), List.of(KeyRange.ALL), cancellation);
+            Set<TabletVersion> versions = versionsOf(table, List.of(KeyRange.ALL));
             latestVersions.put(table, versions);
             return versions;
         }
 
+        private Set<TabletVersion> versionsOf(Stored table, List<KeyRange> ranges) {
+            long completeTo = cluster.version().isAtLeast(COMPLETE_VERSIONS_SINCE) ? watermark.orElse(0) : 0;
+            return TabletVersions.of(open(client, table), ranges, completeTo, cancellation);
+        }
+
         /** Once all is read, fails with {@link SourceChanged} unless those are the rows that the source had at the watermark. */
-        public void requireAsAt(long watermark) {
-            if (options.readAt().isPresent()) {
-                return;
+        public void requireAsAtWatermark() {
+            if (options.readAt().isEmpty()) {
+                watermark.ifPresent(this::requireAsAt);
             }
+        }
+
+        private void requireAsAt(long watermark) {
             wanted.keySet().stream()
                     .map(keys -> Map.entry(keys.table, unchangedSince(keys)))
                     .max(Map.Entry.comparingByValue())
@@ -120,11 +133,11 @@ public final class SourceReader {
                         throw new SourceChanged(latest.getKey().name(), watermark, OptionalLong.of(latest.getValue()));
                     });
             BlockSnapshot block = options.block();
-            if (block != null && !block.isOfStatement()) {
+            if (block == null ? own != null : !block.isOfStatement()) {
                 wanted.forEach((keys, pinned) -> {
                     long readAt = snapshotOf(pinned).timestamp();
                     if (readAt < watermark && lastChange(keys) > readAt) {
-                        throw new SourceChanged(keys.table.name(), watermark, OptionalLong.empty());
+                        throw new SourceChanged(keys.table.name(), watermark, block == null ? OptionalLong.of(watermark) : OptionalLong.empty());
                     }
                 });
             }
@@ -140,7 +153,7 @@ public final class SourceReader {
         private long lastChange(Keys keys) {
             return Objects.requireNonNullElseGet(
                             latestVersions.get(keys.table),
-                            () -> TabletVersions.of(open(client, keys.table), keys.ranges, cancellation))
+                            () -> versionsOf(keys.table, keys.ranges))
                     .stream()
                     .mapToLong(TabletVersion::getUnchangedSince)
                     .max()
@@ -247,7 +260,7 @@ public final class SourceReader {
         var probe = new Read.Partial(
                 "probe", table, null, ranges, listing, new Read.Enough(maxRows + 1, Read.Enough.Which.ANY), null);
         try (var reading = new Reading(
-                        List.of(probe), new Options(OptionalLong.empty(), null, false, Trace.NONE), cancellation);
+                        List.of(probe), OptionalLong.empty(), new Options(OptionalLong.empty(), null, false, Trace.NONE), cancellation);
                 Feed feed = reading.fetch(probe)) {
             long count = 0;
             for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = count > maxRows ? null : feed.next()) {

@@ -23,7 +23,8 @@ final class TabletVersions {
 
     private TabletVersions() {}
 
-    static Set<TabletVersion> of(Table table, List<KeyRange> ranges, Cancellation cancellation) {
+    /** No later change has a timestamp up to {@code completeTo}. */
+    static Set<TabletVersion> of(Table table, List<KeyRange> ranges, long completeTo, Cancellation cancellation) {
         Set<TabletVersion> versions = new HashSet<>();
         var answered = new KeyRangeMap<TabletVersion>();
         for (List<KeyRange> gaps = ranges;
@@ -31,7 +32,7 @@ final class TabletVersions {
                 gaps = gaps.stream().flatMap(gap -> answered.gaps(gap).stream()).toList()) {
             List<Key> keys = new Cuts(table, gaps, cancellation).firstKeys(gaps);
             for (TabletVersion version : cancellation.await(
-                    Futures.all(keys.stream().map(key -> ask(table, key)).toList()))) {
+                    Futures.all(keys.stream().map(key -> ask(table, key, completeTo)).toList()))) {
                 answered.put(Messages.range(version.getKeys()), version);
                 versions.add(version);
             }
@@ -39,14 +40,14 @@ final class TabletVersions {
         return versions;
     }
 
-    private static CompletableFuture<TabletVersion> ask(Table table, Key key) {
+    private static CompletableFuture<TabletVersion> ask(Table table, Key key, long completeTo) {
         return table.call(new TabletCall<>(
                 key,
                 TabletMethods.VERSION,
                 tablet -> VersionRequest.newBuilder()
                         .setTableId(table.id())
                         .setTabletId(tablet.getTabletId())
-                        .setKey(key.toByteString())
+                        .setKey(key.toByteString()).setCompleteTo(completeTo)
                         .build(),
                 response -> Optional.of(response.getRedirect()).filter(_ -> response.hasRedirect()),
                 TIMEOUT));

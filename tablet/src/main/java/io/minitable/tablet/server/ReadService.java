@@ -20,6 +20,9 @@ import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TableCells;
 import io.minitable.protocol.TabletVersion;
 import io.minitable.protocol.VersionRequest;
+import io.minitable.protocol.PinStep;
+import io.minitable.rpc.cluster.ClusterClock;
+import io.minitable.tablet.state.Overrun;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
@@ -63,6 +66,7 @@ public final class ReadService {
     private static final int MAX_KEPT_SCHEMAS = 256;
 
     private final Environment environment;
+    private final ClusterClock clock;
     private final Replicas replicas;
     private final Worker worker;
     private final AtomicInteger readsOffLoop = new AtomicInteger();
@@ -71,8 +75,9 @@ public final class ReadService {
             .build(CacheLoader.from(schema -> GeneratedColumns.of(Messages.schema(schema))));
     private int readsLoading;
 
-    public ReadService(Environment environment, Replicas replicas) {
+    public ReadService(Environment environment, ClusterClock clock, Replicas replicas) {
         this.environment = environment;
+        this.clock = clock;
         this.replicas = replicas;
         this.worker = environment.newWorker("tablet-read", THREADS);
         Gauge.builder("minitable.tablet.pending.reads", readsOffLoop::get)
@@ -92,8 +97,16 @@ public final class ReadService {
                 request.getTabletId(),
                 KeyRange.only(Key.from(request.getKey())),
                 List.of(),
-                replica -> CompletableFuture.completedFuture(replica.tablet().version()),
+                replica -> replica.last() >= request.getCompleteTo()
+                        ? CompletableFuture.completedFuture(replica.tablet().version())
+                        : raiseTime(replica, request.getCompleteTo()).thenCompose(_ -> version(request)),
                 redirect -> TabletVersion.newBuilder().setRedirect(redirect).build());
+    }
+
+    /** Fixing a pin does that, also one that nobody holds. */
+    private CompletableFuture<Void> raiseTime(Replica replica, long timestamp) {
+        Overrun.requirePlausible(timestamp, clock);
+        return replica.commit(PinStep.newBuilder().setFixAt(timestamp).build());
     }
 
     private CompletableFuture<GetResponse> get(GetRequest request) {
