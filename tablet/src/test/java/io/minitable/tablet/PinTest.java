@@ -111,7 +111,8 @@ class PinTest {
                 .setKey(key(0).toByteString())
                 .setCompleteTo(watermark)
                 .build();
-        assertThat(cluster.call(cluster.leader(0), TabletMethods.VERSION, request).getUnchangedSince())
+        assertThat(cluster.call(cluster.leader(0), TabletMethods.VERSION, request)
+                        .getUnchangedSince())
                 .isBetween(1L, watermark);
         assertThat(cluster.write(puts(0, 1, "b")).getLast()).isGreaterThan(watermark);
     }

@@ -20,6 +20,13 @@ class SuspectQueryTest {
 
     @Test
     void aQueryWhoseServerEndsGoesOnInTheOthersCappedWorker() throws Exception {
+        for (int hedged = 0; !killsTheServerBeforeAHedge(); hedged++) {
+            assertThat(hedged).isLessThan(5);
+        }
+    }
+
+    /** A server that stalls has its query hedged, which makes no suspect. The kill then comes too late to show anything. */
+    private static boolean killsTheServerBeforeAHedge() throws Exception {
         try (TestCluster cluster = TestCluster.start(3, 2, Map.of())) {
             cluster.execute(
                     "CREATE TABLE numbers (id integer PRIMARY KEY)",
@@ -34,7 +41,7 @@ class SuspectQueryTest {
                 LocalNode first = await().atMost(TestCluster.PATIENCE)
                         .until(
                                 () -> servers.stream()
-                                        .filter(server -> !fallbacks(server).isEmpty() && !hasSuspect(server))
+                                        .filter(server -> !fallbacks(server).isEmpty())
                                         .toList(),
                                 busy -> !busy.isEmpty())
                         .getFirst();
@@ -42,17 +49,23 @@ class SuspectQueryTest {
 
                 cluster.kill(first);
 
-                await().atMost(TestCluster.PATIENCE).until(() -> hasSuspect(second));
+                await().atMost(TestCluster.PATIENCE)
+                        .until(() -> !fallbacks(second).isEmpty());
+                if (fallbacks(second).stream().noneMatch(line -> line.contains("suspect"))) {
+                    assertThat(TestCluster.metric(
+                                    cluster.nodes(RoleName.GATEWAY).getFirst(),
+                                    "minitable_gateway_sample_hedges_total"))
+                            .as("the hedges of a query that is not suspect")
+                            .isPositive();
+                    return false;
+                }
                 statement.cancel();
                 assertThat(running).failsWithin(TestCluster.PATIENCE);
                 assertThat(TestCluster.query(analyst, "SELECT count(*) FROM numbers"))
                         .containsExactly(List.of("10000"));
+                return true;
             }
         }
-    }
-
-    private static boolean hasSuspect(LocalNode server) {
-        return fallbacks(server).stream().anyMatch(line -> line.contains("suspect"));
     }
 
     private static List<String> fallbacks(LocalNode server) {

@@ -119,7 +119,10 @@ final class Pinning {
             Table table = targets.get(i).table();
             lease.add(tablet);
             // Several targets can reach one tablet, which may split between its answers.
-            held.merge(tablet.getTabletId(), new Held(table, answers.get(i)), (one, other) -> other.keys().encloses(one.keys()) ? other : one);
+            held.merge(
+                    tablet.getTabletId(),
+                    new Held(table, answers.get(i)),
+                    (one, other) -> other.keys().encloses(one.keys()) ? other : one);
             covered(table).put(Messages.range(tablet.getKeys()), tablet.getTabletId());
         }
         return true;
@@ -144,9 +147,7 @@ final class Pinning {
     /** A tablet that has split meanwhile answers for its left half. Its child holds the rest, and is fixed in a further round. */
     private boolean fix(long timestamp) {
         List<Unfixed> left = held.values().stream()
-                .map(tablet -> new Unfixed(
-                        tablet.table(),
-tablet.keys()))
+                .map(tablet -> new Unfixed(tablet.table(), tablet.keys()))
                 .toList();
         held.clear();
         while (!left.isEmpty()) {

@@ -38,8 +38,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a partial query on one replica of each shard of a sample. A server that is killed or falls silent during a scan cannot be told from one
- * that the scan is ending, so the next replica is asked either way, but to run it in its capped worker process.
+ * Runs a partial query on one replica of each shard of a sample. A server that was killed during a scan cannot be told from one
+ * that the scan has ended, so the next replica is asked either way, but to run it in its capped worker process.
  */
 public final class SampleFetcher {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
@@ -261,8 +261,7 @@ public final class SampleFetcher {
                     .setSubscription(subscription)
                     .setUser(view.requester().user())
                     .setSession(view.requester().session())
-                    .setIsSuspect(mayBuild
-                            && (!running.isEmpty() || view.work().isSuspect().get()))
+                    .setIsSuspect(mayBuild && view.work().isSuspect().get())
                     .setNoBuild(!mayBuild)
                     .setBeginWithinMillis(view.work().terms().beginWithin().toMillis())
                     .setWaitMillis(untried.isEmpty() ? LAST_WAIT_MILLIS : BRIEF_WAIT_MILLIS);
@@ -335,8 +334,7 @@ public final class SampleFetcher {
                         view.trace(), read, () -> "shard " + part.shard().getId(), rows);
             } catch (MinitableException failure) {
                 cancellation.check();
-                boolean mayFitAnother = failure.is(SqlState.OUT_OF_MEMORY) && !running.isEmpty();
-                if (!isRetriable(failure) && !mayFitAnother) {
+                if (!isRetriable(failure)) {
                     throw failure;
                 } else if (answered.equals(lookUp)) {
                     return null;

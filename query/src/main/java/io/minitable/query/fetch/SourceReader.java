@@ -2,8 +2,8 @@ package io.minitable.query.fetch;
 
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
-import io.minitable.core.Key;
 import io.minitable.core.ClusterVersion;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletVersion;
@@ -137,7 +137,10 @@ public final class SourceReader {
                 wanted.forEach((keys, pinned) -> {
                     long readAt = snapshotOf(pinned).timestamp();
                     if (readAt < watermark && lastChange(keys) > readAt) {
-                        throw new SourceChanged(keys.table.name(), watermark, block == null ? OptionalLong.of(watermark) : OptionalLong.empty());
+                        throw new SourceChanged(
+                                keys.table.name(),
+                                watermark,
+                                block == null ? OptionalLong.of(watermark) : OptionalLong.empty());
                     }
                 });
             }
@@ -152,8 +155,7 @@ public final class SourceReader {
 
         private long lastChange(Keys keys) {
             return Objects.requireNonNullElseGet(
-                            latestVersions.get(keys.table),
-                            () -> versionsOf(keys.table, keys.ranges))
+                            latestVersions.get(keys.table), () -> versionsOf(keys.table, keys.ranges))
                     .stream()
                     .mapToLong(TabletVersion::getUnchangedSince)
                     .max()
@@ -260,7 +262,10 @@ public final class SourceReader {
         var probe = new Read.Partial(
                 "probe", table, null, ranges, listing, new Read.Enough(maxRows + 1, Read.Enough.Which.ANY), null);
         try (var reading = new Reading(
-                        List.of(probe), OptionalLong.empty(), new Options(OptionalLong.empty(), null, false, Trace.NONE), cancellation);
+                        List.of(probe),
+                        OptionalLong.empty(),
+                        new Options(OptionalLong.empty(), null, false, Trace.NONE),
+                        cancellation);
                 Feed feed = reading.fetch(probe)) {
             long count = 0;
             for (Feed.Chunk chunk = feed.next(); chunk != null; chunk = count > maxRows ? null : feed.next()) {

@@ -31,8 +31,8 @@ final class TabletVersions {
                 !gaps.isEmpty();
                 gaps = gaps.stream().flatMap(gap -> answered.gaps(gap).stream()).toList()) {
             List<Key> keys = new Cuts(table, gaps, cancellation).firstKeys(gaps);
-            for (TabletVersion version : cancellation.await(
-                    Futures.all(keys.stream().map(key -> ask(table, key, completeTo)).toList()))) {
+            for (TabletVersion version : cancellation.await(Futures.all(
+                    keys.stream().map(key -> ask(table, key, completeTo)).toList()))) {
                 answered.put(Messages.range(version.getKeys()), version);
                 versions.add(version);
             }
@@ -47,7 +47,8 @@ final class TabletVersions {
                 tablet -> VersionRequest.newBuilder()
                         .setTableId(table.id())
                         .setTabletId(tablet.getTabletId())
-                        .setKey(key.toByteString()).setCompleteTo(completeTo)
+                        .setKey(key.toByteString())
+                        .setCompleteTo(completeTo)
                         .build(),
                 response -> Optional.of(response.getRedirect()).filter(_ -> response.hasRedirect()),
                 TIMEOUT));

@@ -50,7 +50,10 @@ class PinningTest {
                 String address, Method<Q, R> method, Q request, Duration timeout) {
             MessageLite response = request instanceof PinRequest pin
                     ? answer(pin).build()
-                    : LocateResponse.newBuilder().addRoutes(route(1, LEFT, 1)).addRoutes(route(2, RIGHT, 1)).build();
+                    : LocateResponse.newBuilder()
+                            .addRoutes(route(1, LEFT, 1))
+                            .addRoutes(route(2, RIGHT, 1))
+                            .build();
             return CompletableFuture.completedFuture((R) response);
         }
 
@@ -64,7 +67,9 @@ class PinningTest {
             } else if (request.getStep().hasHold()) {
                 return response.setTablet(isLeft ? route(1, KeyRange.ALL, 2) : route(1, LEFT, 3));
             }
-            return isLeft ? response.setTablet(route(1, LEFT, 3)) : response.setRedirect(Redirect.newBuilder().addRoutes(route(3, RIGHT, 3)));
+            return isLeft
+                    ? response.setTablet(route(1, LEFT, 3))
+                    : response.setRedirect(Redirect.newBuilder().addRoutes(route(3, RIGHT, 3)));
         }
 
         private static TabletRoute.Builder route(long tabletId, KeyRange keys, long epoch) {
@@ -100,7 +105,10 @@ class PinningTest {
 
         try (MinitableClient client = MinitableClient.on(environment, List.of("controller:1"), ClientOptions.DEFAULTS);
                 Snapshot snapshot = new Snapshots(environment)
-                        .take(List.of(Snapshots.Wanted.whole(client.table(catalog.table(TABLE).orElseThrow()))), new Cancellation())) {
+                        .take(
+                                List.of(Snapshots.Wanted.whole(
+                                        client.table(catalog.table(TABLE).orElseThrow()))),
+                                new Cancellation())) {
             assertThat(snapshot.covers(TABLE, List.of(KeyRange.ALL))).isTrue();
         }
     }

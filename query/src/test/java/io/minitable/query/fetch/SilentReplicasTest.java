@@ -1,7 +1,6 @@
 package io.minitable.query.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -11,7 +10,6 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.core.Settings;
-import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.query.Requester;
 import io.minitable.protocol.CatalogState;
@@ -63,7 +61,6 @@ class SilentReplicasTest {
     private final Semaphore probes = new Semaphore(0);
     private volatile Predicate<Asked> isHeld = _ -> false;
     private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
-    private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
     private SampleFetcher fetcher;
 
     private record Asked(int server, SampleQueryRequest request, CompletableFuture<Void> turn) {}
@@ -101,6 +98,7 @@ class SilentReplicasTest {
 
     @BeforeEach
     void start(@TempDir Path folder) {
+        var meters = new SimpleMeterRegistry();
         var spools = new Spools(folder, new MemoryAccount(128 << 20), new Settings(Map.of()), meters);
         fetcher = new SampleFetcher(new Servers(), spools, meters);
     }
@@ -130,34 +128,11 @@ class SilentReplicasTest {
         assertThat(ask()).isEqualTo(SHARDS);
         Asked scan = ofLateShard().getLast();
         assertThat(scan.request.getNoBuild()).isFalse();
-        assertThat(scan.request.getIsSuspect()).isTrue();
 
         isHeld = one -> silent.contains(one.server);
         asked.clear();
         ask();
         assertThat(ofLateShard()).extracting(Asked::server).containsExactly(scan.server);
-        assertThat(ofLateShard()).noneMatch(one -> one.request.getIsSuspect());
-    }
-
-    @Test
-    void theFirstReplicaMayStillAnswerWhatIsTooMuchForTheOthersWorker() {
-        isHeld = one -> {
-            if (ofLateShard().equals(List.of(one))) {
-                silent.add(one.server);
-            } else if (one.request.getNoBuild()) {
-                one.turn.completeExceptionally(QueryMethods.DECLINED.error("this replica would have to scan"));
-            } else if (one.server / 2 == LATE_SHARD) {
-                one.turn.completeExceptionally(SqlState.OUT_OF_MEMORY.error("the worker is too small"));
-            }
-            return silent.contains(one.server);
-        };
-        CompletableFuture<Integer> answers = CompletableFuture.supplyAsync(this::ask, Thread::startVirtualThread);
-        await().forever()
-                .until(() -> answers.isDone()
-                        || meters.counter("minitable.gateway.sample.failovers").count() > 0);
-        ofLateShard().getFirst().turn.complete(null);
-
-        assertThat(answers.join()).isEqualTo(SHARDS);
     }
 
     private List<Asked> ofLateShard() {
