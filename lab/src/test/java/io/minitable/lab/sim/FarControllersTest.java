@@ -26,10 +26,11 @@ class FarControllersTest {
     }
 
     @Test
-    void sampleServersBehindOneRaiseTheWatermark() {
+    void sampleServersBehindOneLearnTheWatermarkAndBecomeHealthy() {
         delayCallsOf(NodeRole.SAMPLE);
-        scene.runSeconds(10);
+        scene.cluster.nodes(NodeRole.SAMPLE).forEach(SimulatedNode::restart);
 
+        scene.cluster.awaitHealthy();
         assertWatermarkPassesAWrite();
     }
 
