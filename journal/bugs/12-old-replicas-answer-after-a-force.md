@@ -54,6 +54,9 @@ Only the force can wait then, and it cannot tell a dead client from a cut-off on
 A force with a silent server takes 6 s more there. Each Java client makes a call a second to the controllers, and two entries in their log. `close` can wait a second for them.
 A client that ended without `close` makes the next force ask for the operator's word. A force waits up to 2 s more for gateways. A start without controllers takes up to a second more while some server is silent.
 
+**Open.** An independent tester (a model) found that a restored server asks only the servers that its disk lists, and so none that joined later (`norInReachOfOneThatJoinedAfterTheCopies`, `@KnownBug`).
+Not tried: servers without controllers could announce themselves to all on their own lists.
+
 **Left, with no fix.** A side with a quorum of servers, which two of three are, still serves a client that the operator has wrongly said to have stopped: see above, and the `@KnownBug` test `suchAClientIsNotServed`.
 So do servers from before a move that reach no node which knows of it. They see just what they would see had the tablet never moved, and all others failed. In both cases the writes are listed in `minitable.lost_writes` once the sides meet.
 

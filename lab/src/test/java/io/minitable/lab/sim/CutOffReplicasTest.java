@@ -206,6 +206,29 @@ class CutOffReplicasTest {
     }
 
     @Test
+    @KnownBug(value = "a restored server asks only those that its disk lists", failsWith = "Expecting code to raise")
+    void norInReachOfOneThatJoinedAfterTheCopies() {
+        Table table = open(program());
+        List<SimulatedNode.Backup> backups =
+                members.stream().map(SimulatedNode::backUp).toList();
+        scene.cluster.add("t5", NodeRole.TABLET);
+        scene.runSeconds(5);
+        scene.world.await(scene.cluster
+                .control()
+                .moveTablet(
+                        scene.tablet(KEY).getRoute().getTabletId(),
+                        members.getLast().name(),
+                        "t5"));
+        scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
+        members.forEach(SimulatedNode::crash);
+
+        members.forEach(node -> node.restore(backups.get(members.indexOf(node))));
+        scene.runSeconds(10);
+
+        assertNotServed(table);
+    }
+
+    @Test
     void ifNoneIsInReachTheWritesThatTheyTakeAreListedAsLost() {
         scene.cluster.add("t5", NodeRole.TABLET);
         scene.runSeconds(5);
