@@ -68,7 +68,7 @@ The [README](../README.md#known-issues) lists the open bugs. These have no test 
 - The gaps before `finish_upgrade`, and those of 0.4's views.
 - The totals across sites that are still far off at a fixed rate.
 
-**Worse than 0.4.0:** a computed checkpoint can land before its block's deletes, a reload holds its table's watermark.
+**Worse than 0.4.0:** a computed checkpoint can land before its block's deletes, and a reload holds its table's watermark.
 
 **No independent tester (a model) has tried** 869e5e7a, f7e64318, 1c111d09, e30860e5, 960ec91c, 36dce776, 7331616e, 14a0d9e3, or any fix from f6231c8f on. Most new tests of 3ec4cb08, 856e6362 and 31ca0ec0 were not seen to fail without their code, nor were those of the starting worker and of `import`'s notes.
 Since 0.4.0 the simulator has run only CI's seeds and batches of 100 to 300. Only [plain writes and one panel](cost-of-the-fixes.md#after-the-fourth-release) have been timed.

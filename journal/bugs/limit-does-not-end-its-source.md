@@ -16,6 +16,8 @@ Such a part can then fail though no row takes that branch. After such a failure,
 
 **Cost.** Such a query on a source of 1,000 rows or more is computed whole before its first row is sent, and perhaps several times. A finite source beyond those sizes can be refused needlessly. Not timed.
 
-**A recursion that itself uses an outer row** counts each outer row's rows inside its step, and stops at the guess. The marked row is there only for those that reached it. All outer rows get the same guess, so one that needs a million rows makes every endless one as long: 2 of 180 generated queries took over 10 s for that.
+**A recursion that itself uses an outer row** counts each outer row's rows inside its step, and stops at the guess. The marked row is there only for those that reached it. All outer rows get the same guess, so one that needs a million rows makes every endless one as long: 2 of 180 generated queries took over 10 s for that. Beside `random()` the guess is 100,000 rounds, which took over 10 s too.
+
+**Left.** `EXISTS` ends an endless recursion under an outer row only if it has a `LIMIT`.
 
 **Tests.** `EndlessSourcesTest`, and the end of `queries.sql`.

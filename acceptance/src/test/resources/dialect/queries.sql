@@ -422,3 +422,6 @@ with b as (select * from langs order by code desc limit 5) select (select code f
 select id, coalesce(nullif(id % 2, 0), (select n + 1 from (select n from unnest(array[5, 3, 9]) n union all select 99) q where n > 2 limit 1)) from mixed
 select d in ('2026-11-01 23:30-08', tz) from (values (date '2026-11-01', timestamptz '2020-01-01')) t (d, tz)
 select min(x), max(x) from (select case when id = 1 then N'z' when id % 2 = 0 then N'a ' else N'bbb' end x from mixed) q
+select (select 1), (select 1) b from mixed group by rollup (1, b)
+select count(*) from (select random() a, random() b from generate_series(1, 3) group by 1, 2) q where a = b
+select (select n), (select n) from generate_series(1, 3) n group by rollup (2, (select n))

@@ -57,8 +57,7 @@ final class Grouper {
         if (item instanceof Row row) {
             return product(row.fields().stream().map(this::expand).toList());
         } else if (!(item instanceof Grouping grouping)) {
-            Scalar key = bindKey.apply(item);
-            return List.of(List.of(keyFor(key).orElseGet(() -> keys.variableFor(key))));
+            return List.of(List.of(keys.variableFor(bindKey.apply(item))));
         } else {
             List<List<List<Variable>>> parts =
                     grouping.items().stream().map(this::expand).toList();
@@ -116,7 +115,8 @@ final class Grouper {
         return keys.find(scalar)
                 .or(() -> keys.lifted().stream()
                         .filter(key -> Scalars.isVolatile(key.value())
-                                || Scalars.contains(key.value(), Scalar.Subquery.class::isInstance))
+                                || (Scalars.contains(key.value(), Scalar.Subquery.class::isInstance)
+                                        && !Trees.variables(key.value()).isEmpty()))
                         .filter(key -> asWritten.apply(key.value()).equals(asWritten.apply(scalar)))
                         .map(Binding::variable)
                         .findFirst());

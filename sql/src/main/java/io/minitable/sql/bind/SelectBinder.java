@@ -22,6 +22,7 @@ import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -231,12 +232,9 @@ final class SelectBinder {
             return;
         }
         unnestGroupedSets();
+        Map<Scalar, Scalar> firstKeys = new HashMap<>();
         Grouper grouper = new Grouper(
-                context,
-                relation,
-                select.groupBy(),
-                key -> expressions.requirePlain("GROUP BY", reference("GROUP BY", key)),
-                expressions::asWritten);
+                context, relation, select.groupBy(), key -> groupKey(key, firstKeys), expressions::asWritten);
         Scalar having = select.having() == null
                 ? Constant.TRUE
                 : grouper.rewrite(context.typing()
@@ -247,6 +245,12 @@ final class SelectBinder {
         rewriteResults(grouper::rewriteItem);
         relation = grouper.aggregation();
         filter(having);
+    }
+
+    /** Keys that are written alike are one, unless they are separate results, as in {@code SELECT random(), random() … GROUP BY 1, 2}. */
+    private Scalar groupKey(Expression expression, Map<Scalar, Scalar> firstKeys) {
+        Scalar key = expressions.requirePlain("GROUP BY", reference("GROUP BY", expression));
+        return results().anyMatch(key::equals) ? key : firstKeys.computeIfAbsent(expressions.asWritten(key), _ -> key);
     }
 
     /** A set that is grouped by makes its rows before the grouping, and any other after it. */
