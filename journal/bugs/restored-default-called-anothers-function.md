@@ -23,6 +23,7 @@ While a default cannot be bound, only its table's owner or an admin may define a
 
 **A fault of the fix,** which an independent tester (a model) found. A restore revived a dropped `fee(int)`, which then took live statements' calls from its successor `fee(bigint)`.
 Now no function is brought if the cluster has one of its name and number of parameters. The default calls that one, with the notice, and if it cannot, inserts that need the default fail.
+A second tester then had a default call an overload that had stood beside its own in the backup, with no notice. That is no successor, so such a restore fails with `42883`.
 
 **A function that was under way.** Gateways make these checks, so a `CREATE FUNCTION` escaped if the tables were staged between its check and its command. The command now lists the defaults that were checked, and the controllers
 refuse it with `40001` if another has the function's name in its text (`DefaultCalls`). For cluster version 0.4, a restore also compares the functions again before its last step.

@@ -147,4 +147,18 @@ class RestoredDefaultsTest {
         assertThat(cluster.value("SELECT price(1::bigint)")).isEqualTo("7");
         assertThat(cluster.value(INSERT)).isEqualTo("7");
     }
+
+    @Test
+    void anOverloadThatStoodBesideADefaultsFunctionDoesNotStandInForIt() throws Exception {
+        backup = Files.createTempDirectory(folder, "backup");
+        cluster.execute(
+                "CREATE FUNCTION price(x int) RETURNS int RETURN 1",
+                "CREATE FUNCTION price(x float8) RETURNS int RETURN 2",
+                "CREATE TABLE t (k int PRIMARY KEY, v int DEFAULT price(1))",
+                "CALL minitable.backup('" + backup + "')",
+                "DROP TABLE t",
+                "DROP FUNCTION price(int)");
+
+        refuses("42883", () -> restore(ALONE));
+    }
 }

@@ -73,7 +73,24 @@ final class FunctionsOfDefaults {
             requireNoRelation(function);
             requireNoRivalOfItsCalls(function, catalog);
         }
+        saved.values().stream()
+                .filter(each ->
+                        isCalled(each) && catalog.views().named(each.getName()).isEmpty())
+                .forEach(each -> requireNoSibling(each, catalog));
         return missing;
+    }
+
+    /** An overload that stood beside it in the backup is no successor. To bring the function or to leave it out would each give some calls another meaning. */
+    private void requireNoSibling(ViewDescriptor function, Catalog catalog) {
+        for (ViewDescriptor present :
+                catalog.views().functionsNamed(function.getFunction().getName())) {
+            if (areRivals(present, function) && saved.containsKey(present.getName())) {
+                throw SqlState.UNDEFINED_FUNCTION.error(
+                        "a default may need function %s, which cannot be restored, as it could take calls from %s"
+                                .formatted(function.getName(), present.getName()),
+                        "Create " + function.getName() + " first, or drop the other.");
+            }
+        }
     }
 
     private void requireNoRelation(ViewDescriptor function) {
