@@ -15,6 +15,8 @@
 - Groups by the elements of an array have bounds unless a sampled row is in one of them twice. That counts distinct keys, which is dear. An unsampled array that repeats one element very often would defeat it.
 - A moving sum or average has bounds if its groups are consecutive, and a condition on the key accounts for its short first frames.
 
+The new bounds sent `TimeGrids` round a cycle of renamed columns, which gave `54001`. It now follows each definition once.
+
 Still open are JSON numbers, which nothing limits, and arithmetic on `lag`. Most other refusals are of intervals that are truly wider than `max_error`. At 10%, which is what the benchmark calls useful, 40 are useful and 3 far off.
 
 **Cost.** A sum of groups with bounds aggregates its rows a second time.

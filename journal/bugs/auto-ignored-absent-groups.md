@@ -8,12 +8,12 @@
 
 **Fix.** Two rules.
 
-- No sample shows that no rare group exists, so `AbsentGroups` assumes one, with small totals and any other figures. The query is refused if that group could win a place, meet a condition that common groups fail, or be a neighbour. A floor on size shuts it out, and so do consecutive keys.
+- No sample shows that no rare group exists, so `AbsentGroups` assumes one, with small totals and any other figures. The query is refused if that group could win a place, meet a condition that common groups fail, or be a neighbour. A floor on a count shuts it out, and so do consecutive keys.
 - The winners of a contest are judged by the widest margin among all its rivals.
 
 An empty answer of figures, and a site's ratio of amounts, have no bound. The tail's warning of an absent group now serves percentiles and deviations too.
 
-**Rejected.** More evidence from tails. A tail has a column's largest values, and shows nothing of a rare group whose values are ordinary but whose mean is the highest.
+**Rejected.** Taking a top list, a sum or an estimated bar for a floor: a rare group passed each. More evidence from tails. A tail has a column's largest values, and shows nothing of a rare group whose values are ordinary but whose mean is the highest.
 
 **Left.** A plain breakdown, or its first rows by key, still lacks such a group's own row, and a notice says so if it has means. No fix exists: a table with that group and one without it have the same sample, so the only other choice is to answer no breakdown from a sample.
 

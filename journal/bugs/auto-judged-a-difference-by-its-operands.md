@@ -6,7 +6,7 @@
 
 **Cause.** `Figures` took arithmetic over a `lag`, a `max` or a `CASE` with a threshold for formatting.
 
-**Fix.** Such arithmetic is a figure. Where bounds cannot follow it they are open, so its margin is infinite.
+**Fix.** Such arithmetic is a figure, and so is a sum or a difference of intervals. Where bounds cannot follow it they are open, so its margin is infinite.
 
 **Cost.** These queries read the source or are refused, even if the result is far from zero.
 

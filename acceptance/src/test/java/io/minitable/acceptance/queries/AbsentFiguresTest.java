@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -100,6 +101,7 @@ class AbsentFiguresTest {
             })
     void anAbsentGroupThatCouldChangeOtherRowsMustBeShutOutByAFloor(String sql) throws SQLException {
         assertThat(noticeOf(sql.replace("$", ""))).contains("sample=off");
+        assertThat(noticeOf(sql.replace("$", "HAVING sum(7) > 1.5"))).contains("sample=off");
         assertThat(noticeOf(sql.replace("$", "HAVING count(*) >= 1000"))).contains("sample=30%");
         assertThat(noticeOf(sql.replace("$", "HAVING minitable_sample_rows() >= 30")))
                 .contains("sample=30%");
@@ -133,6 +135,26 @@ class AbsentFiguresTest {
                 + " k, count(*) n FROM freight WHERE kind <> %d GROUP BY 1) t";
         assertThat(noticeOf(sql.formatted(3))).contains("sample=30%");
         assertThat(noticeOf(sql.formatted(1))).contains("sample=off");
+    }
+
+    @Test
+    void gaugesMakeNoQueryTooDeep() throws SQLException {
+        assertThat(
+                        noticeOf(
+                                "WITH t AS (SELECT kind, avg(1.0 / (id + 100000)) f FROM freight GROUP BY 1 HAVING count(*) > 500) SELECT * FROM t WHERE f >= (SELECT max(f) FROM t)"))
+                .contains("sample=30%");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM (SELECT kind, avg(id) m FROM freight WHERE # GROUP BY 1 ORDER BY count(*) DESC LIMIT 10) t ORDER BY m LIMIT 1",
+                "SELECT kind, avg(id) FROM freight WHERE # GROUP BY 1 HAVING count(*) >= (SELECT count(*) / 100000.0 FROM freight) ORDER BY 2 LIMIT 1",
+                "SELECT kind, cume_dist() OVER (ORDER BY count(*) DESC) FROM freight WHERE # GROUP BY 1",
+                "SELECT avg(id) FILTER (WHERE kind = 0) * interval '1 second' - avg(id) FILTER (WHERE kind = 1) * interval '1 second' FROM freight"
+            })
+    void neitherAFalseFloorNorADifferenceOfIntervalsPasses(String sql) throws SQLException {
+        assertThat(noticeOf(sql)).contains("sample=off");
     }
 
     private static String noticeOf(String sql) throws SQLException {

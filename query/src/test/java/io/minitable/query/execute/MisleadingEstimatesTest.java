@@ -40,14 +40,11 @@ class MisleadingEstimatesTest extends OnNumbers {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {8, 10, 16, 20})
+    @ValueSource(ints = {2, 4, 5, 6, 10})
     void theGroupsOverABarThatOnlyTheLuckiestPasses(int groups) {
         String totals = "SELECT count(*) n FROM numbers GROUP BY copy % " + groups;
-        long luckiest = tables.run(totals, "10%", 1).stream()
-                .mapToLong(row -> (Long) row.getFirst())
-                .max()
-                .orElseThrow();
-        assertRefused("SELECT avg(n) FROM (%s) t WHERE n > %d".formatted(totals, luckiest - 25), "10%");
+        assertRefused(
+                "SELECT 0, avg(n) FROM (%s) t WHERE n > %d GROUP BY 1".formatted(totals, ROWS / groups + 1), "10%");
     }
 
     @Test

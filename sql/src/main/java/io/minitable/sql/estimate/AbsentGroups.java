@@ -72,19 +72,19 @@ final class AbsentGroups {
         return hurdleIn(condition, reader)
                 .filter(hurdle -> {
                     Meaning meaning = reader.read(hurdle.figure).meaning();
-                    if (meaning.kind() == Kind.RANK) {
-                        return !hurdle.isMinimum;
-                    }
-                    double least = meaning.oneRow() == null
-                            ? Double.MIN_NORMAL
-                            : GroupTail.MOST_LACKING * meaning.oneRow().onSample();
-                    return hurdle.isMinimum
-                            && isSize(hurdle.figure, reader)
-                            && Thresholds.number(Conditions.unwidened(hurdle.bar))
-                                            .orElse(least)
-                                    >= least;
+
+                    return hurdle.isMinimum && isSize(hurdle.figure, reader) && isOutOfReach(hurdle.bar, meaning);
                 })
                 .isPresent();
+    }
+
+    /** Whether no absent group's size passes the bar. One row may make a sum as large as any constant. */
+    private static boolean isOutOfReach(Scalar bar, Meaning size) {
+        double least = Thresholds.number(Conditions.unwidened(bar)).orElse(0);
+        Meaning.OneRow count = size.oneRow();
+        return count == null
+                ? size.kind() != Kind.TOTAL && least > 0
+                : least >= GroupTail.MOST_LACKING * count.onSample();
     }
 
     /** Whether a rare group may pass it where common ones fail. Places were checked with their windows. */
@@ -171,7 +171,7 @@ final class AbsentGroups {
             return kept;
         }
         Optional<SortKey> contest = figureIn(List.of(), sort.keys(), reader);
-        contest.filter(key -> key.descending() && isSize(key.value(), reader)).ifPresent(_ -> noteNoneAmong(kept));
+
         return contest.filter(key -> !isByCount(key, reader))
                 .map(key ->
                         kept.with(tested(kept.relation(), leads(key, reader), limit.offset() > 0 ? 0 : limit.count())))
@@ -185,6 +185,10 @@ final class AbsentGroups {
                 || !(isPlace || Neighbours.areUsedBy(window))
                 || reader.input().key().isUniqueOn(window.partition())) {
             return groups;
+        }
+        if (isPlace && !ScaleWindows.RANKS.contains(window.function().name())) {
+            // A share of all the groups counts the absent ones too.
+            throw Refusal.ABSENT_GROUP.error();
         }
         Optional<SortKey> contest = figureIn(window.partition(), window.order(), reader);
         if (contest.isPresent()) {

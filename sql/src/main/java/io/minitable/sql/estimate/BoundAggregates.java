@@ -188,12 +188,15 @@ record BoundAggregates(Scaling scaling, Relation rows, Aggregates aggregates, bo
         Scalar sign = signOf(aggregate.side());
         Scalar ofOneRow =
                 Reals.times(sign, isSum ? limit : Reals.minus(limit, Reals.over(values.sum(), values.count())));
-        Scalar lacking = Reals.times(
-                Numbers.real(GroupTail.MOST_LACKING),
-                Numbers.choice(Reals.compare(ofOneRow, "<", 0), Reals.ZERO, ofOneRow));
-        Scalar reach = Reals.over(Reals.times(sign, lacking), isSum ? scaling.fraction() : values.count());
+        Scalar lacking = Reals.over(
+                Reals.times(Numbers.real(GroupTail.MOST_LACKING), ofOneRow),
+                isSum ? scaling.fraction() : values.count());
         return FinalFunction.STORED_OR_NULL.call(
-                aggregate.type(), Reals.plus(formula.call(aggregate.side(), scaling.fraction(), inputs), reach));
+                aggregate.type(),
+                Formula.EXTENDED.call(
+                        aggregate.side(),
+                        scaling.fraction(),
+                        List.of(formula.call(aggregate.side(), scaling.fraction(), inputs), lacking)));
     }
 
     /** The bound that the automatic rate judges by. A sum of no sampled value has one too, and it allows for the {@link UnlistedGroups}. Without a tail, no value exceeds the size. */

@@ -16,6 +16,7 @@ import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.SubqueryKind;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
+import io.minitable.sql.value.PgType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -141,8 +142,9 @@ final class Figures {
     /** Whether it computes a number from others that have a sampling error. Precise operands do not make a precise difference. */
     private boolean mayMagnifyError(Scalar value) {
         return value instanceof Call call
-                && Numbers.isNumber(call.type())
-                && call.arguments().stream().allMatch(argument -> Numbers.isNumber(argument.type()))
+                && ((call.type().is(PgType.INTERVAL) && Set.of("+", "-").contains(call.name()))
+                        || (Numbers.isNumber(call.type())
+                                && call.arguments().stream().allMatch(argument -> Numbers.isNumber(argument.type()))))
                 && hasSamplingError(call);
     }
 

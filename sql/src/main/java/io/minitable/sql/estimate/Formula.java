@@ -38,6 +38,8 @@ public enum Formula {
     AVERAGE(inputs -> amounts(inputs).averageLow(), inputs -> amounts(inputs).averageHigh()),
     /** A bound that lies at least so far from an estimate. */
     WIDENED(inputs -> Math.min(inputs[1], inputs[2] - inputs[3]), inputs -> Math.max(inputs[1], inputs[2] + inputs[3])),
+    /** A bound that is moved outwards by so much, and never inwards. */
+    EXTENDED(inputs -> inputs[1] - Math.max(0, inputs[2]), inputs -> inputs[1] + Math.max(0, inputs[2])),
     /** A bound that is open if the input after it is above zero. */
     OPENED(inputs -> inputs[2] > 0
             ? new Bounds(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY)

@@ -98,6 +98,17 @@ final class TimeGrids {
         return type.is(PgType.TIMESTAMP) || type.is(PgType.TIMESTAMPTZ);
     }
 
+    /** A rewrite may rename a column and then give it its name back, so a definition can lead to itself. */
+    private Optional<Grid> gridOfColumn(Variable column) {
+        Scalar definition = definitions.remove(column);
+        if (definition == null) {
+            return Optional.empty();
+        }
+        Optional<Grid> grid = gridOf(definition);
+        definitions.put(column, definition);
+        return grid;
+    }
+
     /** Every date lies on the grid of days. */
     private Optional<Grid> gridOf(Scalar time) {
         if (time.type().is(PgType.DATE)) {
@@ -105,8 +116,7 @@ final class TimeGrids {
                     new Grid(new Constant(LocalDate.EPOCH.atStartOfDay(), SqlType.TIMESTAMP), Interval.DAY_MICROS));
         }
         return switch (time) {
-            case Variable variable ->
-                Optional.ofNullable(definitions.get(variable)).flatMap(this::gridOf);
+            case Variable variable -> gridOfColumn(variable);
             case Cast(Scalar value, SqlType type)
             when isTimestamp(type) && type.equals(SqlType.of(type.kind())) -> gridOf(value);
             case Call call when !call.type().is(PgType.TIMESTAMP) -> Optional.empty();
