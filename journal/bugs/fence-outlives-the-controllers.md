@@ -18,7 +18,6 @@ So they must wait in both cases.
 | --- | --- |
 | A fence that lapses unless a second message confirms it. | It would pass the test below, and only move the same window behind that message. |
 | A tablet without the fence calls the command off. | That covers only the time between the first fence and the last. Servers would need every route of the table, and the refusal would have to outlast splits, merges and forces. |
-| Under `DROP COLUMN`, only writes that name the column wait. | A gateway that knows of the drop would clear the cell before the tablet has logged that. One that does not know would then read NULL, and could delete by it. That trades an outage for a loss. |
 | The log holds only the intent, and the tablets commit among themselves. | It would end the fault. They would have to carry out the command too, so `TRUNCATE` could no longer make a new table id, on which samples, pins and clients rely. Not built. |
 
 **Test.** `TableFencesTest.norDoesOneThatHasJustFallenSilentThoughTheControllersFailMeanwhile`, and `writesGoOnIfTheControllersFailBeforeTheyLogTheCommand`, marked `@KnownBug`.

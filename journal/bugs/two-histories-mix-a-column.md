@@ -13,8 +13,6 @@ If no node remembers the column, the operator adds `_mixed_N bytea` there, which
 A place that no tablet has used is given out. When a node brings the forgotten column, the later one stays, provided that every tablet has a leader that has logged it. The forgotten one and its views are listed, and the samples are rebuilt.
 Without that proof the tablets may be back on the other history's disks, so the table leaves service, and is recovered with a `bytea` column.
 
-A Java client can outlive every node's memory of its column. So a `Table` with added columns sends a hash of what they were made as, and a tablet that has others in their places refuses with `42703`. That takes ten bytes a mutation, which are not logged.
-
 **Taken back.** For a while such a table was recovered with the later column. Review found that this is just the case in which its cells may be either's, so it could show wrong values.
 
 **Rejected.** Column ids that are never reused, which would change every stored row. Asking all servers, which would refuse `ADD COLUMN` after the loss of one machine.

@@ -64,7 +64,6 @@ final class PendingWrite {
                 .setKey(write.key().toByteString())
                 .setValue(write.value())
                 .setIfCommitTimestamp(write.ifCommitTimestamp())
-                .setColumnsMark(write.columnsMark())
                 .setPosition(position);
         if (follows != null) {
             mutation.setFollows(follows);

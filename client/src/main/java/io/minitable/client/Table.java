@@ -15,7 +15,6 @@ import io.minitable.protocol.SweepRequest;
 import io.minitable.protocol.SweptPage;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
-import io.minitable.rpc.ColumnMarks;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -134,16 +133,14 @@ public final class Table {
     }
 
     private CompletableFuture<WriteResult> give(Write own) {
-        return session.write(List.of(own.marked(columnsMark())), giver).getFirst();
+        return session.write(List.of(own), giver).getFirst();
     }
 
     private List<Write> checked(List<Write> writes) {
         List<Write> given = List.copyOf(writes);
         if (checksShapes) {
             given.forEach(write -> WriteShapes.require(write, schema()));
-            return given.stream()
-                    .map(write -> named(write).marked(columnsMark()))
-                    .toList();
+            return given.stream().map(this::named).toList();
         }
         return given;
     }
@@ -219,24 +216,11 @@ public final class Table {
     }
 
     private GetRequest.Builder newGet() {
-        return generating()
-                .map(GetRequest.newBuilder()::setGenerating)
-                .orElseGet(GetRequest::newBuilder)
-                .setColumnsMark(columnsMark());
+        return generating().map(GetRequest.newBuilder()::setGenerating).orElseGet(GetRequest::newBuilder);
     }
 
     private ScanRequest.Builder newScan() {
-        return generating()
-                .map(ScanRequest.newBuilder()::setGenerating)
-                .orElseGet(ScanRequest::newBuilder)
-                .setColumnsMark(columnsMark());
-    }
-
-    /** Only an added column can be forgotten, and those are listed only under cluster versions that know marks. */
-    private long columnsMark() {
-        return checksShapes && table.descriptor().getColumnsAddedVersionCount() > 0
-                ? ColumnMarks.of(table.descriptor().getSchema())
-                : ColumnMarks.NONE;
+        return generating().map(ScanRequest.newBuilder()::setGenerating).orElseGet(ScanRequest::newBuilder);
     }
 
     /** What tablets need to compute generated columns for a program. A gateway computes its own. */

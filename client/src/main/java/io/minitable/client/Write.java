@@ -7,7 +7,6 @@ import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Mutation;
-import io.minitable.rpc.ColumnMarks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param ifCommitTimestamp if not 0, the write applies only while this is the commit timestamp of the row
  * @param namedCells the columns that its writer has named. It is refused if one of them has been dropped. Where they are not known, any
  *     column counts as named for which it has a value other than NULL.
- * @param columnsMark if not 0, the write is refused by a tablet that has other columns than these. Its {@link Table} sets it.
  */
 public record Write(
         long tableId,
@@ -26,8 +24,7 @@ public record Write(
         Key key,
         ByteString value,
         long ifCommitTimestamp,
-        @Nullable CellSet namedCells,
-        long columnsMark) {
+        @Nullable CellSet namedCells) {
     /** Bad bytes are thrown here, since a server would refuse the whole request that they share with other writes. */
     public Write {
         requireAtMost("a key", key.bytes().length, Key.MAX_BYTES);
@@ -37,7 +34,7 @@ public record Write(
     }
 
     public Write(long tableId, Mutation.Kind kind, Key key, ByteString value, long ifCommitTimestamp) {
-        this(tableId, kind, key, value, ifCommitTimestamp, null, ColumnMarks.NONE);
+        this(tableId, kind, key, value, ifCommitTimestamp, null);
     }
 
     /** A removal, or a node's own bytes, which only a table that was opened from the catalog takes. */
@@ -81,16 +78,12 @@ public record Write(
         if (commitTimestamp <= 0) {
             throw new IllegalArgumentException("no row has the commit timestamp " + commitTimestamp);
         }
-        return new Write(tableId, kind, key, value, commitTimestamp, namedCells, columnsMark);
+        return new Write(tableId, kind, key, value, commitTimestamp, namedCells);
     }
 
     /** For gateways: this write, as that of a statement which names these columns. */
     public Write naming(CellSet cells) {
-        return new Write(tableId, kind, key, value, ifCommitTimestamp, cells, columnsMark);
-    }
-
-    Write marked(long mark) {
-        return mark == columnsMark ? this : new Write(tableId, kind, key, value, ifCommitTimestamp, namedCells, mark);
+        return new Write(tableId, kind, key, value, ifCommitTimestamp, cells);
     }
 
     /** About what it takes in a request. */
@@ -98,7 +91,6 @@ public record Write(
         return key.bytes().length
                 + value.size()
                 + 24
-                + (columnsMark == ColumnMarks.NONE ? 0 : 10)
                 + (namedCells == null ? 0 : namedCells.bits().size() + 4);
     }
 }

@@ -1,7 +1,5 @@
 package io.minitable.control.state;
 
-import static io.minitable.rpc.ColumnMarks.firstName;
-
 import io.minitable.core.Column;
 import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
@@ -200,5 +198,9 @@ final class Alterations {
                 .clearDropped()
                 .clearNotNull()
                 .build();
+    }
+
+    static String firstName(ColumnDescriptor column) {
+        return column.getFirstName().isEmpty() ? column.getName() : column.getFirstName();
     }
 }

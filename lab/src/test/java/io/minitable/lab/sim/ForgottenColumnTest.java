@@ -15,10 +15,10 @@ import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogResponse;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The controllers go back to before a column that has been written. */
+/** A tablet takes the cells of a column that none of its servers hears of, and the controllers then forget that column. */
 class ForgottenColumnTest {
     private static final long KEY = 1;
     private static final Column CLICKS = Column.of("clicks", ColumnType.BIGINT);
@@ -27,9 +27,27 @@ class ForgottenColumnTest {
     private final SimulatedNode witness = scene.cluster.node("g1");
     private final List<SimulatedNode> controllers = scene.cluster.nodes(NodeRole.CONTROLLER);
 
+    @BeforeEach
+    void writeASalaryAndForgetItsColumn() {
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        scene.network.hold(packet -> packet.message() instanceof ReadCatalogResponse answer
+                && answer.hasCatalog()
+                && !packet.to().equals(witness.name()));
+        var _ = new ControlClient(witness.process(), witness.agent())
+                .addColumn(SampleScene.TABLE, Column.of("salary", ColumnType.BIGINT));
+        scene.runSeconds(1);
+        scene.world.await(open(witness).put(List.of(KEY, 1L, 7L)));
+
+        witness.crash();
+        controllers.forEach(SimulatedNode::crash);
+        scene.network.loseHeld();
+        scene.stopHolding();
+        controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
+    }
+
     @Test
     void itsPlaceIsKeptForANodeThatRemembersIt() {
-        writeASalaryAndForgetItsColumn();
         scene.runSeconds(10);
         assertThatThrownBy(() -> add(CLICKS)).hasMessageContaining("have a column that the controllers have forgotten");
 
@@ -42,7 +60,6 @@ class ForgottenColumnTest {
 
     @Test
     void soItIsWhileTheTabletCannotSay() {
-        writeASalaryAndForgetItsColumn();
         scene.network.hold(packet ->
                 packet.message() instanceof GroupBatch && !SimulatedCluster.CONTROLLERS.contains(packet.from()));
         scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::restart);
@@ -53,7 +70,6 @@ class ForgottenColumnTest {
 
     @Test
     void ifNoneDoesItsValuesCanBeReadAsBytes() {
-        writeASalaryAndForgetItsColumn();
         scene.runSeconds(10);
 
         add(Column.of("_mixed_3", ColumnType.BYTEA));
@@ -61,52 +77,6 @@ class ForgottenColumnTest {
 
         assertThat(row().get(2)).isInstanceOf(byte[].class);
         assertThat(row().get(3)).isNull();
-    }
-
-    @Test
-    void aClientThatOutlivesTheWholeClustersMemoryOfItCannotUseTheColumnInItsPlace() {
-        scene.network.isolate("operator");
-        List<SimulatedNode> nodes = scene.cluster.nodes();
-        List<SimulatedNode.Backup> backups =
-                nodes.stream().map(SimulatedNode::backUp).toList();
-        scene.world.await(addThroughWitness(Column.of("salary", ColumnType.BIGINT)));
-        var program = scene.world.start("program", scene.cluster.settingsOf("program", Map.of()));
-        Table table =
-                scene.world.await(MinitableClient.on(program, SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
-                        .tableAsync(SampleScene.TABLE));
-        scene.world.await(table.put(List.of(KEY, 1L, 7L)));
-
-        nodes.forEach(SimulatedNode::crash);
-        nodes.forEach(node -> node.restore(backups.get(nodes.indexOf(node))));
-        scene.runSeconds(10);
-        scene.world.await(addThroughWitness(CLICKS));
-        scene.runSeconds(1);
-
-        assertThatThrownBy(() -> scene.world.await(table.put(List.of(KEY, 1L, 8L))))
-                .hasMessageContaining("has been dropped");
-        assertThatThrownBy(() -> scene.world.await(table.get(Key.of(KEY)))).hasMessageContaining("has forgotten");
-    }
-
-    private CompletableFuture<String> addThroughWitness(Column column) {
-        return new ControlClient(witness.process(), witness.agent()).addColumn(SampleScene.TABLE, column);
-    }
-
-    /** None of the tablet's servers hears of the column. */
-    private void writeASalaryAndForgetItsColumn() {
-        List<SimulatedNode.Backup> backups =
-                controllers.stream().map(SimulatedNode::backUp).toList();
-        scene.network.hold(packet -> packet.message() instanceof ReadCatalogResponse answer
-                && answer.hasCatalog()
-                && !packet.to().equals(witness.name()));
-        var _ = addThroughWitness(Column.of("salary", ColumnType.BIGINT));
-        scene.runSeconds(1);
-        scene.world.await(open(witness).put(List.of(KEY, 1L, 7L)));
-
-        witness.crash();
-        controllers.forEach(SimulatedNode::crash);
-        scene.network.loseHeld();
-        scene.stopHolding();
-        controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
     }
 
     private void add(Column column) {

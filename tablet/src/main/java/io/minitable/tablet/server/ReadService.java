@@ -21,7 +21,6 @@ import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TableCells;
 import io.minitable.protocol.TabletVersion;
 import io.minitable.protocol.VersionRequest;
-import io.minitable.rpc.ColumnMarks;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
@@ -119,7 +118,6 @@ public final class ReadService {
     }
 
     private CompletableFuture<GetResponse> get(GetRequest request, List<Key> keys, Claim reply) {
-        requireColumns(request.getTabletId(), request.getColumnsMark());
         Function<TabletView, GetResponse> ofView = view -> rows(request, keys, view::get, view.cells(), reply);
         if (request.hasPin()) {
             return pinned(request.getPin(), Redirects.around(keys), ofView);
@@ -163,19 +161,7 @@ public final class ReadService {
         return response.build();
     }
 
-    private void requireColumns(long tabletId, long mark) {
-        Replica replica = mark == ColumnMarks.NONE ? null : replicas.serving(tabletId);
-        if (replica != null
-                && replica.leading()
-                && ColumnMarks.contradicts(
-                        replica.tablet().record().getColumns().getSchema(), mark)) {
-            throw SqlState.UNDEFINED_COLUMN.error(
-                    "the table was opened with a column that the cluster has forgotten", "Open the table again.");
-        }
-    }
-
     private CompletableFuture<ScanResponse> scan(ScanRequest request, Claim reply) {
-        requireColumns(request.getTabletId(), request.getColumnsMark());
         KeyRange keys = Messages.range(request.getKeys());
         if (request.hasPin()) {
             return pinned(request.getPin(), keys, view -> page(view, request, reply));

@@ -11,9 +11,7 @@ import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.Mutation.Refusal;
-import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.WriteRequest;
-import io.minitable.rpc.ColumnMarks;
 import io.minitable.sql.bind.Defaults;
 import io.minitable.sql.bind.WrittenDefault;
 import io.minitable.sql.generated.GeneratedColumns;
@@ -51,18 +49,6 @@ final class Screening {
                         mutation -> isForDroppedColumn(mutation, schema)
                                 ? refused(mutation, Refusal.DROPPED_COLUMN)
                                 : mutation);
-    }
-
-    /** A column that the cluster has forgotten, and whose place another has taken, is as one that was dropped. */
-    static WriteRequest forForgottenColumns(WriteRequest request, SchemaDescriptor schema) {
-        return request.getMutationsList().stream().allMatch(mutation -> mutation.getColumnsMark() == ColumnMarks.NONE)
-                ? request
-                : each(request, mutation -> {
-                    Mutation unmarked = mutation.toBuilder().clearColumnsMark().build();
-                    return ColumnMarks.contradicts(schema, mutation.getColumnsMark())
-                            ? refused(unmarked, Refusal.DROPPED_COLUMN)
-                            : unmarked;
-                });
     }
 
     private static boolean isForDroppedColumn(Mutation mutation, TableSchema schema) {

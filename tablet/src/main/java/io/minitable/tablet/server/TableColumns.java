@@ -37,13 +37,6 @@ final class TableColumns {
                         .map(record -> DECODED.getUnchecked(record.getColumns().getSchema())));
     }
 
-    /** The same as a message, which has no columns if none are known. */
-    static SchemaDescriptor described(TabletRecord tablet, Catalog catalog) {
-        return listed(tablet, catalog)
-                .map(table -> table.descriptor().getSchema())
-                .orElse(tablet.getColumns().getSchema());
-    }
-
     /** Of the same version: the generated columns that are about to be added, each time with the key's. */
     static List<TableSchema> keyChecks(TabletRecord tablet, Catalog catalog) {
         return Lists.transform(

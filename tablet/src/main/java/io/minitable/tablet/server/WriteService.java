@@ -146,10 +146,7 @@ public final class WriteService {
     }
 
     private CompletableFuture<WriteResponse> propose(WriteRequest request, WriteRequest screened, Replica replica) {
-        WriteRequest logged = Screening.forLog(
-                Screening.forForgottenColumns(
-                        screened, TableColumns.described(replica.tablet().record(), cluster.catalog())),
-                cluster.version());
+        WriteRequest logged = Screening.forLog(screened, cluster.version());
         KnownFields.requireAllowed(logged, cluster.version());
         long bytes = takeRoom(request, logged);
         return replica.write(logged).thenApply(result -> {
