@@ -150,7 +150,7 @@ class StatementsAcrossDropsTest {
     }
 
     @Test
-    void aCopyThatWouldGiveTheNewColumnItsFormerDefaultIsRefused() throws SQLException {
+    void aCopyGivesAColumnThatItKnewTheDefaultThatItHasNow() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
             sql.run("CREATE TABLE copied_between (k int PRIMARY KEY, hits int DEFAULT 1, wider bigint)");
             CopyIn copy = sql.connection()
@@ -160,14 +160,19 @@ class StatementsAcrossDropsTest {
             copy.writeToCopy("1\n".getBytes(UTF_8), 0, 2);
             TestCluster.shared().execute("ALTER TABLE copied_between DROP hits, ALTER wider SET DEFAULT 1");
 
-            Sql.fails("42703", copy::endCopy);
+            assertThat(copy.endCopy()).isEqualTo(1);
+            assertThat(sql.rows("SELECT * FROM copied_between")).isEqualTo("1|1");
         }
     }
 
     @Test
-    void soIsOneThatLacksADefaultOfItsOwnSession() throws SQLException {
+    void aCopyComputesTheNewDefaultInItsOwnSession() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
-            Sql.fails("42703", copyAcross(sql, "copied_zoned", "k", "1", "ADD hits timestamp DEFAULT now()")::endCopy);
+            sql.run("SET TimeZone = 'Asia/Tokyo'");
+            CopyIn copy = copyAcross(sql, "copied_zoned", "k", "1", "ADD hits timestamp DEFAULT to_timestamp(0)");
+
+            assertThat(copy.endCopy()).isEqualTo(1);
+            assertThat(sql.rows("SELECT k, hits::text FROM copied_zoned")).isEqualTo("1|1970-01-01 09:00:00");
         }
     }
 

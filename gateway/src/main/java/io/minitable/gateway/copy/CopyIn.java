@@ -1,5 +1,8 @@
 package io.minitable.gateway.copy;
 
+import java.util.stream.Stream;
+import io.minitable.gateway.statement.Services;
+import io.minitable.gateway.catalog.SessionNamespace;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.client.Write;
@@ -133,6 +136,34 @@ public final class CopyIn {
         output.flush();
         try (NewRows rows = new NewRows(context, table)) {
             readAll(reader, binary ? Formats.BINARY : Formats.TEXT, rows);
+            TableSchema now = context.definitionOf(table.id(), table.name()).schema();
+            return hasLostOnlyUnnamedColumns(now) ? writeWithDefaultsOf(now, rows) : rows.write();
+        }
+    }
+
+    private boolean hasLostOnlyUnnamedColumns(TableSchema now) {
+        return !now.visibleColumns().containsAll(table.schema().visibleColumns()) && !now.hasDroppedAnyOf(namedCells);
+    }
+
+    /** Another column may have taken a dropped one's place, so the COPY counts as made after the alteration. */
+    private long writeWithDefaultsOf(TableSchema now, NewRows read) {
+        Services services = context.services();
+        var later = new StatementContext(
+                services,
+                context.session(),
+                new SessionNamespace(services, context.session(), services.cluster().catalog(), context.cancellation()),
+                context.cancellation());
+        List<Integer> kept = Stream.concat(positions.stream(), now.keyColumns().stream()).toList();
+        var newDefaults = new RowDefaults(
+                later,
+                now.columns(),
+                now.visibleColumns().stream().filter(position -> !kept.contains(position)).toList());
+        try (NewRows rows = new NewRows(context, new Table.Stored(table.name(), table.id(), now))) {
+            read.takeBack(old -> {
+                @Nullable Object[] row = newDefaults.next();
+                kept.forEach(position -> row[position] = old.get(position));
+                rows.add(rows.encode(Arrays.asList(row)).naming(namedCells));
+            });
             return rows.write();
         }
     }
