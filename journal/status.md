@@ -110,7 +110,7 @@ A reviewer who wrote none of them found these tests weaker than before:
 
 - `KnownMisses` exempts 77 more cells as too cautious, and `CoverageThroughSqlTest` one. The wider low bounds caused both. The floor of 93% is unchanged, and a cautious cell's shorter side now has a limit.
 - `FailedCommitsTest` has one block only as a stopped commit. `SpoolsTest` has no rival reader.
-- `EvolvingSinkTest` asserts the refusals. `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
+- `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
 
 `PlanCacheTest` wants two of its plans only at the fourth refresh, and none for one rehearsed panel. Many planted bugs' remembered seeds are stale, which costs CI minutes.
 

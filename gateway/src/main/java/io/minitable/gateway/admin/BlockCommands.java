@@ -1,5 +1,8 @@
 package io.minitable.gateway.admin;
 
+import io.minitable.control.ControlClient;
+import io.minitable.core.TableSchema;
+import java.util.List;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.StatementContext;
@@ -9,7 +12,7 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.syntax.Errors;
 import java.util.Optional;
 
-/** One CREATE TABLE, DROP TABLE or TRUNCATE in a buffered block. It is checked now, and goes to the controllers at the commit. */
+/** One CREATE TABLE, DROP TABLE, TRUNCATE or ADD COLUMN in a buffered block. It is checked now, and goes to the controllers at the commit. */
 final class BlockCommands {
     private final StatementContext context;
     private final HeldDefinitions held;
@@ -43,6 +46,20 @@ final class BlockCommands {
         } else {
             throw SqlState.DUPLICATE_TABLE.error("relation \"" + name + "\" already exists");
         }
+    }
+
+    void addColumns(Catalog.Table table, TableSchema after) {
+        CreateTable like = ControlClient.creation(table.name(), after, List.of(), List.of());
+        List<String> calls = CallingDefault.callsOf(like, context.namespace());
+        context.held().holdAlteration(commit -> {
+            Catalog now = commit.confirmedCatalog();
+            if (TableChange.idByName(now, table.name(), table.schema()) != table.id()) {
+                throw TableChange.changedMeanwhile(table.name());
+            }
+            BlockCommit.requireCalls(like, calls, now, commit);
+            var rights = new Rights(commit);
+            new OldKeys(commit, now.requireTable(rights.requireOwned(table.name())), after).checkAndAlter(rights.controllers(), List.of());
+        });
     }
 
     void truncate(String name) {

@@ -59,6 +59,7 @@ public final class BlockCommit {
             commit.prepare(successors);
             commit.write(successors);
         }
+        block.alteration().ifPresent(alteration -> alteration.accept(context));
     }
 
     private void prepare(Successors successors) {
@@ -100,7 +101,7 @@ public final class BlockCommit {
     private void checkDefinitions(List<Definition> definitions, Catalog now) {
         changes.clear();
         definitions.forEach(definition -> changes.add(TableChange.checked(definition, now, context)));
-        definitions.forEach(definition -> definition.creation().ifPresent(creation -> requireSameCalls(creation, now)));
+        definitions.forEach(definition -> definition.creation().ifPresent(creation -> requireCalls(creation, block.definitions().callsOf(creation), now, context)));
         for (Written written : due.values()) {
             Table.Stored table = written.table();
             controllers.requireOutcomesIn(now, table.name(), context.cancellation());
@@ -112,9 +113,9 @@ public final class BlockCommit {
         }
     }
 
-    private void requireSameCalls(CreateTable creation, Catalog now) {
+    static void requireCalls(CreateTable creation, List<String> calls, Catalog now, StatementContext context) {
         var names = new SessionNamespace(context.services(), context.session(), now, context.cancellation());
-        if (!CallingDefault.callsOf(creation, names).equals(block.definitions().callsOf(creation))) {
+        if (!CallingDefault.callsOf(creation, names).equals(calls)) {
             throw SqlState.SERIALIZATION_FAILURE.error(
                     "a function that a default of \"" + creation.getName()
                             + "\" calls was dropped or overloaded while this block was open",

@@ -1,5 +1,7 @@
 package io.minitable.gateway.statement;
 
+import java.util.function.Consumer;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -36,7 +38,8 @@ public final class HeldBlock implements AutoCloseable {
             int definitions,
             Map<Long, Long> rowsByTableId,
             CommitOrder.Mark order,
-            @Nullable Run run) {}
+            @Nullable Run run,
+            Optional<Consumer<StatementContext>> alteration) {}
 
     /** The latest statements, if they have come back to a table in one round, and what the block held before them. */
     private record Run(Written written, long rowsBefore, CommitOrder.Mark orderBefore) {}
@@ -65,6 +68,7 @@ public final class HeldBlock implements AutoCloseable {
     private Map<Long, Map<Key, HeldRows.Recipe>> lastRecipes = Map.of();
 
     private @Nullable Run run;
+    private Optional<Consumer<StatementContext>> alteration = Optional.empty();
     private Privilege needed = Privilege.ANALYST;
 
     /** The user may lose a right while the block is open. */
@@ -74,6 +78,30 @@ public final class HeldBlock implements AutoCloseable {
 
     public HeldDefinitions definitions() {
         return definitions;
+    }
+
+    /** Holds an ALTER TABLE. It is the block's only change and its last statement, so no row is held, or read, in two shapes. */
+    public void holdAlteration(Consumer<StatementContext> atCommit) {
+        if (!isEmpty()) {
+            throw alterationIsNotAlone();
+        }
+        alteration = Optional.of(atCommit);
+    }
+
+    public Optional<Consumer<StatementContext>> alteration() {
+        return alteration;
+    }
+
+    public void requireNoAlteration() {
+        if (alteration.isPresent()) {
+            throw alterationIsNotAlone();
+        }
+    }
+
+    private static MinitableException alterationIsNotAlone() {
+        return SqlState.FEATURE_NOT_SUPPORTED.error(
+                "ALTER TABLE must be the only change of a transaction block, and its last statement",
+                "Commit first, or use autocommit.");
     }
 
     /** The kind of user that may commit it. */
@@ -196,19 +224,20 @@ public final class HeldBlock implements AutoCloseable {
     }
 
     boolean isEmpty() {
-        return byTableId.isEmpty() && definitions.count() == 0;
+        return byTableId.isEmpty() && definitions.count() == 0 && alteration.isEmpty();
     }
 
     Mark mark() {
         Map<Long, Long> counts = new LinkedHashMap<>();
         byTableId.forEach((id, written) -> counts.put(id, written.rows().count()));
-        return new Mark(definitions.count(), counts, order.mark(), run);
+        return new Mark(definitions.count(), counts, order.mark(), run, alteration);
     }
 
     void rollBackTo(Mark mark) {
         definitions.keepFirst(mark.definitions());
         order.rollBackTo(mark.order());
         run = mark.run();
+        alteration = mark.alteration();
         lastRecipes = Map.copyOf(Maps.filterKeys(
                 lastRecipes,
                 id -> requireNonNull(byTableId.get(id)).rows().count()
