@@ -7,7 +7,8 @@
 **Cause.** A reader's own pins filled the bound, so one that needed more replicas on a server than that could never end. A pin that was refused after its entry was logged looked like a tablet that had changed.
 
 **Fix.** A server's oldest reader may pass the bound. Any other gets the error that names the setting.
+Review found that two readers could each be the oldest on a server that the other needed, and both wait for 30 s. A reader that is refused now lets go of its pins after a random while, and starts again.
 
 **Cost.** A server can hold one more pin than the bound for each of its replicas.
 
-**Test.** `PinTest.aLoneReaderPinsMoreTabletsThanTheBound`.
+**Test.** `PinTest.aLoneReaderPinsMoreTabletsThanTheBound`, and `RivalReadersTest`.

@@ -37,6 +37,7 @@ final class Pinning {
 
     private final Leases.Lease lease;
     private final Cancellation cancellation;
+    private final long yieldNanos;
     private final Map<Long, Held> held = new LinkedHashMap<>();
     private final Map<Long, KeyRangeMap<Long>> coveredByTable = new HashMap<>();
 
@@ -50,7 +51,9 @@ final class Pinning {
 
     private record Unfixed(Table table, KeyRange range) {}
 
-    Pinning(Leases.Lease lease, Cancellation cancellation) {
+    /** @param patience for how long it holds some tablets while a server has no room for the others */
+    Pinning(Leases.Lease lease, Duration patience, Cancellation cancellation) {
+        this.yieldNanos = System.nanoTime() + patience.toNanos();
         this.lease = lease;
         this.cancellation = cancellation;
     }
@@ -206,6 +209,7 @@ final class Pinning {
                                     .build();
                         },
                         response -> Optional.of(response.getRedirect()).filter(_ -> response.hasRedirect()),
-                        ANSWER_TIMEOUT));
+                        ANSWER_TIMEOUT,
+                        refusal -> refusal.is(SqlState.OVERLOADED) && !step.hasFixAt() && System.nanoTime() - yieldNanos > 0));
     }
 }

@@ -1,5 +1,7 @@
 package io.minitable.query.fetch;
 
+import io.minitable.core.MinitableException;
+import java.util.concurrent.ThreadLocalRandom;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.client.Table;
 import io.minitable.core.KeyRange;
@@ -18,6 +20,7 @@ import java.util.function.Supplier;
 public final class Snapshots {
     private static final Duration RETRY_LIMIT = Duration.ofSeconds(30);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+    private static final Duration PATIENCE_STEP = Duration.ofMillis(250);
 
     private final Leases leases;
     private final Supplier<Duration> lifetime;
@@ -69,13 +72,24 @@ public final class Snapshots {
         return take(wanted, OptionalLong.of(timestamp), cancellation);
     }
 
+    /** Two readers may each have filled a server that the other needs. One must let go, and stay away while the other tries. */
+    private static Duration patience(int attempt) {
+        return Duration.ofMillis(ThreadLocalRandom.current().nextLong(PATIENCE_STEP.toMillis() * (attempt + 1)));
+    }
+
     private Snapshot take(List<Wanted> wanted, OptionalLong at, Cancellation cancellation) {
         long giveUpNanos = System.nanoTime() + RETRY_LIMIT.toNanos();
         for (int attempt = 0; ; attempt++) {
             Leases.Lease lease = leases.open(lifetime.get());
             Optional<Snapshot> snapshot = Optional.empty();
+            Duration pause = RETRY_PAUSE.multipliedBy(Math.min(attempt, 10));
             try {
-                snapshot = new Pinning(lease, cancellation).run(wanted, at, attempt == 0);
+                snapshot = new Pinning(lease, patience(attempt), cancellation).run(wanted, at, attempt == 0);
+            } catch (MinitableException refusal) {
+                if (!refusal.is(SqlState.OVERLOADED) || System.nanoTime() - giveUpNanos > 0) {
+                    throw refusal;
+                }
+                pause = patience(attempt);
             } finally {
                 if (snapshot.isEmpty()) {
                     lease.release();
@@ -90,7 +104,7 @@ public final class Snapshots {
                         "Try again, or raise tablet.pin_bytes.");
             }
             retries.increment();
-            cancellation.pause(RETRY_PAUSE.multipliedBy(Math.min(attempt, 10)));
+            cancellation.pause(pause);
         }
     }
 }
