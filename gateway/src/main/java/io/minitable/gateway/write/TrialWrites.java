@@ -1,0 +1,63 @@
+package io.minitable.gateway.write;
+
+import io.minitable.core.SqlState;
+import io.minitable.core.MinitableException;
+import io.minitable.gateway.statement.SentWrites;
+import io.minitable.rpc.memory.Use;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.core.Key;
+import io.minitable.gateway.statement.StatementContext;
+import io.minitable.client.Table;
+import io.minitable.client.Write;
+import io.minitable.core.KeyRange;
+import io.minitable.query.fetch.Cuts;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds a tablet that is down, or has no room, before a statement writes to its others. Each gets a write whose condition cannot hold.
+ * That takes one more commit, so it is only for statements of several batches.
+ */
+final class TrialWrites {
+    private TrialWrites() {}
+
+    static void requireTaken(StatementContext context, Table table, Spool changes) {
+        if (context.isInBlock() || changes.count() <= Spool.BATCH_ROWS) {
+            return;
+        }
+        Cuts cuts = new Cuts(table, List.of(KeyRange.ALL), context.cancellation());
+        if (cuts.tabletCount() <= 1) {
+            cuts.refine(table, context.cancellation());
+        }
+        Map<Key, Write> byTablet = new HashMap<>();
+        try (Claim batches = context.services().memory().claim(Use.CHANGES)) {
+            context.cancellation().obtain(batches, changes.heapBytes(1));
+            changes.peekBatches(batch -> batch.forEach(
+                    change -> byTablet.computeIfAbsent(cuts.startOf(change.key()), _ -> trialOf(change.write(), table))));
+        }
+        if (byTablet.size() > 1) {
+            send(context, table, List.copyOf(byTablet.values()));
+        }
+    }
+
+    /** A full disk takes deletes, and nothing else. */
+    private static Write trialOf(Write write, Table table) {
+        Write trial = write.kind() == Premise.of(write).leavingNone
+                ? Write.delete(write.key())
+                : Write.update(write.key(), table.schema().patchOf(Map.of()));
+        return trial.ifUnchangedSince(SentWrites.IMPOSSIBLE_TIMESTAMP);
+    }
+
+    private static void send(StatementContext context, Table table, List<Write> trials) {
+        try {
+            table.writeAll(trials).forEach(context.cancellation()::await);
+        } catch (MinitableException failure) {
+            throw failure.is(SqlState.OUTCOME_UNKNOWN)
+                    ? SqlState.UNAVAILABLE.error(
+                            "a tablet of \"" + table.name() + "\" takes no writes, so none of these rows was sent",
+                            "Check minitable.tablets, and try again.")
+                    : failure;
+        }
+    }
+}
