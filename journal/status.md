@@ -114,6 +114,6 @@ A reviewer who wrote none of them found these tests weaker than before:
 
 `PlanCacheTest` wants two of its plans only at the fourth refresh, and none for one rehearsed panel. Many planted bugs' remembered seeds are stale, which costs CI minutes.
 
-Loaders: `ALTER TABLE` in a buffered block is refused. [`bench/features`](../docs/performance.md#the-other-features) has run again, and its worst gaps are not mended: small exact sums, small imports and scattered batches. Exact scans are two to three times as slow as [in the first release](earlier-figures.md#the-other-features), on another machine.
+Loaders: a buffered block takes no `ALTER TABLE` but a lone `ADD COLUMN`. [`bench/features`](../docs/performance.md#the-other-features) has run again, and its worst gaps are not mended: small exact sums, small imports and scattered batches. Exact scans are two to three times as slow as [in the first release](earlier-figures.md#the-other-features), on another machine.
 
 The manual has 22,900 words outside `docs/internals/`. Its recovery procedures were rewritten, but not rehearsed.
