@@ -1,6 +1,5 @@
 package io.minitable.client;
 
-import java.util.function.Predicate;
 import com.google.protobuf.MessageLite;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * A read of the tablet that holds a key, which is repeated until its leader answers.

@@ -17,7 +17,8 @@ class HalfwayStatementsTest {
         try (TestCluster cluster = TestCluster.start(5, 1, Map.of("controller.balance", "off"));
                 Wire large = new Wire(cluster);
                 Wire small = new Wire(cluster, 1)) {
-            cluster.execute("CREATE TABLE t (id int PRIMARY KEY) WITH (tablet_splits = '{1000,2000,3000,4000,5000,6000,7000,8000,9000}')");
+            cluster.execute(
+                    "CREATE TABLE t (id int PRIMARY KEY) WITH (tablet_splits = '{1000,2000,3000,4000,5000,6000,7000,8000,9000}')");
             List<String> majority = cluster.query("""
                     WITH r AS (SELECT tablet_id, unnest(replicas) AS server FROM minitable.tablets)
                     SELECT a.server, b.server FROM r a JOIN r b USING (tablet_id) WHERE a.server < b.server

@@ -1,29 +1,44 @@
 package io.minitable.acceptance.queries;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
-import java.util.Collections;
+import io.minitable.node.RoleName;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 class RivalReadersTest {
-    @Test
-    void readersThatEachFillAServerWithPinsTakeTurns() throws Exception {
-        try (TestCluster cluster = TestCluster.start(3, 1, Map.of("tablet.max_pins", "1"));
-                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            cluster.execute("CREATE TABLE t (id int PRIMARY KEY) WITH (tablet_splits = '{1,2,3,4,5}')");
-            cluster.execute("INSERT INTO t SELECT generate_series(0, 5)");
-            Callable<String> count = () -> cluster.value("SELECT count(*) FROM t");
+    private static final String COUNT = "SELECT count(*) FROM t";
 
-            for (int round = 0; round < 10; round++) {
-                for (Future<String> answer : threads.invokeAll(Collections.nCopies(3, count))) {
-                    assertThat(answer.get()).isEqualTo("6");
-                }
-            }
+    @Test
+    void aReaderThatFindsNoRoomLetsGoOfItsPinsAndStartsAgain() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3, 1, Map.of("tablet.max_pins", "1"));
+                Connection connection = cluster.connect();
+                Statement rival = connection.createStatement()) {
+            cluster.execute("CREATE TABLE t AS SELECT 1 AS n");
+            rival.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; " + COUNT);
+            double before = retries(cluster);
+
+            await().atMost(TestCluster.PATIENCE).untilAsserted(() -> {
+                assertThatThrownBy(() -> cluster.execute(
+                                "BEGIN ISOLATION LEVEL REPEATABLE READ; SET statement_timeout = '3s'; " + COUNT))
+                        .isInstanceOf(SQLException.class);
+                assertThat(retries(cluster)).isGreaterThan(before);
+            });
+
+            rival.execute("COMMIT");
+            assertThat(cluster.value(COUNT)).isEqualTo("1");
         }
+    }
+
+    private static double retries(TestCluster cluster) {
+        return cluster.nodes(RoleName.GATEWAY).stream()
+                .mapToDouble(gateway -> TestCluster.metric(gateway, "minitable_gateway_snapshot_retries"))
+                .sum();
     }
 }

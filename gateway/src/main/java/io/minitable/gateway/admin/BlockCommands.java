@@ -1,15 +1,15 @@
 package io.minitable.gateway.admin;
 
 import io.minitable.control.ControlClient;
-import io.minitable.core.TableSchema;
-import java.util.List;
 import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.syntax.Errors;
+import java.util.List;
 import java.util.Optional;
 
 /** One CREATE TABLE, DROP TABLE, TRUNCATE or ADD COLUMN in a buffered block. It is checked now, and goes to the controllers at the commit. */
@@ -58,7 +58,8 @@ final class BlockCommands {
             }
             BlockCommit.requireCalls(like, calls, now, commit);
             var rights = new Rights(commit);
-            new OldKeys(commit, now.requireTable(rights.requireOwned(table.name())), after).checkAndAlter(rights.controllers(), List.of());
+            new OldKeys(commit, now.requireTable(rights.requireOwned(table.name())), after)
+                    .checkAndAlter(rights.controllers(), List.of());
         });
     }
 

@@ -101,7 +101,10 @@ public final class BlockCommit {
     private void checkDefinitions(List<Definition> definitions, Catalog now) {
         changes.clear();
         definitions.forEach(definition -> changes.add(TableChange.checked(definition, now, context)));
-        definitions.forEach(definition -> definition.creation().ifPresent(creation -> requireCalls(creation, block.definitions().callsOf(creation), now, context)));
+        definitions.forEach(definition -> definition
+                .creation()
+                .ifPresent(
+                        creation -> requireCalls(creation, block.definitions().callsOf(creation), now, context)));
         for (Written written : due.values()) {
             Table.Stored table = written.table();
             controllers.requireOutcomesIn(now, table.name(), context.cancellation());

@@ -1,8 +1,5 @@
 package io.minitable.gateway.admin;
 
-import io.minitable.sql.type.TypeNames;
-import io.minitable.sql.value.PgType;
-import io.minitable.sql.syntax.TypeName;
 import io.minitable.core.Column;
 import io.minitable.core.Generation;
 import io.minitable.core.SqlState;
@@ -14,6 +11,9 @@ import io.minitable.sql.bind.WrittenDefault;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Statement;
+import io.minitable.sql.syntax.TypeName;
+import io.minitable.sql.type.TypeNames;
+import io.minitable.sql.value.PgType;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,8 @@ final class ColumnChanges {
 
     /** A column of a new table. */
     Column column(Statement.ColumnDefinition definition, List<String> keyNames) {
-        Column column = new Column(definition.name(), Binder.columnType(storedType(definition)), definition.notNull(), null);
+        Column column =
+                new Column(definition.name(), Binder.columnType(storedType(definition)), definition.notNull(), null);
         if (definition.generatedSql() != null) {
             return column.generatedAs(new Generation(
                     definition.generatedSql(),
@@ -55,7 +56,11 @@ final class ColumnChanges {
         if (!context.isInBlock() || TypeNames.resolve(definition.type()).kind() != PgType.JSON) {
             return definition.type();
         }
-        context.session().warn(new SqlState("01000"), "column \"" + definition.name() + "\" gets the type jsonb, which keeps no spaces, repeated keys or order of keys");
+        context.session()
+                .warn(
+                        new SqlState("01000"),
+                        "column \"" + definition.name()
+                                + "\" gets the type jsonb, which keeps no spaces, repeated keys or order of keys");
         return new TypeName(PgType.JSONB.catalogName(), List.of(), false);
     }
 

@@ -58,7 +58,7 @@ public final class Definitions {
             case Statement.Truncate truncate -> tables.holdable("TRUNCATE TABLE", () -> tables.truncate(truncate));
             case Statement.AlterTable alter -> {
                 Runnable action = () -> context.tableInCatalog(alter.table(), alter.ifExists())
-                                .ifPresent(name -> tables.alter(alter, name));
+                        .ifPresent(name -> tables.alter(alter, name));
                 yield alter.alterations().stream().allMatch(Statement.AddColumn.class::isInstance)
                         ? tables.holdable("ALTER TABLE", action)
                         : tables.command("ALTER TABLE", action);

@@ -1,8 +1,5 @@
 package io.minitable.gateway.copy;
 
-import java.util.stream.Stream;
-import io.minitable.gateway.statement.Services;
-import io.minitable.gateway.catalog.SessionNamespace;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.client.Write;
@@ -13,10 +10,12 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Result;
+import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.wire.Fields;
 import io.minitable.gateway.wire.Formats;
@@ -33,6 +32,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** COPY FROM STDIN. */
@@ -151,13 +151,17 @@ public final class CopyIn {
         var later = new StatementContext(
                 services,
                 context.session(),
-                new SessionNamespace(services, context.session(), services.cluster().catalog(), context.cancellation()),
+                new SessionNamespace(
+                        services, context.session(), services.cluster().catalog(), context.cancellation()),
                 context.cancellation());
-        List<Integer> kept = Stream.concat(positions.stream(), now.keyColumns().stream()).toList();
+        List<Integer> kept =
+                Stream.concat(positions.stream(), now.keyColumns().stream()).toList();
         var newDefaults = new RowDefaults(
                 later,
                 now.columns(),
-                now.visibleColumns().stream().filter(position -> !kept.contains(position)).toList());
+                now.visibleColumns().stream()
+                        .filter(position -> !kept.contains(position))
+                        .toList());
         try (NewRows rows = new NewRows(context, new Table.Stored(table.name(), table.id(), now))) {
             read.takeBack(old -> {
                 @Nullable Object[] row = newDefaults.next();

@@ -1,19 +1,24 @@
 package io.minitable.gateway.write;
 
-import io.minitable.core.SqlState;
-import io.minitable.core.MinitableException;
-import io.minitable.gateway.statement.SentWrites;
-import io.minitable.rpc.memory.Use;
-import io.minitable.rpc.memory.Claim;
-import io.minitable.core.Key;
-import io.minitable.gateway.statement.StatementContext;
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.client.Table;
 import io.minitable.client.Write;
+import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.query.fetch.Cuts;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.gateway.statement.SentWrites;
+import io.minitable.gateway.statement.StatementContext;
+import io.minitable.query.fetch.Cancellation;
+import io.minitable.rpc.Messages;
+import io.minitable.rpc.memory.Claim;
+import io.minitable.rpc.memory.Use;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * Finds a tablet that is down, or has no room, before a statement writes to its others. Each gets a write whose condition cannot hold.
@@ -26,19 +31,28 @@ final class TrialWrites {
         if (context.isInBlock() || changes.count() <= Spool.BATCH_ROWS) {
             return;
         }
-        Cuts cuts = new Cuts(table, List.of(KeyRange.ALL), context.cancellation());
-        if (cuts.tabletCount() <= 1) {
-            cuts.refine(table, context.cancellation());
-        }
+        NavigableSet<Key> starts = new TreeSet<>(List.of(Key.EMPTY));
+        tabletsOf(table, context.cancellation()).forEach(keys -> starts.add(keys.start()));
         Map<Key, Write> byTablet = new HashMap<>();
         try (Claim batches = context.services().memory().claim(Use.CHANGES)) {
             context.cancellation().obtain(batches, changes.heapBytes(1));
-            changes.peekBatches(batch -> batch.forEach(
-                    change -> byTablet.computeIfAbsent(cuts.startOf(change.key()), _ -> trialOf(change.write(), table))));
+            changes.peekBatches(batch -> batch.forEach(change -> byTablet.computeIfAbsent(
+                    requireNonNull(starts.floor(change.key())), _ -> trialOf(change.write(), table))));
         }
         if (byTablet.size() > 1) {
             send(context, table, List.copyOf(byTablet.values()));
         }
+    }
+
+    /** It asks the controllers only if the client has no routes, when the writes would have to. */
+    private static List<KeyRange> tabletsOf(Table table, Cancellation cancellation) {
+        List<KeyRange> known = cancellation.await(table.knownPieces(KeyRange.ALL));
+        return known.size() > 1
+                        || cancellation.await(table.knownLeader(KeyRange.ALL)).isPresent()
+                ? known
+                : cancellation.await(table.tablets(KeyRange.ALL)).stream()
+                        .map(route -> Messages.range(route.getKeys()))
+                        .toList();
     }
 
     /** A full disk takes deletes, and nothing else. */

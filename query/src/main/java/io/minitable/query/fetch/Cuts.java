@@ -1,6 +1,5 @@
 package io.minitable.query.fetch;
 
-import java.util.Objects;
 import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -11,20 +10,20 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /** Where a table's tablets are believed to start. A belief that is out of date costs time, and never an answer. */
-public final class Cuts {
+final class Cuts {
     private static final long CONTROLLERS_MILLIS = 500;
 
     private final KeyRange span;
     private final NavigableSet<Key> starts = new TreeSet<>();
 
     /** What the client knows about the ranges, which are in order, without asking anyone. */
-    public Cuts(Table table, List<KeyRange> ranges, Cancellation cancellation) {
+    Cuts(Table table, List<KeyRange> ranges, Cancellation cancellation) {
         span = new KeyRange(ranges.getFirst().start(), ranges.getLast().end());
         cancellation.await(table.knownPieces(span)).forEach(piece -> starts.add(piece.start()));
     }
 
     /** Adds what the controllers know, if they answer soon. */
-    public void refine(Table table, Cancellation cancellation) {
+    void refine(Table table, Cancellation cancellation) {
         cancellation
                 .await(table.tablets(span)
                         .exceptionally(_ -> List.of())
@@ -32,12 +31,7 @@ public final class Cuts {
                 .forEach(route -> starts.add(Key.from(route.getKeys().getStart())));
     }
 
-    /** Where the tablet of a key in the ranges starts. */
-    public Key startOf(Key key) {
-        return Objects.requireNonNullElse(starts.floor(key), span.start());
-    }
-
-    public int tabletCount() {
+    int tabletCount() {
         return starts.size();
     }
 

@@ -210,6 +210,8 @@ final class Pinning {
                         },
                         response -> Optional.of(response.getRedirect()).filter(_ -> response.hasRedirect()),
                         ANSWER_TIMEOUT,
-                        refusal -> refusal.is(SqlState.OVERLOADED) && !step.hasFixAt() && System.nanoTime() - yieldNanos > 0));
+                        refusal -> refusal.is(SqlState.OVERLOADED)
+                                && !step.hasFixAt()
+                                && System.nanoTime() - yieldNanos > 0));
     }
 }

@@ -1,11 +1,10 @@
 package io.minitable.query.fetch;
 
-import io.minitable.core.MinitableException;
-import java.util.concurrent.ThreadLocalRandom;
 import io.micrometer.core.instrument.Counter;
 import io.minitable.client.Table;
 import io.minitable.core.KeyRange;
 import io.minitable.core.LiveSettings;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.PinResponse;
 import io.minitable.protocol.PinnedTablets;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Takes snapshots of the source. A gateway has one. */

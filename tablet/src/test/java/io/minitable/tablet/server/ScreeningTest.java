@@ -1,10 +1,10 @@
 package io.minitable.tablet.server;
 
-import io.minitable.core.TableSchema;
-import io.minitable.core.ColumnType;
-import io.minitable.core.Column;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.core.Column;
+import io.minitable.core.ColumnType;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.Mutation.Refusal;
 import io.minitable.protocol.WriteRequest;
@@ -27,7 +27,8 @@ class ScreeningTest {
 
     @Test
     void theyAreRefusedIfTheyGiveAnotherColumnItsFormerDefault() {
-        assertThat(screened(AFTER.withColumn(2, WIDER.withDefaultSql("1"))).getRefusal()).isEqualTo(Refusal.DROPPED_COLUMN);
+        assertThat(screened(AFTER.withColumn(2, WIDER.withDefaultSql("1"))).getRefusal())
+                .isEqualTo(Refusal.DROPPED_COLUMN);
     }
 
     @Test
