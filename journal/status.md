@@ -68,7 +68,18 @@ The [README](../README.md#known-issues) lists the open bugs. These have no test 
 - The gaps before `finish_upgrade`, and those of 0.4's views.
 - The totals across sites that are still far off at a fixed rate.
 
-**Worse than 0.4.0:** a computed checkpoint can land before its block's deletes, and a reload holds its table's watermark.
+**Worse than 0.4.0:** a checkpoint that may be a total can land before its block's deletes. A reload writes each row twice, and its rows show earlier timestamps in between, which has no test.
+
+**In the history, but not in the product:**
+
+- d52233ea..d8587eeb mend Debezium's sink, a `COPY` across a dropped column, statements that stop halfway and rival readers' pins. `CrowdsTest` timed out twice with them.
+- 391d8621 and b996c4c5 refuse a Java client whose column a rollback has replaced. They need Guava in `rpc`. That bug is open, and has no test.
+
+**Untested or unexplained:** a restore's count by pages has no test, since the one that was written failed to make the query fail. `SmallHeapTest`'s top list failed once on a crowded machine, when its sample server stopped responding.
+By reading, recovering a table that is marked `DROPPED_UNAWARES` lists no loss. No independent tester has tried d52233ea, e1b600b0, abc0e330, 1b3f475a or the forces of b006f699.
+
+**Weaker than at 62c02bd4,** by a reviewer (a model): `AgreementTest` needs no majority, `PgDumpTest` asserts the refusal, `SuspectQueryTest` stages its scene again after a hedge, `KeptMemoryTest` waits, and `BadMachineTest` demands no raised age.
+Queries of `AbsentFiguresTest` and `AutomaticAccuracyTest` gained floors, `AutomaticRateTest` allows an hour's staleness, and `TwoClocksTest` excuses reads after a halt.
 
 **No independent tester (a model) has tried** 869e5e7a, f7e64318, 1c111d09, e30860e5, 960ec91c, 36dce776, 7331616e, 14a0d9e3, or any fix from f6231c8f on. Most new tests of 3ec4cb08, 856e6362 and 31ca0ec0 were not seen to fail without their code, nor were those of the starting worker and of `import`'s notes.
 Since 0.4.0 the simulator has run only CI's seeds and batches of 100 to 300. Only [plain writes and one panel](cost-of-the-fixes.md#after-the-fourth-release) have been timed.
