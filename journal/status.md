@@ -63,10 +63,12 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 
 ## Open
 
-The [README](../README.md#known-issues) lists the open bugs. These have no test yet:
+The [README](../README.md#known-issues) lists the open bugs. These have no `@KnownBug` test:
 
 - The gaps before `finish_upgrade`, and those of 0.4's views.
 - The totals across sites that are still far off at a fixed rate.
+- A checkpoint that may be a total, a reload's early timestamps, and a Java client's replaced column.
+- Debezium's sink, statements that stop halfway, a `COPY` across a drop, rival readers' pins, and needless refusals under `auto`.
 
 **Worse than 0.4.0:** a checkpoint that may be a total can land before its block's deletes. A reload writes each row twice, and its rows show earlier timestamps in between, which has no test.
 
@@ -76,12 +78,23 @@ The [README](../README.md#known-issues) lists the open bugs. These have no test 
 - 391d8621 and b996c4c5 refuse a Java client whose column a rollback has replaced. They need Guava in `rpc`. That bug is open, and has no test.
 
 **Untested or unexplained:** a restore's count by pages has no test, since the one that was written failed to make the query fail. `SmallHeapTest`'s top list failed once on a crowded machine, when its sample server stopped responding.
-By reading, recovering a table that is marked `DROPPED_UNAWARES` lists no loss. No independent tester has tried d52233ea, e1b600b0, abc0e330, 1b3f475a or the forces of b006f699.
+By reading, recovering a table that is marked `DROPPED_UNAWARES` lists no loss.
 
 **Weaker than at 62c02bd4,** by a reviewer (a model): `AgreementTest` needs no majority, `PgDumpTest` asserts the refusal, `SuspectQueryTest` stages its scene again after a hedge, `KeptMemoryTest` waits, and `BadMachineTest` demands no raised age.
 Queries of `AbsentFiguresTest` and `AutomaticAccuracyTest` gained floors, `AutomaticRateTest` allows an hour's staleness, and `TwoClocksTest` excuses reads after a halt.
 
-**No independent tester (a model) has tried** 869e5e7a, f7e64318, 1c111d09, e30860e5, 960ec91c, 36dce776, 7331616e, 14a0d9e3, or any fix from f6231c8f on. Most new tests of 3ec4cb08, 856e6362 and 31ca0ec0 were not seen to fail without their code, nor were those of the starting worker and of `import`'s notes.
+**`.ci/run` has not run on the code of 96aa897e.** The roll from 0.4.0 passed on it. Of 197 scripts of earlier bugs, 64 ran on 62c02bd4. Nine failed, eight of them on a crowded machine, and were not run again.
+
+**Leads, by reading:** a recomputed checkpoint may drop an earlier write to its row, and one of several batches may overtake the deletes. A correlated `(a, b) NOT IN` may still drop rows. Joins now log entries, which is untried on full disks.
+A backup's check of silent servers' disks needs `finish_upgrade`, and misses mounts below `backup.locations`. The manual lacks steps for a change of authority, and for replacing a disk that has a forgotten table.
+
+**Right answers that are now refused:** of 100 totals across sites, 51 are answered where 94 were, while those over 50% off fell from 29 to 10. `auto` takes no top list by a mean from a sample without a floor, even over an `IN` list. `import` asks about more valid files.
+
+**Limits in the manual that stand in for a fix,** and so are open: fences without controllers, restored former servers, a large `DELETE` that stops halfway, the servers' quorum, a lossy link's delays, and undated answers under `auto`.
+
+**No independent tester (a model) has tried** e3483ee3, 53c6a8dc, 96db3320, 6a0232ec, 4b5a2a4a, 5e440a57, 3196c0da, 5e3664ae, 240ab48b, fb02d2ba, abc0e330, e1b600b0, d52233ea, 1b3f475a, most of b6acfd43, or the forces of b006f699.
+e30860e5, 960ec91c, 36dce776 and 7331616e ran only under general loads. It is not known whether the tests of 96db3320, 6a0232ec, 4b5a2a4a and abc0e330 were seen to fail. Those of d52233ea were not.
+The scripts that showed the bugs of 240ab48b, fb02d2ba, e1b600b0 and d52233ea were not run again. Most new tests of 3ec4cb08, 856e6362 and 31ca0ec0 were not seen to fail without their code, nor were those of the starting worker and of `import`'s notes.
 The simulator passed 5,000 of 5,000 new seeds on 5e3664ae. Only [plain writes and one panel](cost-of-the-fixes.md#after-the-fourth-release) have been timed.
 
 Dashboards:
@@ -120,7 +133,7 @@ The cluster:
 A reviewer who wrote none of them found these tests weaker than before:
 
 - `KnownMisses` exempts 77 more cells as too cautious, and `CoverageThroughSqlTest` one. The wider low bounds caused both. The floor of 93% is unchanged, and a cautious cell's shorter side now has a limit.
-- `FailedCommitsTest` has one block only as a stopped commit. `SpoolsTest` has no rival reader.
+- `EstimateCheck` excuses a NULL count whose high bound is eight times as large, though it is stricter otherwise. Nobody has reviewed the lines that `released-numbers.txt` lost.
 - `EvolvingSinkTest` asserts the refusals. `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
 
 `PlanCacheTest` wants two of its plans only at the fourth refresh, and none for one rehearsed panel. Many planted bugs' remembered seeds are stale, which costs CI minutes.
