@@ -41,7 +41,8 @@ class SuspectQueryTest {
                 LocalNode first = await().atMost(TestCluster.PATIENCE)
                         .until(
                                 () -> servers.stream()
-                                        .filter(server -> !fallbacks(server).isEmpty())
+                                        .filter(server ->
+                                                TestCluster.metric(server, "minitable_sample_queries_open") > 0)
                                         .toList(),
                                 busy -> !busy.isEmpty())
                         .getFirst();

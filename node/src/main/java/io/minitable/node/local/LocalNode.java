@@ -43,7 +43,8 @@ public final class LocalNode {
     static final String LOGS_DIR = "logs";
 
     private static final String TABLET_REPLICAS = "controller.tablet_replicas";
-    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration PORTS_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(5);
     private static final LoadingCache<Optional<Path>, HttpClient> HTTP_CLIENTS =
             CacheBuilder.newBuilder().maximumSize(4).build(CacheLoader.from(LocalNode::newHttpClient));
@@ -84,12 +85,15 @@ public final class LocalNode {
 
     /** The node's process, if it is running. A process id that has passed to another program does not count. */
     public Optional<ProcessHandle> process() {
+        return lastLaunched().filter(process -> hasArgument(process, dataDir().toString()));
+    }
+
+    private Optional<ProcessHandle> lastLaunched() {
         try {
             Path pidFile = runDir().resolve("pid");
             return !Files.exists(pidFile)
                     ? Optional.empty()
-                    : ProcessHandle.of(Long.parseLong(Files.readString(pidFile)))
-                            .filter(process -> hasArgument(process, dataDir().toString()));
+                    : ProcessHandle.of(Long.parseLong(Files.readString(pidFile)));
         } catch (IOException unreadable) {
             throw new UncheckedIOException(unreadable);
         }
@@ -111,8 +115,13 @@ public final class LocalNode {
             return Optional.empty();
         }
         if (Files.exists(runDir().resolve("pid"))) {
-            // A killed process loses its arguments first, and its ports only once its memory has been freed.
-            LocalCluster.await(EXIT_TIMEOUT, () -> slot.listensOn().stream().allMatch(Ports::isFree));
+            // A killed process loses its arguments at once, but keeps its ports while any thread waits for the disk.
+            boolean isEnding = lastLaunched()
+                    .filter(last -> last.info().arguments().isEmpty())
+                    .isPresent();
+            LocalCluster.await(
+                    isEnding ? EXIT_TIMEOUT : PORTS_TIMEOUT,
+                    () -> slot.listensOn().stream().allMatch(Ports::isFree));
         }
         // It is the JVM's temporary folder too, where a killed process leaves the native libraries that it unpacked.
         if (Files.exists(runDir())) {
@@ -132,6 +141,8 @@ public final class LocalNode {
         Files.move(
                 Files.writeString(runDir().resolve("pid.draft"), Long.toString(process.pid())),
                 runDir().resolve("pid"));
+        // A new process has no arguments for a moment, and would be launched again.
+        LocalCluster.await(PORTS_TIMEOUT, () -> !process.isAlive() || process().isPresent());
         return Optional.of(process);
     }
 

@@ -23,6 +23,7 @@ import io.minitable.protocol.TableWatermark;
 import io.minitable.protocol.WatermarkReply;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.Method;
+import io.minitable.rpc.NoAnswerException;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.WatermarkReading;
@@ -133,6 +134,18 @@ class SilentReplicasTest {
         asked.clear();
         ask();
         assertThat(ofLateShard()).extracting(Asked::server).containsExactly(scan.server);
+    }
+
+    @Test
+    void aQueryWhoseReplicaEndsIsSuspectOnTheOther() {
+        isHeld = one -> {
+            if (ofLateShard().equals(List.of(one))) {
+                one.turn.completeExceptionally(new NoAnswerException("first", "it has hung up", true));
+            }
+            return false;
+        };
+        assertThat(ask()).isEqualTo(SHARDS);
+        assertThat(ofLateShard()).extracting(one -> one.request.getIsSuspect()).containsExactly(false, true);
     }
 
     private List<Asked> ofLateShard() {
