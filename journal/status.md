@@ -67,7 +67,7 @@ The [README](../README.md#known-issues) lists the open bugs. These have no `@Kno
 
 - The gaps before `finish_upgrade`, and those of 0.4's views.
 - The totals across sites that are still far off at a fixed rate.
-- A checkpoint that may be a total, a reload's early timestamps, and a Java client's replaced column.
+- A checkpoint that may be a total, and a reload's early timestamps.
 - Debezium's sink, statements that stop halfway, a `COPY` across a drop, rival readers' pins, and needless refusals under `auto`.
 
 **Worse than 0.4.0:** a checkpoint that may be a total can land before its block's deletes. A reload writes each row twice, and its rows show earlier timestamps in between, which has no test.
@@ -75,7 +75,6 @@ The [README](../README.md#known-issues) lists the open bugs. These have no `@Kno
 **In the history, but not in the product:**
 
 - d52233ea..d8587eeb mend Debezium's sink, a `COPY` across a dropped column, statements that stop halfway and rival readers' pins. `CrowdsTest` timed out twice with them.
-- 391d8621 and b996c4c5 refuse a Java client whose column a rollback has replaced. They need Guava in `rpc`. That bug is open, and has no test.
 
 **Untested or unexplained:** a restore's count by pages has no test, since the one that was written failed to make the query fail. `SmallHeapTest`'s top list failed once on a crowded machine, when its sample server stopped responding.
 By reading, recovering a table that is marked `DROPPED_UNAWARES` lists no loss.

@@ -71,6 +71,9 @@ final class PendingWrite {
         if (write.namedCells() != null && version.isAtLeast(NAMED_CELLS_SINCE)) {
             mutation.setNamedCells(write.namedCells().bits());
         }
+        if (write.columnsMark() != null) {
+            mutation.setColumnsMark(write.columnsMark());
+        }
         return mutation.build();
     }
 }

@@ -5,6 +5,7 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.ColumnsMark;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.Mutation;
@@ -15,6 +16,7 @@ import io.minitable.protocol.SweepRequest;
 import io.minitable.protocol.SweptPage;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.ColumnMarks;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -49,6 +51,9 @@ public final class Table {
     /** Whether it is given writes whose bytes a program has made. */
     private final boolean checksShapes;
 
+    /** Only an added column can be forgotten, and those are listed only under cluster versions that know marks. */
+    private final @Nullable ColumnsMark mark;
+
     /** Some rows of a scan, and the keys that are still to be read. */
     public record Page(List<Row> rows, Optional<KeyRange> rest) {}
 
@@ -61,14 +66,21 @@ public final class Table {
     public record RowSizes(int leastValueBytes, int averageBytes) {}
 
     Table(Catalog.Table table, TableSession session, boolean checksShapes) {
-        this(table, session, checksShapes, session.plainGiver());
-    }
-
-    private Table(Catalog.Table table, TableSession session, boolean checksShapes, Giver giver) {
         this.checksShapes = checksShapes;
         this.table = table;
         this.session = session;
+        this.giver = session.plainGiver();
+        this.mark = checksShapes && table.descriptor().getColumnsAddedVersionCount() > 0
+                ? ColumnMarks.of(table.descriptor())
+                : null;
+    }
+
+    private Table(Table same, Giver giver) {
+        this.checksShapes = same.checksShapes;
+        this.table = same.table;
+        this.session = same.session;
         this.giver = giver;
+        this.mark = same.mark;
     }
 
     /**
@@ -76,17 +88,17 @@ public final class Table {
      * same if it has given no write yet. Otherwise the writes that are left fail with it.
      */
     public Table interruptedBy(Runnable newCheck) {
-        return new Table(table, session, checksShapes, new Giver(giver.caller(), giver.deadline(), newCheck));
+        return new Table(this, new Giver(giver.caller(), giver.deadline(), newCheck));
     }
 
     /** This table, but its writes carry these deadlines. */
     public Table writingBy(WriteDeadline newDeadline) {
-        return new Table(table, session, checksShapes, new Giver(giver.caller(), newDeadline, giver.check()));
+        return new Table(this, new Giver(giver.caller(), newDeadline, giver.check()));
     }
 
     /** This table, for a caller that does not keep to one thread. */
     public Table calledBy(Caller caller) {
-        return new Table(table, session, checksShapes, new Giver(() -> caller, giver.deadline(), giver.check()));
+        return new Table(this, new Giver(() -> caller, giver.deadline(), giver.check()));
     }
 
     public String name() {
@@ -133,14 +145,14 @@ public final class Table {
     }
 
     private CompletableFuture<WriteResult> give(Write own) {
-        return session.write(List.of(own), giver).getFirst();
+        return session.write(List.of(own.marked(mark)), giver).getFirst();
     }
 
     private List<Write> checked(List<Write> writes) {
         List<Write> given = List.copyOf(writes);
         if (checksShapes) {
             given.forEach(write -> WriteShapes.require(write, schema()));
-            return given.stream().map(this::named).toList();
+            return given.stream().map(write -> named(write).marked(mark)).toList();
         }
         return given;
     }
@@ -216,11 +228,15 @@ public final class Table {
     }
 
     private GetRequest.Builder newGet() {
-        return generating().map(GetRequest.newBuilder()::setGenerating).orElseGet(GetRequest::newBuilder);
+        GetRequest.Builder request = GetRequest.newBuilder();
+        generating().ifPresent(request::setGenerating);
+        return mark == null ? request : request.setColumnsMark(mark);
     }
 
     private ScanRequest.Builder newScan() {
-        return generating().map(ScanRequest.newBuilder()::setGenerating).orElseGet(ScanRequest::newBuilder);
+        ScanRequest.Builder request = ScanRequest.newBuilder();
+        generating().ifPresent(request::setGenerating);
+        return mark == null ? request : request.setColumnsMark(mark);
     }
 
     /** What tablets need to compute generated columns for a program. A gateway computes its own. */

@@ -6,6 +6,7 @@ import io.minitable.core.EncodedValues;
 import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.ColumnsMark;
 import io.minitable.protocol.Mutation;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param ifCommitTimestamp if not 0, the write applies only while this is the commit timestamp of the row
  * @param namedCells the columns that its writer has named. It is refused if one of them has been dropped. Where they are not known, any
  *     column counts as named for which it has a value other than NULL.
+ * @param columnsMark the columns that its {@link Table} was opened with, which sets it
  */
 public record Write(
         long tableId,
@@ -24,7 +26,8 @@ public record Write(
         Key key,
         ByteString value,
         long ifCommitTimestamp,
-        @Nullable CellSet namedCells) {
+        @Nullable CellSet namedCells,
+        @Nullable ColumnsMark columnsMark) {
     /** Bad bytes are thrown here, since a server would refuse the whole request that they share with other writes. */
     public Write {
         requireAtMost("a key", key.bytes().length, Key.MAX_BYTES);
@@ -34,7 +37,7 @@ public record Write(
     }
 
     public Write(long tableId, Mutation.Kind kind, Key key, ByteString value, long ifCommitTimestamp) {
-        this(tableId, kind, key, value, ifCommitTimestamp, null);
+        this(tableId, kind, key, value, ifCommitTimestamp, null, null);
     }
 
     /** A removal, or a node's own bytes, which only a table that was opened from the catalog takes. */
@@ -78,12 +81,16 @@ public record Write(
         if (commitTimestamp <= 0) {
             throw new IllegalArgumentException("no row has the commit timestamp " + commitTimestamp);
         }
-        return new Write(tableId, kind, key, value, commitTimestamp, namedCells);
+        return new Write(tableId, kind, key, value, commitTimestamp, namedCells, columnsMark);
     }
 
     /** For gateways: this write, as that of a statement which names these columns. */
     public Write naming(CellSet cells) {
-        return new Write(tableId, kind, key, value, ifCommitTimestamp, cells);
+        return new Write(tableId, kind, key, value, ifCommitTimestamp, cells, columnsMark);
+    }
+
+    Write marked(@Nullable ColumnsMark mark) {
+        return mark == null ? this : new Write(tableId, kind, key, value, ifCommitTimestamp, namedCells, mark);
     }
 
     /** About what it takes in a request. */
@@ -91,6 +98,7 @@ public record Write(
         return key.bytes().length
                 + value.size()
                 + 24
+                + (columnsMark == null ? 0 : columnsMark.getSerializedSize() + 3)
                 + (namedCells == null ? 0 : namedCells.bits().size() + 4);
     }
 }

@@ -153,7 +153,7 @@ public final class TabletRole implements Role {
         Loads loads = new Loads(environment, replicas, keeper.store(), settings.mergeBytes());
         new WriteService(environment, cluster, replicas, loads, engine, this::isDiskFull, settings.pendingWriteBytes())
                 .serve();
-        new ReadService(environment, cluster.clock(), replicas).serve();
+        new ReadService(environment, cluster, replicas).serve();
         var sweeper = new Sweeper(environment);
         new DeleteService(environment, cluster, replicas, sweeper, filters).serve();
         ticker.afterTick(new Expirer(environment, cluster, replicas, sweeper)::check);

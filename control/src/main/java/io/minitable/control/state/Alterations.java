@@ -1,5 +1,8 @@
 package io.minitable.control.state;
 
+import static io.minitable.rpc.ColumnMarks.asMade;
+import static io.minitable.rpc.ColumnMarks.firstName;
+
 import io.minitable.core.Column;
 import io.minitable.core.Sample;
 import io.minitable.core.SqlState;
@@ -188,19 +191,5 @@ final class Alterations {
     /** Whether one could have become the other, by being renamed, dropped or given another default. */
     static boolean isSameColumn(ColumnDescriptor one, ColumnDescriptor other) {
         return asMade(one).equals(asMade(other));
-    }
-
-    private static ColumnDescriptor asMade(ColumnDescriptor column) {
-        return column.toBuilder()
-                .setName(firstName(column))
-                .clearFirstName()
-                .clearDefaultSql()
-                .clearDropped()
-                .clearNotNull()
-                .build();
-    }
-
-    static String firstName(ColumnDescriptor column) {
-        return column.getFirstName().isEmpty() ? column.getName() : column.getFirstName();
     }
 }

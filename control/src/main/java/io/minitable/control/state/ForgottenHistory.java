@@ -10,6 +10,7 @@ import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.ViewDescriptor;
+import io.minitable.rpc.ColumnMarks;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.ArrayList;
@@ -315,7 +316,7 @@ final class ForgottenHistory {
         for (int position = 0; position < schema.getColumnsCount(); position++) {
             ColumnDescriptor.Builder column = schema.getColumnsBuilder(position);
             for (String name = "_column_" + (position + 1); !names.add(column.getName()); name += "_") {
-                column.setFirstName(Alterations.firstName(column.build())).setName(name);
+                column.setFirstName(ColumnMarks.firstName(column.build())).setName(name);
             }
         }
         SchemaDescriptor newer = (isNewer ? remembered : present).getSchema();

@@ -6,48 +6,34 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.minitable.client.ClientOptions;
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
+import io.minitable.client.Write;
 import io.minitable.control.ControlClient;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogResponse;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A tablet takes the cells of a column that none of its servers hears of, and the controllers then forget that column. */
+/** The controllers go back to before a column that has been written. */
 class ForgottenColumnTest {
     private static final long KEY = 1;
+    private static final Column SALARY = Column.of("salary", ColumnType.BIGINT);
     private static final Column CLICKS = Column.of("clicks", ColumnType.BIGINT);
 
     private final SampleScene scene = new SampleScene(1, Map.of("controller.repair_after", "1h"), "100%");
     private final SimulatedNode witness = scene.cluster.node("g1");
     private final List<SimulatedNode> controllers = scene.cluster.nodes(NodeRole.CONTROLLER);
 
-    @BeforeEach
-    void writeASalaryAndForgetItsColumn() {
-        List<SimulatedNode.Backup> backups =
-                controllers.stream().map(SimulatedNode::backUp).toList();
-        scene.network.hold(packet -> packet.message() instanceof ReadCatalogResponse answer
-                && answer.hasCatalog()
-                && !packet.to().equals(witness.name()));
-        var _ = new ControlClient(witness.process(), witness.agent())
-                .addColumn(SampleScene.TABLE, Column.of("salary", ColumnType.BIGINT));
-        scene.runSeconds(1);
-        scene.world.await(open(witness).put(List.of(KEY, 1L, 7L)));
-
-        witness.crash();
-        controllers.forEach(SimulatedNode::crash);
-        scene.network.loseHeld();
-        scene.stopHolding();
-        controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
-    }
-
     @Test
     void itsPlaceIsKeptForANodeThatRemembersIt() {
+        writeASalaryAndForgetItsColumn();
         scene.runSeconds(10);
         assertThatThrownBy(() -> add(CLICKS)).hasMessageContaining("have a column that the controllers have forgotten");
 
@@ -60,6 +46,7 @@ class ForgottenColumnTest {
 
     @Test
     void soItIsWhileTheTabletCannotSay() {
+        writeASalaryAndForgetItsColumn();
         scene.network.hold(packet ->
                 packet.message() instanceof GroupBatch && !SimulatedCluster.CONTROLLERS.contains(packet.from()));
         scene.cluster.nodes(NodeRole.TABLET).forEach(SimulatedNode::restart);
@@ -70,6 +57,7 @@ class ForgottenColumnTest {
 
     @Test
     void ifNoneDoesItsValuesCanBeReadAsBytes() {
+        writeASalaryAndForgetItsColumn();
         scene.runSeconds(10);
 
         add(Column.of("_mixed_3", ColumnType.BYTEA));
@@ -77,6 +65,95 @@ class ForgottenColumnTest {
 
         assertThat(row().get(2)).isInstanceOf(byte[].class);
         assertThat(row().get(3)).isNull();
+    }
+
+    @Test
+    void aClientThatOutlivesTheWholeClustersMemoryOfItCannotUseTheColumnInItsPlace() {
+        assertRefused(openWithColumnsThatClicksReplace(SALARY));
+    }
+
+    @Test
+    void norCanOneThatKnowsMoreColumnsThanTheTableHasNow() {
+        assertRefused(openWithColumnsThatClicksReplace(SALARY, Column.of("bonus", ColumnType.BIGINT)));
+    }
+
+    @Test
+    void norOneWhoseColumnDiffersOnlyInWhatAnAbsentCellMeans() {
+        assertRefused(openWithColumnsThatClicksReplace(new Column("clicks", ColumnType.BIGINT, false, 5L)));
+    }
+
+    @Test
+    void aColumnThatIsMadeAgainAsItWasIsNoOther() {
+        Table table = openWithColumnsThatClicksReplace(CLICKS);
+        scene.world.await(addThroughWitness(SALARY));
+        scene.runSeconds(1);
+
+        scene.world.await(table.put(List.of(KEY, 1L, 8L)));
+
+        assertThat(scene.world.await(table.get(Key.of(KEY))).orElseThrow().get("clicks"))
+                .isEqualTo(8L);
+    }
+
+    private void assertRefused(Table table) {
+        String column = table.schema().columns().get(2).name();
+        List<Long> row = Collections.nCopies(table.schema().columns().size(), KEY);
+
+        assertThatThrownBy(() -> scene.world.await(table.put(row))).hasMessageContaining("has been dropped");
+        assertThatThrownBy(() -> scene.world.await(
+                        table.write(Write.put(Key.of(KEY), table.schema().valueOf(row)))))
+                .hasMessageContaining("has been dropped");
+        assertThatThrownBy(() -> scene.world.await(table.update(Key.of(KEY), Map.of(column, 8L))))
+                .hasMessageContaining("has been dropped");
+        assertThatThrownBy(() -> scene.world.await(table.get(Key.of(KEY)))).hasMessageContaining("has forgotten");
+        assertThatThrownBy(() -> scene.world.await(table.getAll(List.of(Key.of(KEY)))))
+                .hasMessageContaining("has forgotten");
+        assertThatThrownBy(() -> scene.world.await(table.scanPage(KeyRange.ALL, 1)))
+                .hasMessageContaining("has forgotten");
+    }
+
+    /** Every node goes back to before they were added, and only the program runs on. */
+    private Table openWithColumnsThatClicksReplace(Column... columns) {
+        scene.network.isolate("operator");
+        List<SimulatedNode> nodes = scene.cluster.nodes();
+        List<SimulatedNode.Backup> backups =
+                nodes.stream().map(SimulatedNode::backUp).toList();
+        for (Column column : columns) {
+            scene.world.await(addThroughWitness(column));
+        }
+        var program = scene.world.start("program", scene.cluster.settingsOf("program", Map.of()));
+        Table table =
+                scene.world.await(MinitableClient.on(program, SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
+                        .tableAsync(SampleScene.TABLE));
+        scene.world.await(table.put(Collections.nCopies(2 + columns.length, KEY)));
+
+        nodes.forEach(SimulatedNode::crash);
+        nodes.forEach(node -> node.restore(backups.get(nodes.indexOf(node))));
+        scene.runSeconds(10);
+        scene.world.await(addThroughWitness(CLICKS));
+        scene.runSeconds(1);
+        return table;
+    }
+
+    private CompletableFuture<String> addThroughWitness(Column column) {
+        return new ControlClient(witness.process(), witness.agent()).addColumn(SampleScene.TABLE, column);
+    }
+
+    /** None of the tablet's servers hears of the column. */
+    private void writeASalaryAndForgetItsColumn() {
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        scene.network.hold(packet -> packet.message() instanceof ReadCatalogResponse answer
+                && answer.hasCatalog()
+                && !packet.to().equals(witness.name()));
+        var _ = addThroughWitness(SALARY);
+        scene.runSeconds(1);
+        scene.world.await(open(witness).put(List.of(KEY, 1L, 7L)));
+
+        witness.crash();
+        controllers.forEach(SimulatedNode::crash);
+        scene.network.loseHeld();
+        scene.stopHolding();
+        controllers.forEach(node -> node.restore(backups.get(controllers.indexOf(node))));
     }
 
     private void add(Column column) {

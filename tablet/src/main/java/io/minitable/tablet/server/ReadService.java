@@ -10,6 +10,7 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.ColumnsMark;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
 import io.minitable.protocol.PinRef;
@@ -26,6 +27,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.memory.Claim;
 import io.minitable.rpc.memory.MemoryAccount;
@@ -66,6 +68,7 @@ public final class ReadService {
     private static final int MAX_KEPT_SCHEMAS = 256;
 
     private final Environment environment;
+    private final Cluster cluster;
     private final ClusterClock clock;
     private final Replicas replicas;
     private final Worker worker;
@@ -75,9 +78,10 @@ public final class ReadService {
             .build(CacheLoader.from(schema -> GeneratedColumns.of(Messages.schema(schema))));
     private int readsLoading;
 
-    public ReadService(Environment environment, ClusterClock clock, Replicas replicas) {
+    public ReadService(Environment environment, Cluster cluster, Replicas replicas) {
         this.environment = environment;
-        this.clock = clock;
+        this.cluster = cluster;
+        this.clock = cluster.clock();
         this.replicas = replicas;
         this.worker = environment.newWorker("tablet-read", THREADS);
         Gauge.builder("minitable.tablet.pending.reads", readsOffLoop::get)
@@ -128,14 +132,16 @@ public final class ReadService {
                 request.getTabletId(),
                 Redirects.around(keys),
                 few ? keys : List.of(),
-                replica -> few
-                        ? CompletableFuture.completedFuture(rows(
-                                request,
-                                keys,
-                                replica.tablet()::get,
-                                LoggedCells.of(replica.tablet().record()),
-                                reply))
-                        : offLoop(replica::view, ofView),
+                withColumns(
+                        request.getColumnsMark(),
+                        replica -> few
+                                ? CompletableFuture.completedFuture(rows(
+                                        request,
+                                        keys,
+                                        replica.tablet()::get,
+                                        LoggedCells.of(replica.tablet().record()),
+                                        reply))
+                                : offLoop(replica::view, ofView)),
                 redirect -> GetResponse.newBuilder().setRedirect(redirect).build());
     }
 
@@ -171,7 +177,9 @@ public final class ReadService {
                 request.getTabletId(),
                 KeyRange.only(keys.start()),
                 List.of(),
-                replica -> offLoop(replica::view, view -> page(view, request, reply)),
+                withColumns(
+                        request.getColumnsMark(),
+                        replica -> offLoop(replica::view, view -> page(view, request, reply))),
                 redirect -> ScanResponse.newBuilder().setRedirect(redirect).build());
     }
 
@@ -198,6 +206,19 @@ public final class ReadService {
         keys.after(tablet.range())
                 .ifPresent(rest -> page.setResumeKey(rest.start().toByteString()));
         return page.build();
+    }
+
+    private <R> Function<Replica, R> withColumns(ColumnsMark mark, Function<Replica, R> reader) {
+        return mark.getCount() == 0
+                ? reader
+                : replica -> {
+                    if (TableColumns.contradict(mark, replica.tablet().record(), cluster.catalog())) {
+                        throw SqlState.UNDEFINED_COLUMN.error(
+                                "the table was opened with a column that the cluster has forgotten",
+                                "Open the table again.");
+                    }
+                    return reader.apply(replica);
+                };
     }
 
     /** The reader's schema is used, and not the catalog's, which a server that has just started may lack. */

@@ -9,6 +9,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.ColumnsMark;
 import io.minitable.protocol.Mutation;
 import io.minitable.protocol.Mutation.Refusal;
 import io.minitable.protocol.WriteRequest;
@@ -17,6 +18,7 @@ import io.minitable.sql.bind.WrittenDefault;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.state.Mutations;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,18 @@ final class Screening {
 
         this.added = added;
         this.spareBytes = spareBytes;
+    }
+
+    /** A column that the cluster has forgotten is as one that was dropped. This also takes the marks off, which no log needs. */
+    static WriteRequest forForgottenColumns(WriteRequest request, Predicate<ColumnsMark> isContradicted) {
+        return request.getMutationsList().stream().noneMatch(Mutation::hasColumnsMark)
+                ? request
+                : each(request, mutation -> {
+                    Mutation unmarked = mutation.toBuilder().clearColumnsMark().build();
+                    return isContradicted.test(mutation.getColumnsMark())
+                            ? refused(unmarked, Refusal.DROPPED_COLUMN)
+                            : unmarked;
+                });
     }
 
     static WriteRequest forFullDisk(WriteRequest request) {

@@ -6,10 +6,12 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.ColumnsMark;
 import io.minitable.protocol.KnownColumns;
 import io.minitable.protocol.SchemaDescriptor;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.WriteRequest;
+import io.minitable.rpc.ColumnMarks;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.List;
@@ -26,6 +28,9 @@ final class TableColumns {
     private static final LoadingCache<SchemaDescriptor, TableSchema> DECODED =
             CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(Messages::schema));
 
+    private static final LoadingCache<SchemaDescriptor, ColumnMarks> MARKS =
+            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(ColumnMarks::new));
+
     private TableColumns() {}
 
     /** The newer of the catalog's and the tablet's. */
@@ -35,6 +40,15 @@ final class TableColumns {
                 .or(() -> Optional.of(tablet)
                         .filter(TabletRecord::hasColumns)
                         .map(record -> DECODED.getUnchecked(record.getColumns().getSchema())));
+    }
+
+    /** Whether those show that the cluster has forgotten one of a client's columns. */
+    static boolean contradict(ColumnsMark mark, TabletRecord tablet, Catalog catalog) {
+        KnownColumns logged = tablet.getColumns();
+        return listed(tablet, catalog)
+                .map(Catalog.Table::descriptor)
+                .map(table -> MARKS.getUnchecked(table.getSchema()).contradict(mark, table.getAlteredVersion()))
+                .orElseGet(() -> MARKS.getUnchecked(logged.getSchema()).contradict(mark, logged.getAlteredVersion()));
     }
 
     /** Of the same version: the generated columns that are about to be added, each time with the key's. */

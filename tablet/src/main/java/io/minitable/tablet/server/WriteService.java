@@ -105,13 +105,15 @@ public final class WriteService {
         if (request.getFirstSentTimestamp() == 0) {
             return CompletableFuture.completedFuture(tooOld(replica));
         }
-        if (diskFull.getAsBoolean()) {
-            return propose(request, Screening.forFullDisk(request), replica);
-        }
         Catalog catalog = cluster.catalog();
         TabletRecord tablet = replica.tablet().record();
+        WriteRequest unmarked =
+                Screening.forForgottenColumns(request, mark -> TableColumns.contradict(mark, tablet, catalog));
+        if (diskFull.getAsBoolean()) {
+            return propose(request, Screening.forFullDisk(unmarked), replica);
+        }
         TableSchema schema = TableColumns.of(tablet, catalog).orElse(null);
-        WriteRequest checked = TableColumns.stamped(request, tablet, catalog, cluster.version());
+        WriteRequest checked = TableColumns.stamped(unmarked, tablet, catalog, cluster.version());
         if (schema != null) {
             checked = Screening.forGeneratedColumns(Screening.forDroppedColumns(checked, schema), schema);
             checked = Screening.forReplacedDefaults(checked, schema);
