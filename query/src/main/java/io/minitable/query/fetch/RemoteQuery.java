@@ -55,11 +55,6 @@ final class RemoteQuery implements AutoCloseable {
         return withinOwnTime(server.idleness());
     }
 
-    /** For how long the server had this query before it fell silent, or has had it. */
-    Duration heldFor() {
-        return Duration.ofNanos(System.nanoTime() - startNanos).minus(silence());
-    }
-
     private Duration withinOwnTime(Duration time) {
         return Duration.ofNanos(Math.min(time.toNanos(), System.nanoTime() - startNanos));
     }

@@ -292,9 +292,9 @@ public final class SampleFetcher {
         private void watchSilence() {
             Duration silence =
                     Collections.min(running.stream().map(RemoteQuery::silence).toList());
-            // The time for which a live replica has worked on a long build is no wait for a server that is down.
+            // The time for which live replicas have worked, in this round or earlier ones, is no wait for a server.
             boolean isImpatient = System.nanoTime() - view.giveUpNanos()
-                    > running.getFirst().heldFor().toNanos();
+                    > view.work().elapsedNanos() - running.getFirst().silence().toNanos();
             // Asking a replica that is just as silent would only double what waits for an overloaded team.
             boolean hasOther = !untried.stream().allMatch(this::isGone);
             if (hasOther

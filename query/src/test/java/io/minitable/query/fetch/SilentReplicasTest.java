@@ -1,7 +1,9 @@
 package io.minitable.query.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Column;
@@ -148,11 +150,28 @@ class SilentReplicasTest {
         assertThat(ofLateShard()).extracting(one -> one.request.getIsSuspect()).containsExactly(false, true);
     }
 
+    @Test
+    void theTimeOfEarlierRoundsIsNoWaitForASilentServer() throws InterruptedException {
+        SampleView view = view(RemoteQuery.SILENCE_LIMIT);
+        ask(view);
+        Thread.sleep(RemoteQuery.SILENCE_LIMIT);
+        silent.addAll(List.of(2 * LATE_SHARD, 2 * LATE_SHARD + 1));
+        isHeld = one -> silent.contains(one.server);
+
+        Stopwatch wait = Stopwatch.createStarted();
+        assertThatThrownBy(() -> ask(view)).hasMessageContaining("it has stopped responding");
+        assertThat(wait.elapsed()).isGreaterThan(RemoteQuery.SILENCE_LIMIT);
+    }
+
     private List<Asked> ofLateShard() {
         return asked.stream().filter(one -> one.server / 2 == LATE_SHARD).toList();
     }
 
     private int ask() {
+        return ask(view(Duration.ofMinutes(1)));
+    }
+
+    private int ask(SampleView view) {
         var fragment = new Fragment(List.of(), List.of(), List.of(), true, List.of(), List.of(), null);
         var read = new Read.Partial(
                 "read",
@@ -164,12 +183,12 @@ class SilentReplicasTest {
                 null);
         Map<Integer, Subscription> shards = new TreeMap<>();
         IntStream.range(0, SHARDS).forEach(shard -> shards.put(shard, Subscription.getDefaultInstance()));
-        List<Feed> answers = fetcher.ask(read, shards, view(), new Cancellation());
+        List<Feed> answers = fetcher.ask(read, shards, view, new Cancellation());
         answers.forEach(Feed::close);
         return answers.size();
     }
 
-    private static SampleView view() {
+    private static SampleView view(Duration patience) {
         var table = TableDescriptor.newBuilder().setId(1).setSchema(Messages.of(SCHEMA));
         for (long shard = 0; shard < SHARDS; shard++) {
             var keys = new KeyRange(
@@ -188,7 +207,7 @@ class SilentReplicasTest {
                 null,
                 Set.of());
         var work = new ShardWork(new ShardWork.Terms(true, Duration.ZERO, Duration.ZERO), new AtomicBoolean());
-        long giveUpNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        long giveUpNanos = System.nanoTime() + patience.toNanos();
         return new SampleView(reading, 1, giveUpNanos, Requester.UNKNOWN, Trace.NONE, work, () -> {});
     }
 
