@@ -76,7 +76,7 @@ The [README](../README.md#known-issues) lists the open bugs. These have no `@Kno
 
 - d52233ea..d8587eeb mend Debezium's sink, a `COPY` across a dropped column, statements that stop halfway and rival readers' pins. `CrowdsTest` timed out twice with them.
 
-**Untested or unexplained:** a restore's count by pages has no test, since the one that was written failed to make the query fail. `SmallHeapTest`'s top list failed once on a crowded machine, when its sample server stopped responding.
+**Untested or unexplained:** `SmallHeapTest`'s top list failed once on a crowded machine, when its sample server stopped responding.
 By reading, recovering a table that is marked `DROPPED_UNAWARES` lists no loss.
 
 **Weaker than at 62c02bd4,** by a reviewer (a model): `AgreementTest` needs no majority, `PgDumpTest` asserts the refusal, `SuspectQueryTest` stages its scene again after a hedge, `KeptMemoryTest` waits, and `BadMachineTest` demands no raised age.
