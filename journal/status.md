@@ -68,7 +68,7 @@ The [README](../README.md#known-issues) lists the open bugs. These have no `@Kno
 - The gaps before `finish_upgrade`, and those of 0.4's views.
 - The totals across sites that are still far off at a fixed rate.
 - A checkpoint that may be a total, and a reload's early timestamps.
-- Debezium's sink, statements that stop halfway, a `COPY` across a drop, rival readers' pins, and needless refusals under `auto`.
+- Debezium's sink, statements that stop halfway, rival readers' pins, and needless refusals under `auto`.
 
 **Worse than 0.4.0:** a checkpoint that may be a total can land before its block's deletes. A reload writes each row twice, and its rows show earlier timestamps in between, which has no test.
 

@@ -14,6 +14,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -150,7 +152,7 @@ class StatementsAcrossDropsTest {
     }
 
     @Test
-    void aCopyThatWouldGiveTheNewColumnItsFormerDefaultIsRefused() throws SQLException {
+    void aCopyGivesAColumnThatItKnewTheDefaultThatItHasNow() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
             sql.run("CREATE TABLE copied_between (k int PRIMARY KEY, hits int DEFAULT 1, wider bigint)");
             CopyIn copy = sql.connection()
@@ -160,14 +162,43 @@ class StatementsAcrossDropsTest {
             copy.writeToCopy("1\n".getBytes(UTF_8), 0, 2);
             TestCluster.shared().execute("ALTER TABLE copied_between DROP hits, ALTER wider SET DEFAULT 1");
 
-            Sql.fails("42703", copy::endCopy);
+            assertThat(copy.endCopy()).isEqualTo(1);
+            assertThat(sql.rows("SELECT * FROM copied_between")).isEqualTo("1|1");
         }
     }
 
     @Test
-    void soIsOneThatLacksADefaultOfItsOwnSession() throws SQLException {
+    void aCopyComputesTheNewDefaultInItsOwnSession() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
-            Sql.fails("42703", copyAcross(sql, "copied_zoned", "k", "1", "ADD hits timestamp DEFAULT now()")::endCopy);
+            sql.run("SET TimeZone = 'Asia/Tokyo'");
+            CopyIn copy = copyAcross(sql, "copied_zoned", "k", "1", "ADD hits timestamp DEFAULT to_timestamp(0)");
+
+            assertThat(copy.endCopy()).isEqualTo(1);
+            assertThat(sql.rows("SELECT k, hits::text FROM copied_zoned")).isEqualTo("1|1970-01-01 09:00:00");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"copied_keyed, PRIMARY KEY", "copied_keyless, NOT NULL"})
+    void aCopyThatTakesNewDefaultsKeepsAllThatItWasGiven(String table, String constraint) throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run("CREATE TABLE %s (hits int DEFAULT 1, k int %s, note text DEFAULT 'unsaid', wider bigint)"
+                    .formatted(table, constraint));
+            CopyIn copy = sql.connection()
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY " + table + " (note, k) FROM STDIN");
+            byte[] lines = IntStream.rangeClosed(1, 10_000)
+                    .mapToObj(k -> (k % 2 == 0 ? "\\N" : "n" + k) + "\t" + k + "\n")
+                    .collect(Collectors.joining())
+                    .getBytes(UTF_8);
+            copy.writeToCopy(lines, 0, lines.length);
+            TestCluster.shared().execute("ALTER TABLE " + table + " DROP hits, ALTER wider SET DEFAULT 1");
+
+            assertThat(copy.endCopy()).isEqualTo(10_000);
+            assertThat(sql.rows("SELECT count(DISTINCT k), count(note), count(*) FILTER (WHERE note = 'n' || k), sum(wider) FROM "
+                            + table))
+                    .isEqualTo("10000|5000|5000|10000");
         }
     }
 

@@ -10,10 +10,12 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.gateway.statement.InParallel;
 import io.minitable.gateway.statement.Plan;
 import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Result;
+import io.minitable.gateway.statement.Services;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.gateway.wire.Fields;
 import io.minitable.gateway.wire.Formats;
@@ -30,6 +32,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** COPY FROM STDIN. */
@@ -133,6 +136,44 @@ public final class CopyIn {
         output.flush();
         try (NewRows rows = new NewRows(context, table)) {
             readAll(reader, binary ? Formats.BINARY : Formats.TEXT, rows);
+            TableSchema now = context.definitionOf(table.id(), table.name()).schema();
+            return hasLostOnlyDefaults(now) ? writeWithDefaultsOf(now, rows) : rows.write();
+        }
+    }
+
+    /** Whether a column that gave the rows its default has been dropped, and none that the COPY names. */
+    private boolean hasLostOnlyDefaults(TableSchema now) {
+        TableSchema before = table.schema();
+        CellSet defaulted = before.cellsOf(position -> {
+            Column column = before.columns().get(position);
+            return column.defaultSql() != null || column.defaultValue() != null;
+        });
+        return now.hasDroppedAnyOf(defaulted) && !now.hasDroppedAnyOf(namedCells);
+    }
+
+    /** Another column may have taken a dropped one's place, so the COPY counts as made after the alteration. */
+    private long writeWithDefaultsOf(TableSchema now, NewRows read) {
+        Services services = context.services();
+        var later = new StatementContext(
+                services,
+                context.session(),
+                new SessionNamespace(
+                        services, context.session(), services.cluster().catalog(), context.cancellation()),
+                context.cancellation());
+        List<Integer> kept =
+                Stream.concat(positions.stream(), now.keyColumns().stream()).toList();
+        var newDefaults = new RowDefaults(
+                later,
+                now.columns(),
+                now.visibleColumns().stream()
+                        .filter(position -> !kept.contains(position))
+                        .toList());
+        try (NewRows rows = new NewRows(context, new Table.Stored(table.name(), table.id(), now))) {
+            read.takeBack(old -> {
+                @Nullable Object[] row = newDefaults.next();
+                kept.forEach(position -> row[position] = old.get(position));
+                rows.add(rows.encode(Arrays.asList(row)).naming(namedCells));
+            });
             return rows.write();
         }
     }
