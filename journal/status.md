@@ -68,13 +68,13 @@ The [README](../README.md#known-issues) lists the open bugs. These have no `@Kno
 - The gaps before `finish_upgrade`, and those of 0.4's views.
 - The totals across sites that are still far off at a fixed rate.
 - A checkpoint that may be a total, and a reload's early timestamps.
-- Debezium's sink, statements that stop halfway, rival readers' pins, and needless refusals under `auto`.
+- Debezium's sink, statements that stop halfway, and needless refusals under `auto`.
 
 **Worse than 0.4.0:** a checkpoint that may be a total can land before its block's deletes. A reload writes each row twice, and its rows show earlier timestamps in between, which has no test.
 
 **In the history, but not in the product:**
 
-- d52233ea..d8587eeb mend Debezium's sink, a `COPY` across a dropped column, statements that stop halfway and rival readers' pins. `CrowdsTest` timed out twice with them.
+- d52233ea..d8587eeb mend Debezium's sink and statements that stop halfway. `CrowdsTest` timed out twice with them.
 
 **Untested or unexplained:** `SmallHeapTest`'s top list failed once on a crowded machine, when its sample server stopped responding.
 By reading, recovering a table that is marked `DROPPED_UNAWARES` lists no loss.

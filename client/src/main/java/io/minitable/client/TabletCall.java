@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * A read of the tablet that holds a key, which is repeated until its leader answers.
@@ -18,13 +19,24 @@ import java.util.function.Function;
  * @param request makes the request for the tablet that is believed to hold the key
  * @param redirect finds the redirect in a response, if it has one
  * @param answerTimeout how long a server may be silent before another replica is asked
+ * @param endsWith whether to give up at an error that might pass
  */
 public record TabletCall<Q extends MessageLite, R extends MessageLite>(
         Key key,
         Method<Q, R> method,
         Function<TabletRoute, Q> request,
         Function<R, Optional<Redirect>> redirect,
-        Duration answerTimeout) {
+        Duration answerTimeout,
+        Predicate<MinitableException> endsWith) {
+
+    public TabletCall(
+            Key key,
+            Method<Q, R> method,
+            Function<TabletRoute, Q> request,
+            Function<R, Optional<Redirect>> redirect,
+            Duration answerTimeout) {
+        this(key, method, request, redirect, answerTimeout, _ -> false);
+    }
 
     void attempt(Routes routes, Attempts<R> attempts, CompletableFuture<R> result) {
         if (result.isDone()) {
@@ -49,7 +61,11 @@ public record TabletCall<Q extends MessageLite, R extends MessageLite>(
                             ? Attempts.redirected(hint.orElseThrow())
                             : MinitableException.from(failure);
                     routes.missed(route, node, hint.orElse(Redirect.getDefaultInstance()), cause);
-                    attempts.retry(key, cause, again, result::completeExceptionally);
+                    if (endsWith.test(cause)) {
+                        result.completeExceptionally(cause);
+                    } else {
+                        attempts.retry(key, cause, again, result::completeExceptionally);
+                    }
                 });
     }
 }

@@ -196,8 +196,9 @@ class StatementsAcrossDropsTest {
             TestCluster.shared().execute("ALTER TABLE " + table + " DROP hits, ALTER wider SET DEFAULT 1");
 
             assertThat(copy.endCopy()).isEqualTo(10_000);
-            assertThat(sql.rows("SELECT count(DISTINCT k), count(note), count(*) FILTER (WHERE note = 'n' || k), sum(wider) FROM "
-                            + table))
+            assertThat(sql.rows(
+                            "SELECT count(DISTINCT k), count(note), count(*) FILTER (WHERE note = 'n' || k), sum(wider) FROM "
+                                    + table))
                     .isEqualTo("10000|5000|5000|10000");
         }
     }

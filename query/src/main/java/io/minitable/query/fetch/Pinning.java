@@ -5,6 +5,7 @@ import io.minitable.client.TabletCall;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.PinRequest;
@@ -37,6 +38,7 @@ final class Pinning {
 
     private final Leases.Lease lease;
     private final Cancellation cancellation;
+    private final long yieldNanos;
     private final Map<Long, Held> held = new LinkedHashMap<>();
     private final Map<Long, KeyRangeMap<Long>> coveredByTable = new HashMap<>();
 
@@ -50,7 +52,9 @@ final class Pinning {
 
     private record Unfixed(Table table, KeyRange range) {}
 
-    Pinning(Leases.Lease lease, Cancellation cancellation) {
+    /** @param patience for how long it holds some tablets while a server has no room for the others */
+    Pinning(Leases.Lease lease, Duration patience, Cancellation cancellation) {
+        this.yieldNanos = System.nanoTime() + patience.toNanos();
         this.lease = lease;
         this.cancellation = cancellation;
     }
@@ -206,6 +210,11 @@ final class Pinning {
                                     .build();
                         },
                         response -> Optional.of(response.getRedirect()).filter(_ -> response.hasRedirect()),
-                        ANSWER_TIMEOUT));
+                        ANSWER_TIMEOUT,
+                        refusal -> isForWantOfRoom(refusal) && System.nanoTime() - yieldNanos > 0));
+    }
+
+    static boolean isForWantOfRoom(MinitableException refusal) {
+        return TabletMethods.NO_ROOM_FOR_PIN.equals(refusal.hint());
     }
 }

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.minitable.client.Table;
 import io.minitable.core.KeyRange;
 import io.minitable.core.LiveSettings;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.PinResponse;
 import io.minitable.protocol.PinnedTablets;
@@ -12,12 +13,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Takes snapshots of the source. A gateway has one. */
 public final class Snapshots {
     private static final Duration RETRY_LIMIT = Duration.ofSeconds(30);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+    private static final Duration PATIENCE_STEP = Duration.ofMillis(250);
 
     private final Leases leases;
     private final Supplier<Duration> lifetime;
@@ -69,13 +72,24 @@ public final class Snapshots {
         return take(wanted, OptionalLong.of(timestamp), cancellation);
     }
 
+    /** Two readers may each have filled a server that the other needs. One must let go, and stay away while the other tries. */
+    private static Duration patience(int attempt) {
+        return Duration.ofMillis(ThreadLocalRandom.current().nextLong(PATIENCE_STEP.toMillis() * (attempt + 1)));
+    }
+
     private Snapshot take(List<Wanted> wanted, OptionalLong at, Cancellation cancellation) {
         long giveUpNanos = System.nanoTime() + RETRY_LIMIT.toNanos();
         for (int attempt = 0; ; attempt++) {
             Leases.Lease lease = leases.open(lifetime.get());
             Optional<Snapshot> snapshot = Optional.empty();
+            Duration pause = RETRY_PAUSE.multipliedBy(Math.min(attempt, 10));
             try {
-                snapshot = new Pinning(lease, cancellation).run(wanted, at, attempt == 0);
+                snapshot = new Pinning(lease, patience(attempt), cancellation).run(wanted, at, attempt == 0);
+            } catch (MinitableException refusal) {
+                if (!Pinning.isForWantOfRoom(refusal) || System.nanoTime() - giveUpNanos > 0) {
+                    throw refusal;
+                }
+                pause = patience(attempt);
             } finally {
                 if (snapshot.isEmpty()) {
                     lease.release();
@@ -90,7 +104,7 @@ public final class Snapshots {
                         "Try again, or raise tablet.pin_bytes.");
             }
             retries.increment();
-            cancellation.pause(RETRY_PAUSE.multipliedBy(Math.min(attempt, 10)));
+            cancellation.pause(pause);
         }
     }
 }

@@ -10,11 +10,13 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.LocateResponse;
 import io.minitable.protocol.NodeRef;
+import io.minitable.protocol.PinLease;
 import io.minitable.protocol.PinRequest;
 import io.minitable.protocol.PinResponse;
 import io.minitable.protocol.Redirect;
@@ -25,11 +27,15 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.Method;
 import io.minitable.rpc.Rpc;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.rpc.net.ProcessEnvironment;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,22 +48,53 @@ class PinningTest {
     @AutoClose
     private final ProcessEnvironment process = ProcessEnvironment.startClient(Optional.empty());
 
-    /** Tablet 1 has absorbed tablet 2, and splits tablet 3 off between its answers for the two. */
-    private static final class Reshaping implements Rpc {
+    /** The controllers know of tablet 1 on the left, and tablet 2 on the right. */
+    private abstract static class Servers implements Rpc {
+        final Set<Long> released = ConcurrentHashMap.newKeySet();
+
+        abstract PinResponse.Builder answer(PinRequest request);
+
         @Override
         @SuppressWarnings("unchecked")
         public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
                 String address, Method<Q, R> method, Q request, Duration timeout) {
-            MessageLite response = request instanceof PinRequest pin
-                    ? answer(pin).build()
-                    : LocateResponse.newBuilder()
-                            .addRoutes(route(1, LEFT, 1))
-                            .addRoutes(route(2, RIGHT, 1))
-                            .build();
-            return CompletableFuture.completedFuture((R) response);
+            return CompletableFuture.completedFuture(request).thenApply(_ -> (R)
+                    (request instanceof PinRequest pin
+                            ? answer(pin).build()
+                            : LocateResponse.newBuilder()
+                                    .addRoutes(route(1, LEFT, 1))
+                                    .addRoutes(route(2, RIGHT, 1))
+                                    .build()));
         }
 
-        private static PinResponse.Builder answer(PinRequest request) {
+        static TabletRoute.Builder route(long tabletId, KeyRange keys, long epoch) {
+            return TabletRoute.newBuilder()
+                    .setTableId(TABLE)
+                    .setTabletId(tabletId)
+                    .setKeys(Messages.of(keys))
+                    .setEpoch(epoch)
+                    .addReplicas(NodeRef.newBuilder().setId(1).setAddress("server:1"))
+                    .setLeaderId(1);
+        }
+
+        @Override
+        public <Q extends MessageLite> void send(String address, Method<Q, Empty> method, Q message) {
+            if (message instanceof PinLease lease && lease.getReleased()) {
+                released.add(lease.getPinId());
+            }
+        }
+
+        @Override
+        public <Q extends MessageLite, R extends MessageLite> void serve(
+                Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    /** Tablet 1 has absorbed tablet 2, and splits tablet 3 off between its answers for the two. */
+    private static final class Reshaping extends Servers {
+        @Override
+        PinResponse.Builder answer(PinRequest request) {
             PinResponse.Builder response = PinResponse.newBuilder().setAt(100);
             boolean isLeft = request.getKey().isEmpty();
             if (request.getTabletId() == 2) {
@@ -71,30 +108,64 @@ class PinningTest {
                     ? response.setTablet(route(1, LEFT, 3))
                     : response.setRedirect(Redirect.newBuilder().addRoutes(route(3, RIGHT, 3)));
         }
+    }
 
-        private static TabletRoute.Builder route(long tabletId, KeyRange keys, long epoch) {
-            return TabletRoute.newBuilder()
-                    .setTableId(TABLE)
-                    .setTabletId(tabletId)
-                    .setKeys(Messages.of(keys))
-                    .setEpoch(epoch)
-                    .addReplicas(NodeRef.newBuilder().setId(1).setAddress("server:1"))
-                    .setLeaderId(1);
+    /** Tablet 2 gives this error for as long as the test says. */
+    private abstract static class Refusing extends Servers {
+        final Set<Long> heldOnLeft = ConcurrentHashMap.newKeySet();
+        private final String hint;
+
+        Refusing(String hint) {
+            this.hint = hint;
         }
 
-        @Override
-        public <Q extends MessageLite> void send(String address, Method<Q, Empty> method, Q message) {}
+        abstract boolean refuses();
 
         @Override
-        public <Q extends MessageLite, R extends MessageLite> void serve(
-                Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-            throw new UnsupportedOperationException();
+        PinResponse.Builder answer(PinRequest request) {
+            if (request.getTabletId() == 2 && refuses()) {
+                throw SqlState.OVERLOADED.error("not now", hint);
+            } else if (request.getTabletId() == 1 && request.getStep().hasHold()) {
+                heldOnLeft.add(request.getStep().getPinId());
+            }
+            return PinResponse.newBuilder()
+                    .setAt(100)
+                    .setTablet(route(request.getTabletId(), request.getTabletId() == 1 ? LEFT : RIGHT, 1));
         }
     }
 
     @Test
     void aSnapshotHasAllKeysThoughOneTabletAnswersBeforeAndAfterItsSplit() {
-        var rpc = new Reshaping();
+        assertPinsAllKeys(new Reshaping());
+    }
+
+    @Test
+    void aReaderLetsGoForARivalThatFillsOneServerAndWaitsForTheOther() {
+        assertPinsAllKeys(new Refusing(TabletMethods.NO_ROOM_FOR_PIN) {
+            @Override
+            boolean refuses() {
+                return Collections.disjoint(heldOnLeft, released);
+            }
+        });
+    }
+
+    @Test
+    void itKeepsWhatItHasWhileAServerIsOnlyBusy() {
+        var servers = new Refusing("Retry shortly.") {
+            private int refusals;
+
+            @Override
+            boolean refuses() {
+                return ++refusals <= 10;
+            }
+        };
+
+        assertPinsAllKeys(servers);
+
+        assertThat(servers.heldOnLeft).hasSize(1);
+    }
+
+    private void assertPinsAllKeys(Rpc rpc) {
         Environment environment = Reflection.newProxy(
                 Environment.class,
                 (_, method, arguments) -> method.getName().equals("rpc") ? rpc : method.invoke(process, arguments));

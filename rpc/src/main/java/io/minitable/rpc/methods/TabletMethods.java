@@ -43,5 +43,9 @@ public final class TabletMethods {
     /** How long a replica keeps a pin that is not renewed. */
     public static final Duration LEASE_TIME = Duration.ofSeconds(30);
 
+    /** The hint of the 53000 by which a server says that it has no room for a pin, and is not just busy. */
+    public static final String NO_ROOM_FOR_PIN =
+            "Try again, end idle REPEATABLE READ blocks and cursors, or raise tablet.max_pins.";
+
     private TabletMethods() {}
 }

@@ -70,7 +70,7 @@ public final class PinService {
         if (!step.hasFixAt() && replicas.pins().isFullFor(step.getPinId())) {
             throw SqlState.OVERLOADED.error(
                     "tablet server " + environment.self().getName() + " holds too many tablets for exact queries",
-                    "Try again, end idle REPEATABLE READ blocks and cursors, or raise tablet.max_pins.");
+                    TabletMethods.NO_ROOM_FOR_PIN);
         }
     }
 
