@@ -52,12 +52,26 @@ Only the force can wait then, and it cannot tell a dead client from a cut-off on
 
 **Cost.** With four or more tablet servers, an outage of the controllers stops reads and writes on a server that also cannot reach that quorum. Before, a tablet's own majority was enough.
 A force with a silent server takes 6 s more there. Each Java client makes a call a second to the controllers, and two entries in their log. `close` can wait a second for them.
-A client that ended without `close` makes the next force ask for the operator's word. A force waits up to 2 s more for gateways. A start without controllers takes up to a second more while some server is silent.
+A client that ended without `close` makes the next force ask for the operator's word. A force waits up to 2 s more for gateways.
 
-**Open.** An independent tester (a model) found that a restored server asks only the servers that its disk lists, and so none that joined later (`norInReachOfOneThatJoinedAfterTheCopies`, `@KnownBug`).
-Not tried: servers without controllers could announce themselves to all on their own lists.
+**Servers that joined after the copies.** An independent tester (a model) found that a restored server asked only those that its disk listed. Now it learns of others in two ways (`KnownServers`), and serves only once it has asked them too.
+An answer names all the servers that its sender knows of, if a hash shows that the lists differ. And every server greets the next eight on its list each second, for the case that no older one is left to name it.
+
+| option | verdict |
+| --- | --- |
+| Only the lists in answers. | Three servers that are all restored after the cluster grew have nobody to name the fourth. |
+| Greet only while the controllers are away. | The restored servers may be alone in missing them, as with old addresses in `--join`. |
+| Greet always, in a cluster of any size. | Built first. At 40 servers each had up to 29 peers, where `ScaleRunTest` allows 15. So ten or more greet only without controllers. |
+| Greet all servers. | A million connections at 1,000 servers. With up to nine, eight are all. |
+
+It costs up to eight small calls a second for each tablet server. A start without controllers serves after 3 s, and a second later for each round in which some server is silent. Neither was timed on a large cluster.
+
+Review feared that these checks could shut out a forced tablet. Its version is 1,000 above those of the tablets that it replaces, so their replicas do not outrank it (`withoutControllersAForcedTabletServesBesideTheOldReplicas`).
 
 **Left, with no fix.** A side with a quorum of servers, which two of three are, still serves a client that the operator has wrongly said to have stopped: see above, and the `@KnownBug` test `suchAClientIsNotServed`.
 So do servers from before a move that reach no node which knows of it. They see just what they would see had the tablet never moved, and all others failed. In both cases the writes are listed in `minitable.lost_writes` once the sides meet.
+
+**Left, by reading.** Restored servers can also miss a present one that is in reach, if no listed server is left to name it and no greeting comes in time: they have been drained or are gone, or the cluster has over nine servers and those that would greet them are away, or hear the controllers.
+A process that is restored with its memory has a catalog, and so asks only the controllers.
 
 **Test.** `CutOffReplicasTest`, and `ForceLossesTest.aClientThatIsCutOffWithTheOldReplicasIsNotServedAfterAForce`.

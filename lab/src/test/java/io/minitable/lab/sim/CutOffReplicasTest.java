@@ -11,11 +11,13 @@ import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.CheckLeadersRequest;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogResponse;
+import io.minitable.protocol.ServerList;
 import io.minitable.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -206,26 +208,63 @@ class CutOffReplicasTest {
     }
 
     @Test
-    @KnownBug(value = "a restored server asks only those that its disk lists", failsWith = "Expecting code to raise")
     void norInReachOfOneThatJoinedAfterTheCopies() {
         Table table = open(program());
-        List<SimulatedNode.Backup> backups =
-                members.stream().map(SimulatedNode::backUp).toList();
-        scene.cluster.add("t5", NodeRole.TABLET);
-        scene.runSeconds(5);
-        scene.world.await(scene.cluster
-                .control()
-                .moveTablet(
-                        scene.tablet(KEY).getRoute().getTabletId(),
-                        members.getLast().name(),
-                        "t5"));
+        Runnable restore = copyTheMembersAndMoveOneToANewServer();
         scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
-        members.forEach(SimulatedNode::crash);
 
-        members.forEach(node -> node.restore(backups.get(members.indexOf(node))));
+        restore.run();
         scene.runSeconds(10);
 
         assertNotServed(table);
+    }
+
+    @Test
+    void norIfOnlyAnotherServerNamesThatOne() {
+        Table table = open(program());
+        Runnable restore = copyTheMembersAndMoveOneToANewServer();
+        scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
+        scene.network.hold(packet -> packet.message() instanceof ServerList);
+
+        restore.run();
+
+        assertNotServed(table);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIfNoOtherServerIsLeftToNameIt(boolean hearsControllers) {
+        Table table = open(program());
+        Runnable restore = copyTheMembersAndMoveOneToANewServer();
+        spare.crash();
+        if (hearsControllers) {
+            List<String> restored = members.stream().map(SimulatedNode::name).toList();
+            scene.network.hold(packet -> restored.contains(packet.from())
+                    && !restored.contains(packet.to())
+                    && !packet.to().equals("t5")
+                    && !packet.to().equals(far.name()));
+        } else {
+            scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
+        }
+
+        restore.run();
+
+        assertNotServed(table);
+    }
+
+    @Test
+    void withoutControllersAForcedTabletServesBesideTheOldReplicas() {
+        Table table = open(program());
+        majority.forEach(SimulatedNode::crash);
+        force();
+        write(table);
+        scene.cluster.nodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
+
+        majority.forEach(SimulatedNode::revive);
+        List.of(members.getLast(), spare).forEach(SimulatedNode::restart);
+        scene.runSeconds(10);
+
+        write(table);
     }
 
     @Test
@@ -315,6 +354,18 @@ class CutOffReplicasTest {
 
     /** Leaves them crashed, and gives what starts them from the copies. */
     private Runnable copyTheMembersAndMoveOne() {
+        return copyTheMembersAndMoveOneTo(() -> spare);
+    }
+
+    private Runnable copyTheMembersAndMoveOneToANewServer() {
+        return copyTheMembersAndMoveOneTo(() -> {
+            SimulatedNode added = scene.cluster.add("t5", NodeRole.TABLET);
+            scene.runSeconds(5);
+            return added;
+        });
+    }
+
+    private Runnable copyTheMembersAndMoveOneTo(Supplier<SimulatedNode> heir) {
         List<SimulatedNode.Backup> backups =
                 members.stream().map(SimulatedNode::backUp).toList();
         scene.world.await(scene.cluster
@@ -322,7 +373,7 @@ class CutOffReplicasTest {
                 .moveTablet(
                         scene.tablet(KEY).getRoute().getTabletId(),
                         members.getLast().name(),
-                        spare.name()));
+                        heir.get().name()));
 
         members.forEach(SimulatedNode::crash);
         return () -> members.forEach(node -> node.restore(backups.get(members.indexOf(node))));

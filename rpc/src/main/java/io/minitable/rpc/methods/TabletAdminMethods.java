@@ -18,6 +18,7 @@ import io.minitable.protocol.FrozenState;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.InspectReplicaResponse;
 import io.minitable.protocol.SealTabletRequest;
+import io.minitable.protocol.ServerList;
 import io.minitable.protocol.SetReplicasRequest;
 import io.minitable.protocol.SettingAsideResponse;
 import io.minitable.protocol.SplitTabletRequest;
@@ -78,6 +79,8 @@ public final class TabletAdminMethods {
             Method.live("tablet_admin.check_leaders", CheckLeadersRequest.parser(), CheckLeadersResponse.parser());
     public static final Method<CheckLeadersRequest, CheckLeadersResponse> COMPARE_LEADERS =
             Method.live("tablet_admin.compare_leaders", CheckLeadersRequest.parser(), CheckLeadersResponse.parser());
+    public static final Method<ServerList, Empty> GREET =
+            Method.live("tablet_admin.greet", ServerList.parser(), Empty.parser());
     public static final Method<FenceIds, FenceIds> CHECK_FENCES =
             Method.live("tablet_admin.check_fences", FenceIds.parser(), FenceIds.parser());
 

@@ -1,5 +1,6 @@
 package io.minitable.tablet.replica;
 
+import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.CheckLeadersRequest;
 import io.minitable.protocol.CheckLeadersResponse;
 import io.minitable.protocol.TabletDescriptor;
@@ -17,9 +18,10 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Stands in for {@link LeaderChecks} on a server that has started without the controllers. Each of its leaders is compared with the
- * replicas of all other servers in reach before it serves, and again at times. It is an old copy if one has its keys at a later version.
+ * replicas of all {@link KnownServers} in reach before it serves, and again at times. It is an old copy if one has its keys at a later version.
  */
 final class PeerChecks {
+    private static final ClusterVersion SINCE = new ClusterVersion(5);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** Every server may be asking every other, so rounds are rarer in a large cluster. */
@@ -28,17 +30,23 @@ final class PeerChecks {
     private final Environment environment;
     private final Cluster cluster;
     private final Replicas replicas;
+    private final KnownServers servers;
     private final Set<Long> comparedIds = new HashSet<>();
 
     /** A leader that had only yet to apply a split or a move leaves that version by itself. */
     private final Map<Long, Long> outdatedVersionsById = new HashMap<>();
 
-    private boolean busy;
+    /** While answers are awaited, and at first while greetings are. */
+    private boolean busy = true;
 
     PeerChecks(Environment environment, Cluster cluster, Replicas replicas) {
         this.environment = environment;
         this.cluster = cluster;
         this.replicas = replicas;
+        this.servers = new KnownServers(environment, cluster, () -> {
+            comparedIds.clear();
+            askAboutNewLeaders();
+        });
     }
 
     void start() {
@@ -52,7 +60,11 @@ final class PeerChecks {
                 environment.loop().execute(this::askAboutNewLeaders);
             }
         });
-        environment.loop().execute(this::repeat);
+        servers.start();
+        environment.loop().schedule(KnownServers.GREETED_AFTER, () -> {
+            busy = false;
+            repeat();
+        });
     }
 
     boolean allows(Replica replica) {
@@ -65,7 +77,7 @@ final class PeerChecks {
     }
 
     private boolean isNeeded() {
-        return cluster.catalog().version() == 0 && !cluster.otherTabletServers().isEmpty();
+        return cluster.catalog().version() == 0 && cluster.version().isAtLeast(SINCE);
     }
 
     private void repeat() {
@@ -73,15 +85,12 @@ final class PeerChecks {
             ask(replicas.leading());
             environment
                     .loop()
-                    .schedule(
-                            INTERVAL_PER_SERVER.multipliedBy(
-                                    cluster.otherTabletServers().size()),
-                            this::repeat);
+                    .schedule(INTERVAL_PER_SERVER.multipliedBy(servers.others().size() + 1), this::repeat);
         }
     }
 
     private void askAboutNewLeaders() {
-        if (!busy) {
+        if (!busy && isNeeded()) {
             ask(replicas.leading().stream()
                     .filter(replica -> !comparedIds.contains(replica.id()))
                     .toList());
@@ -95,16 +104,21 @@ final class PeerChecks {
         busy = true;
         List<TabletDescriptor> tablets =
                 leaders.stream().map(Replica::descriptor).toList();
-        CheckLeadersRequest request =
-                CheckLeadersRequest.newBuilder().addAllTablets(tablets).build();
-        CompletableFuture.allOf(cluster.otherTabletServers().stream()
+        CheckLeadersRequest request = CheckLeadersRequest.newBuilder()
+                .addAllTablets(tablets)
+                .setServersDigest(servers.digest())
+                .build();
+        List<String> asked = servers.others();
+        CompletableFuture.allOf(asked.stream()
                         .map(address -> environment
                                 .rpc()
                                 .call(address, TabletAdminMethods.COMPARE_LEADERS, request, TIMEOUT)
                                 .thenAccept(answer -> take(tablets, answer)))
                         .toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, _) -> {
-                    tablets.forEach(tablet -> comparedIds.add(tablet.getTabletId()));
+                    if (asked.equals(servers.others())) {
+                        tablets.forEach(tablet -> comparedIds.add(tablet.getTabletId()));
+                    }
                     busy = false;
                     askAboutNewLeaders();
                 });
@@ -114,11 +128,15 @@ final class PeerChecks {
         asked.stream()
                 .filter(tablet -> answer.getSupersededTabletIdsList().contains(tablet.getTabletId()))
                 .forEach(tablet -> outdatedVersionsById.put(tablet.getTabletId(), tablet.getVersion()));
+        servers.learn(answer.getServers());
     }
 
     private CheckLeadersResponse compare(CheckLeadersRequest request) {
-        return CheckLeadersResponse.newBuilder()
-                .addAllSupersededTabletIds(request.getTabletsList().stream()
+        CheckLeadersResponse.Builder answer = CheckLeadersResponse.newBuilder();
+        if (request.getServersDigest() != servers.digest()) {
+            answer.setServers(servers.list());
+        }
+        return answer.addAllSupersededTabletIds(request.getTabletsList().stream()
                         .filter(theirs -> replicas.serving(theirs.getTableId(), Messages.range(theirs.getKeys()))
                                 .anyMatch(own -> own.descriptor().getVersion() > theirs.getVersion()))
                         .map(TabletDescriptor::getTabletId)

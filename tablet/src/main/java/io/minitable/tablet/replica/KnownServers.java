@@ -1,0 +1,105 @@
+package io.minitable.tablet.replica;
+
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.ServerList;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.cluster.Cluster;
+import io.minitable.rpc.methods.TabletAdminMethods;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * The tablet servers that this one knows of. An old disk lacks those that joined later, so a server that has yet to hear the
+ * controllers adds those that others name, and those that greet it. Each greets the next few, in the order of their addresses.
+ */
+final class KnownServers {
+    /** A server that has run so long has been greeted, even if a connection had to be made anew. */
+    static final Duration GREETED_AFTER = Duration.ofSeconds(3);
+
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    private static final int MAX_GREETED = 8;
+
+    private final Environment environment;
+    private final Cluster cluster;
+    private final Runnable onLearning;
+    private final Set<String> learned = new HashSet<>();
+
+    KnownServers(Environment environment, Cluster cluster, Runnable onLearning) {
+        this.environment = environment;
+        this.cluster = cluster;
+        this.onLearning = onLearning;
+    }
+
+    void start() {
+        environment.rpc().serve(TabletAdminMethods.GREET, greeting -> {
+            learn(greeting);
+            return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
+        environment.loop().every(INTERVAL, this::greet);
+    }
+
+    /** The addresses of all but this one, from the next one on. */
+    List<String> others() {
+        NavigableSet<String> all = all();
+        return Stream.concat(all.tailSet(self(), false).stream(), all.headSet(self(), false).stream())
+                .toList();
+    }
+
+    /** It is the same on servers that know the same ones. */
+    int digest() {
+        return String.join(" ", all()).hashCode();
+    }
+
+    ServerList list() {
+        return listOf(all());
+    }
+
+    void learn(ServerList list) {
+        if (lacksCatalog() && list.getClusterId() == cluster.id() && !all().containsAll(list.getAddressesList())) {
+            learned.addAll(list.getAddressesList());
+            onLearning.run();
+        }
+    }
+
+    /** A large cluster keeps each server's peers few while it can, and has others left to name this one. */
+    private void greet() {
+        if (cluster.otherTabletServers().size() > MAX_GREETED && cluster.hearsControllers()) {
+            return;
+        }
+        ServerList greeting = listOf(List.of(self()));
+        others().stream()
+                .limit(MAX_GREETED)
+                .forEach(address -> environment.rpc().call(address, TabletAdminMethods.GREET, greeting, INTERVAL));
+    }
+
+    private NavigableSet<String> all() {
+        NavigableSet<String> all = new TreeSet<>(cluster.otherTabletServers());
+        all.add(self());
+        if (lacksCatalog()) {
+            all.addAll(learned);
+        }
+        return all;
+    }
+
+    private boolean lacksCatalog() {
+        return cluster.catalog().version() == 0;
+    }
+
+    private ServerList listOf(Collection<String> addresses) {
+        return ServerList.newBuilder()
+                .setClusterId(cluster.id())
+                .addAllAddresses(addresses)
+                .build();
+    }
+
+    private String self() {
+        return environment.self().getAddress();
+    }
+}
