@@ -18,4 +18,7 @@
 **Cost.** After a restart of all controllers, a table with a dead tablet cannot be dropped until that is forced, even if it is unfinished or never started. A job that is given up ends with `40003`, and must be repeated.
 A restore, a rename and `ADD COLUMN` wait up to 2 s for the servers to save the catalog.
 
+**A gap in the fix,** found by review. Recovering a table that was dropped while its restore, rename or alteration was forgotten listed no loss, though only old copies of it may be left.
+It is now listed as for any table that had ended (`RecoveredTableTest`).
+
 **Test.** `ControllersGoBackTest`, `DisturbedRestoreTest`, and `LongAfterARestoreTest.aTableThatIsDroppedUnderANameThatItHadLostIsKept`.

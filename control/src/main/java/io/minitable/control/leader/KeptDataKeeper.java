@@ -231,7 +231,8 @@ final class KeptDataKeeper {
     }
 
     private static boolean hadEnded(KeptTable kept) {
-        return kept.getReason().equals(ControlState.FORGOTTEN_END);
+        return List.of(ControlState.FORGOTTEN_END, ControlState.DROPPED_UNAWARES)
+                .contains(kept.getReason());
     }
 
     /**

@@ -51,6 +51,10 @@ public final class ControlState {
     /** The reason of a kept table that had ended. Catalogs store it, so it never changes. */
     public static final String FORGOTTEN_END = "the controllers forgot that it was dropped or truncated";
 
+    /** That of one which ended in the controllers' own history. */
+    public static final String DROPPED_UNAWARES =
+            "it was dropped or truncated while the controllers had forgotten its restore, rename or alteration";
+
     /** The reason of one that goes back in service by itself, if its tablets turn out to know of the drop. */
     public static final String FORGOTTEN_DROP =
             "the controllers forgot that a column was dropped, and its tablets may have forgotten too, so it is kept";

@@ -35,9 +35,6 @@ import java.util.stream.IntStream;
  */
 final class ForgottenHistory {
     private static final String MIXED = "a column was added in the place of one that the controllers had forgotten";
-    private static final String DROPPED_UNAWARES =
-            "it was dropped or truncated while the controllers had forgotten its restore, rename or alteration";
-
     private static final String NAME_LOST =
             "the controllers forgot that a column was dropped, and its name has been dropped or used again since";
 
@@ -225,7 +222,7 @@ final class ForgottenHistory {
                     remembered, hasEnded ? ControlState.FORGOTTEN_END : "the controllers forgot that it was made"));
         } else if (wasEndedUnawares(remembered)) {
             directory.table(id).ifPresent(_ -> directory.forget(id));
-            store.keep(kept(remembered, DROPPED_UNAWARES));
+            store.keep(kept(remembered, ControlState.DROPPED_UNAWARES));
         }
     }
 

@@ -3,6 +3,9 @@ package io.minitable.lab.sim;
 import static io.minitable.lab.sim.SampleScene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.client.ClientOptions;
+import io.minitable.client.MinitableClient;
+import io.minitable.client.Table;
 import io.minitable.core.Key;
 import io.minitable.protocol.KeptData;
 import io.minitable.protocol.NodeRole;
@@ -44,6 +47,32 @@ class RecoveredTableTest {
             assertThat(Messages.range(loss.getKeys()).contains(Key.of(KEY))).isTrue();
             assertThat(lostWrite).isGreaterThan(loss.getFrom()).isLessThanOrEqualTo(loss.getTo());
         });
+    }
+
+    @Test
+    void soHasOneThatWasDroppedWhileItsNewNameWasForgotten() {
+        long tableId = scene.table().id();
+        backUp(scene.cluster.nodes());
+        backUp(List.of(scene.cluster.operator()));
+        scene.world.await(scene.cluster.control().rename(TABLE, "archive"));
+        scene.runSeconds(2);
+        Map<SimulatedNode, SimulatedNode.Backup> renamed = new LinkedHashMap<>();
+        scene.cluster.nodes(NodeRole.TABLET).forEach(node -> renamed.put(node, node.backUp()));
+        restore();
+        Table table = MinitableClient.on(
+                        scene.cluster.operator().process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
+                .table(scene.table());
+        long lostWrite = scene.world.await(table.put(List.of(KEY, 1L))).commitTimestamp();
+        scene.world.await(scene.cluster.control().dropTable(TABLE));
+        backups.clear();
+        backups.putAll(renamed);
+        restore();
+
+        assertThat(kept().getFirst().getDetail()).contains("forgotten its restore, rename");
+        assertThat(recover(tableId)).contains("minitable.lost_writes");
+        assertThat(scene.cluster.lostWrites())
+                .anyMatch(loss ->
+                        loss.getTableId() == tableId && loss.getFrom() < lostWrite && lostWrite <= loss.getTo());
     }
 
     @Test
