@@ -77,7 +77,6 @@ The [README](../README.md#known-issues) lists the open bugs. These have no `@Kno
 - d52233ea..d8587eeb mend Debezium's sink and statements that stop halfway. `CrowdsTest` timed out twice with them.
 
 **Untested or unexplained:** `SmallHeapTest`'s top list failed once on a crowded machine, when its sample server stopped responding.
-By reading, recovering a table that is marked `DROPPED_UNAWARES` lists no loss.
 
 **Weaker than at 62c02bd4,** by a reviewer (a model): `AgreementTest` needs no majority, `PgDumpTest` asserts the refusal, `SuspectQueryTest` stages its scene again after a hedge, `KeptMemoryTest` waits, and `BadMachineTest` demands no raised age.
 Queries of `AbsentFiguresTest` and `AutomaticAccuracyTest` gained floors, `AutomaticRateTest` allows an hour's staleness, and `TwoClocksTest` excuses reads after a halt.
@@ -85,7 +84,7 @@ Queries of `AbsentFiguresTest` and `AutomaticAccuracyTest` gained floors, `Autom
 **`.ci/run` has not run on the code of 96aa897e.** The roll from 0.4.0 passed on it. Of 197 scripts of earlier bugs, 64 ran on 62c02bd4. Nine failed, eight of them on a crowded machine, and were not run again.
 
 **Leads, by reading:** a recomputed checkpoint may drop an earlier write to its row, and one of several batches may overtake the deletes. A correlated `(a, b) NOT IN` may still drop rows. Joins now log entries, which is untried on full disks.
-A backup's check of silent servers' disks needs `finish_upgrade`, and misses mounts below `backup.locations`. The manual lacks steps for a change of authority, and for replacing a disk that has a forgotten table.
+A backup's check of silent servers' disks needs `finish_upgrade`.
 
 **Right answers that are now refused:** of 100 totals across sites, 51 are answered where 94 were, while those over 50% off fell from 29 to 10. `auto` takes no top list by a mean from a sample without a floor, even over an `IN` list. `import` asks about more valid files.
 

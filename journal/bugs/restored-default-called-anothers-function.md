@@ -28,4 +28,7 @@ A second tester then had a default call an overload that had stood beside its ow
 **A function that was under way.** Gateways make these checks, so a `CREATE FUNCTION` escaped if the tables were staged between its check and its command. The command now lists the defaults that were checked, and the controllers
 refuse it with `40001` if another has the function's name in its text (`DefaultCalls`). For cluster version 0.4, a restore also compares the functions again before its last step.
 
+**The other way round,** by review: a restore brought a user's `price(int)` beside an admin's `price(bigint)`, whose calls it took. That needed a whole restore, or an overload that was made while the rows were loaded.
+Now the controllers refuse the last step with `42723` if the owner could not have made the function beside the present ones. That needs cluster version 0.5.
+
 **Test.** `RestoredDefaultsTest` and `CheckedDefaultsTest`.

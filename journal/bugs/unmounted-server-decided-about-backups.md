@@ -18,6 +18,9 @@ None of it is timed.
 So each server looks twice a second at what is mounted at its `backup.locations`, and the controllers store that in its description. A job fails with `58030` if all that agree have one disk where a silent server had another (`LastDisks`).
 A mark of each server in the share itself was rejected: it would show in listings, and a location that is first set while a server is down would take no backup.
 
-If the silent server is the one that lacked the share, backups fail too, until it is mended or drained. Nothing tells the two cases apart. The rule needs cluster version 0.5, and sees only mounts at or above a folder of `backup.locations`.
+If the silent server is the one that lacked the share, backups fail too, until it is mended or drained. Nothing tells the two cases apart. The rule needs cluster version 0.5.
 
-**Test.** `FaultyStoresTest` and `AgreementTest`.
+Review found two gaps in it. A share that was mounted below a folder of `backup.locations` went unseen: now a server also describes up to 32 such mounts, and the lowest above a location counts.
+And a server's first heartbeat after a restart erased its disks until it had looked again: now the controllers keep them.
+
+**Test.** `FaultyStoresTest`, `AgreementTest`, `LastDisksTest`, `LocationsTest` and `ControllersTest`. None mounts a share.

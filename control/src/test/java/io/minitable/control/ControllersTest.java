@@ -14,6 +14,7 @@ import io.minitable.simulation.VirtualNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ControllersTest {
@@ -47,6 +48,22 @@ class ControllersTest {
                 .extracting(tablet -> tablet.getRoute().getKeys())
                 .isEqualTo(ranges);
         assertThat(cluster.table("docs")).isEqualTo(table);
+    }
+
+    @Test
+    void aServerThatRestartsKeepsItsBackupDisksUntilItHasLookedAgain() {
+        cluster.createTable("docs", 1);
+        Node server = cluster.node("t1");
+        for (Map<String, String> disks : List.of(Map.of("/backups", "nas"), Map.of("/backups", "other"))) {
+            server.agent.describeBackupDisks(disks);
+            cluster.runSeconds(5);
+
+            server.crash();
+            server.restart();
+            cluster.runSeconds(5);
+
+            assertThat(cluster.listing("t1").getNode().getBackupDisksMap()).isEqualTo(disks);
+        }
     }
 
     @Test

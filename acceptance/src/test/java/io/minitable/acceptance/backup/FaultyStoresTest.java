@@ -122,12 +122,15 @@ class FaultyStoresTest {
         for (int server = 1; server <= SERVERS; server++) {
             mount(server, share);
         }
-        awaitDescribedByAll(share);
+        awaitDescribed(share, SERVERS);
         cluster.kill(cluster.node("tablet-3"));
         try {
             cluster.execute("CALL minitable.backup('" + SHARE + "/old')");
-            mount(1, folder.resolve("disk-of-the-others"));
-            mount(2, folder.resolve("disk-of-the-others"));
+            Path otherDisk = folder.resolve("disk-of-the-others");
+            mount(1, otherDisk);
+            mount(2, otherDisk);
+            // One that merely seemed silent would otherwise be named in the place of the third.
+            awaitDescribed(otherDisk, 2);
 
             for (String call : List.of("backup('%s/new')", "verify_backup('%s/old')", "drop_backup('%s/old')")) {
                 assertThatThrownBy(() -> cluster.execute("CALL minitable." + call.formatted(SHARE)), "%s", call)
@@ -144,7 +147,7 @@ class FaultyStoresTest {
         }
     }
 
-    private static void awaitDescribedByAll(Path share) throws IOException {
+    private static void awaitDescribed(Path share, int servers) throws IOException {
         String inode = "inode " + Files.getAttribute(share, "unix:ino");
         try (ProcessEnvironment client = ProcessEnvironment.startClient(Optional.empty())) {
             var controllers = new ControllerChannel(
@@ -159,7 +162,7 @@ class FaultyStoresTest {
                                             .getBackupDisksOrDefault(SHARE, "")
                                             .endsWith(inode))
                                     .count()
-                            == SERVERS);
+                            == servers);
         }
     }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test has an empty cluster, and a backup of an admin's table whose default calls an admin's function. */
 class RestoredDefaultsTest {
@@ -120,10 +121,14 @@ class RestoredDefaultsTest {
         try (OutputStream _ = part.awaitReader()) {
             refuses("42501", () -> defineAsAnn("price(x int)"));
         } finally {
-            await().atMost(TestCluster.PATIENCE)
-                    .until(() ->
-                            cluster.query("SELECT 1 FROM minitable.backup_jobs").isEmpty());
+            awaitNoJobs();
         }
+    }
+
+    private static void awaitNoJobs() {
+        await().atMost(TestCluster.PATIENCE)
+                .until(() ->
+                        cluster.query("SELECT 1 FROM minitable.backup_jobs").isEmpty());
     }
 
     @Test
@@ -146,6 +151,35 @@ class RestoredDefaultsTest {
 
         assertThat(cluster.value("SELECT price(1::bigint)")).isEqualTo("7");
         assertThat(cluster.value(INSERT)).isEqualTo("7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aUsersFunctionIsNotRestoredBesideAnAdminsOverload(boolean isMadeDuringTheLoad) throws Exception {
+        backup = Files.createTempDirectory(folder, "backup");
+        defineAsAnn("price(x int)");
+        cluster.execute(
+                "CREATE TABLE t (k int PRIMARY KEY)",
+                "INSERT INTO t VALUES (0)",
+                "CALL minitable.backup('" + backup + "')");
+        dropAll();
+        String overload = "CREATE FUNCTION price(x bigint) RETURNS int RETURN 7";
+
+        if (isMadeDuringTheLoad) {
+            var part = new StalledPart(backup);
+            restore(", wait => false");
+            try (OutputStream pipe = part.awaitReader()) {
+                cluster.execute(overload);
+                Files.copy(StalledPart.anyIn(backup), pipe);
+            } finally {
+                awaitNoJobs();
+            }
+        } else {
+            cluster.execute(overload);
+            refuses("42723", () -> restore(""));
+        }
+
+        assertThat(cluster.value("SELECT price(1)")).isEqualTo("7");
     }
 
     @Test

@@ -267,7 +267,7 @@ public final class Leader {
     }
 
     public CompletableFuture<HeartbeatResponse> heartbeat(HeartbeatRequest sent) {
-        HeartbeatRequest request = nodes.withBuild(sent);
+        HeartbeatRequest request = nodes.completed(sent);
         HeartbeatResponse.Builder response =
                 HeartbeatResponse.newBuilder().setClusterId(term.state().clusterId());
         if (request.getClusterId() != 0 && request.getClusterId() != response.getClusterId()) {

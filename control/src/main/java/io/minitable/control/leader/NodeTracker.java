@@ -78,8 +78,26 @@ final class NodeTracker {
                 .isPresent();
     }
 
-    /** Fills in the registered build where a heartbeat leaves it out. One that would be refused stays out, so that the node is asked. */
-    HeartbeatRequest withBuild(HeartbeatRequest heartbeat) {
+    /** Fills in what is registered where a heartbeat leaves it out. */
+    HeartbeatRequest completed(HeartbeatRequest heartbeat) {
+        return withBackupDisks(withBuild(heartbeat));
+    }
+
+    /** A server that has just started has yet to look, and may fall silent before it does. */
+    private HeartbeatRequest withBackupDisks(HeartbeatRequest heartbeat) {
+        return term.state()
+                .nodes()
+                .node(heartbeat.getNode().getNode().getId())
+                .map(record -> record.getDescription().getBackupDisksMap())
+                .filter(known -> !known.isEmpty() && heartbeat.getNode().getBackupDisksCount() == 0)
+                .map(known -> heartbeat.toBuilder()
+                        .setNode(heartbeat.getNode().toBuilder().putAllBackupDisks(known))
+                        .build())
+                .orElse(heartbeat);
+    }
+
+    /** A build that would be refused stays out, so that the node is asked. */
+    private HeartbeatRequest withBuild(HeartbeatRequest heartbeat) {
         VersionState version = term.state().catalog().state().getClusterVersion();
         return term.state()
                 .nodes()

@@ -94,10 +94,7 @@ public record Ownership(Catalog catalog, Owner user) {
     /** A new function may take calls from others of its name and number of parameters, which is as good as replacing those. */
     private void requireOwnedOverloads(ViewDescriptor made) {
         if (made.hasFunction() && catalog.views().named(made.getName()).isEmpty()) {
-            catalog.views().functionsNamed(made.getFunction().getName()).stream()
-                    .filter(old -> old.getFunction().getParametersCount()
-                            == made.getFunction().getParametersCount())
-                    .forEach(old -> requireOwned(old.getName()));
+            catalog.views().overloadedBy(made).forEach(old -> requireOwned(old.getName()));
         }
     }
 

@@ -27,6 +27,8 @@ public final class Restores {
 
     public static final ClusterVersion PINS_ARE_KEPT = new ClusterVersion(5);
 
+    private static final ClusterVersion OVERLOADS_ARE_CHECKED = new ClusterVersion(5);
+
     private Restores() {}
 
     /** One that has another name is in service: an admin renamed it, or controllers that went back have recalled its name. */
@@ -48,6 +50,27 @@ public final class Restores {
             throw SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "a whole backup is restored only into a cluster with no tables",
                     "Pass table_name to restore one table.");
+        }
+        if (catalog.clusterVersion().isAtLeast(OVERLOADS_ARE_CHECKED)) {
+            restore.getDefinitions().getViewsList().stream()
+                    .filter(saved -> saved.hasFunction() && saved.hasOwner())
+                    .forEach(function -> requireOverloadsOnlyItsOwners(function, catalog));
+        }
+    }
+
+    /** Its owner could not have made it either. */
+    private static void requireOverloadsOnlyItsOwners(ViewDescriptor function, Catalog catalog) {
+        for (ViewDescriptor present : catalog.views().overloadedBy(function)) {
+            if (!present.getOwner().equals(function.getOwner())) {
+                throw new SqlState("42723")
+                        .error(
+                                "function %s of role \"%s\" cannot be restored, as it could take calls from %s"
+                                        .formatted(
+                                                function.getName(),
+                                                function.getOwner().getName(),
+                                                present.getName()),
+                                "Drop " + present.getName() + " first.");
+            }
         }
     }
 

@@ -82,9 +82,8 @@ final class FunctionsOfDefaults {
 
     /** An overload that stood beside it in the backup is no successor. To bring the function or to leave it out would each give some calls another meaning. */
     private void requireNoSibling(ViewDescriptor function, Catalog catalog) {
-        for (ViewDescriptor present :
-                catalog.views().functionsNamed(function.getFunction().getName())) {
-            if (areRivals(present, function) && saved.containsKey(present.getName())) {
+        for (ViewDescriptor present : catalog.views().overloadedBy(function)) {
+            if (saved.containsKey(present.getName())) {
                 throw SqlState.UNDEFINED_FUNCTION.error(
                         "a default may need function %s, which cannot be restored, as it could take calls from %s"
                                 .formatted(function.getName(), present.getName()),
@@ -107,9 +106,7 @@ final class FunctionsOfDefaults {
 
     /** A function that the cluster has, and whose calls this other one could take. */
     private static Optional<ViewDescriptor> rivalOf(ViewDescriptor function, Catalog catalog) {
-        return catalog.views().functionsNamed(function.getFunction().getName()).stream()
-                .filter(present -> areRivals(present, function))
-                .findFirst();
+        return catalog.views().overloadedBy(function).stream().findFirst();
     }
 
     /** A default can call the rival instead, but a function is bound to what it calls. */

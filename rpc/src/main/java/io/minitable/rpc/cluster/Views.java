@@ -28,6 +28,14 @@ public final class Views {
                 .toList();
     }
 
+    /** The functions of its name and number of parameters, whose calls it could take. */
+    public List<ViewDescriptor> overloadedBy(ViewDescriptor function) {
+        return functionsNamed(function.getFunction().getName()).stream()
+                .filter(each -> each.getFunction().getParametersCount()
+                        == function.getFunction().getParametersCount())
+                .toList();
+    }
+
     /** With the functions, which are kept among them. */
     public Collection<ViewDescriptor> all() {
         return Collections.unmodifiableCollection(byName.values());

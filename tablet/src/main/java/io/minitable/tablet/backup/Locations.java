@@ -7,6 +7,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -23,6 +25,10 @@ import software.amazon.awssdk.services.s3.S3Client;
 /** The places where this node's operator lets backups be. Any thread may use it. */
 final class Locations {
     private static final String FORMS = "an absolute folder or s3://bucket/prefix, without \"..\"";
+    private static final Path MOUNTS = Path.of("/proc/self/mounts");
+
+    /** Each heartbeat carries them. */
+    private static final int MAX_MOUNTS = 32;
 
     private final List<Path> folders = new ArrayList<>();
     private final List<S3Path> prefixes = new ArrayList<>();
@@ -60,15 +66,34 @@ final class Locations {
         return !folders.isEmpty();
     }
 
-    /** What is mounted at each allowed folder. */
+    /** What is mounted at each allowed folder, and below it. */
     Map<String, String> disks() {
-        return disksAt(folders.stream());
+        return disksAt(Stream.concat(
+                folders.stream(),
+                folders.stream().flatMap(root -> mountsIn(root).stream()).limit(MAX_MOUNTS)));
     }
 
-    /** The same for those that have the location in them. */
+    /** What is mounted at the location, and at each allowed folder on the way to it. */
     Map<String, String> disksAbove(String location) {
-        return disksAt(
-                folder(location).stream().flatMap(path -> folders.stream().filter(path::startsWith)));
+        return disksAt(folder(location).stream()
+                .flatMap(path -> Stream.iterate(path, Objects::nonNull, Path::getParent))
+                .filter(above -> folders.stream().anyMatch(above::startsWith)));
+    }
+
+    /** Spelled with the root as it is set. None if there is no such folder, or the system keeps no such list. */
+    private static List<Path> mountsIn(Path root) {
+        try {
+            Path top = root.toRealPath();
+            return new String(Files.readAllBytes(MOUNTS), StandardCharsets.UTF_8)
+                    .lines()
+                    .flatMap(line ->
+                            folder(Splitter.on(' ').splitToList(line).get(1).translateEscapes()).stream())
+                    .filter(mount -> mount.startsWith(top))
+                    .map(mount -> root.resolve(top.relativize(mount)))
+                    .toList();
+        } catch (IOException missing) {
+            return List.of();
+        }
     }
 
     private static Map<String, String> disksAt(Stream<Path> roots) {

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +44,19 @@ class LocationsTest {
 
     private void refuses(String sqlState, Object location) {
         fails(sqlState, () -> locations.open(location.toString()));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aMountBelowAnAllowedFolderIsDescribed() {
+        Path link = Path.of("/proc/self/root");
+        String mount = link.resolve("proc").toString();
+        locations = new Locations(new Settings(Map.of("backup.locations", link.toString())));
+
+        Map<String, String> above = locations.disksAbove(mount + "/monday");
+
+        assertThat(above).containsOnlyKeys(link.toString(), mount, mount + "/monday");
+        assertThat(locations.disks()).containsEntry(mount, above.get(mount));
     }
 
     @Test
