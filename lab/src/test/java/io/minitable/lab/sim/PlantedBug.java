@@ -11,7 +11,7 @@ enum PlantedBug {
     APPLYING_CHANGES_AT_OR_BELOW_THE_FRONTIER(
             232, "sample.replica.Coverage", "&& frontier < change.getTimestamp()", ""),
     ACCEPTING_A_GAP(20, "sample.replica.Coverage", "if (part.value() < from) {", "if (false) {"),
-    ACCEPTING_AN_OLD_SNAPSHOT(96, "sample.replica.Coverage", "if (part.value() >= at) {", "if (false) {"),
+    ACCEPTING_AN_OLD_SNAPSHOT(238, "sample.replica.Coverage", "if (part.value() >= at) {", "if (false) {"),
     FORGETTING_THE_FLOOR(
             82,
             "sample.replica.Coverage",
@@ -33,13 +33,13 @@ enum PlantedBug {
             404, Runs.SITES, "tablet.state.Capture", "i < filters.size()", "i < Math.min(1, filters.size())"),
 
     A_WRITE_OVERTAKING_THE_LAST_TO_ITS_KEY(76, "tablet.state.EntryWrites", "retries.isTooEarly(write)", "false"),
-    A_LEADER_IGNORING_ITS_FLOOR(134, "tablet.replica.Proposer", ".setFloor(floor)", ""),
+    A_LEADER_IGNORING_ITS_FLOOR(0, "tablet.replica.Proposer", ".setFloor(floor)", ""),
     CLOSING_PAST_AN_ENTRY_IN_FLIGHT(
             76, "tablet.replica.Proposer", "Math.min(reached, inFlight.getFirst().command.getFloor())", "reached"),
     A_FEED_RESTING_THROUGH_AN_ENTRY(
             225, "tablet.forward.ListedFeeds", "member.tablet.appliedIndex() != member.appliedIndex", "false"),
     CLOSED_TIME_PASSING_FOR_ENTRIES(
-            179, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
+            415, Runs.DISASTERS, "rpc.history.Lineages", "&& lastEntry(end) >= lastEntry(point)", ""),
     A_MERGE_FORGETTING_THE_RIGHT_HALFS_CHANGES(
             265,
             "tablet.state.Absorption",
@@ -49,7 +49,7 @@ enum PlantedBug {
             149, "tablet.state.Absorption", "Tablet.lineage(right, progress.getLast())", "leftLineage"),
     A_MISSING_FSYNC(33, "replication.log.Segments", "buffer.flip()); disk.sync(name);", "buffer.flip());"),
     A_RESTARTED_REPLICA_VOTING_TOO_EARLY(
-            86,
+            234,
             "replication.group.CatchUp",
             "private boolean mayJoin() {",
             "private boolean mayJoin() { if (!log.isBlank()) return true;"),
@@ -58,18 +58,18 @@ enum PlantedBug {
             "tablet.state.Tablet",
             ".setTabletId(split.getChildId())",
             ".setTabletId(split.getChildId()).clearBranches()"),
-    A_SAMPLE_TAKING_A_SECOND_HISTORY(731, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
+    A_SAMPLE_TAKING_A_SECOND_HISTORY(255, Runs.DISASTERS, "sample.replica.HistoryCheck", "if (held) {", "if (false) {"),
     THE_CONTROLLERS_WITNESSING_NOTHING(
-            35, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
+            707, Runs.DISASTERS, "control.keeper.Histories", "!abandonedIds.contains(tabletId)", "false"),
     EVERY_LEADER_ON_ONE_BRANCH(731, Runs.DISASTERS, "tablet.replica.Proposer", "random.nextLong() | 1", "1"),
     A_COMMAND_THAT_IS_NEVER_WITHDRAWN(104, "control.Requests", "!request.hasPermit() || isShown", "true"),
     A_HUNG_DISK_GOING_UNNOTICED(
-            209,
+            84,
             "replication.log.SharedLog",
             "public Duration hungFor() {",
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
-            241, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
+            34, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
     BEATS_WAITING_BEHIND_A_LARGE_ENTRY(52, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
             595,
