@@ -326,8 +326,11 @@ final class ForgottenHistory {
         }
         Set<Long> abandoned = new LinkedHashSet<>(present.getAbandonedTabletIdsList());
         abandoned.addAll(remembered.getAbandonedTabletIdsList());
-        return SampleBands.fitted(present.toBuilder()
-                .setSchema(schema)
+        TableDescriptor.Builder table = present.toBuilder();
+        if (isNewer && present.getSucceedsId() != 0) {
+            table.setSucceedsId(remembered.getSucceedsId()).setRenamedMicros(remembered.getRenamedMicros());
+        }
+        return SampleBands.fitted(table.setSchema(schema)
                 .setRestoringAs((isNewer ? remembered : present).getRestoringAs())
                 .setAlteredVersion(Math.max(present.getAlteredVersion(), remembered.getAlteredVersion()))
                 .clearAbandonedTabletIds()
@@ -385,7 +388,9 @@ final class ForgottenHistory {
                 .forEach(tablet ->
                         directory.put(TabletEntry.newBuilder().setTablet(tablet).setStarted(true)));
         store.put(SampleBands.rebuilt(
-                SampleBands.withNewShards(kept.toBuilder().setName(name).build(), store::nextId), store::nextId));
+                SampleBands.withNewShards(
+                        kept.toBuilder().setName(name).clearSucceedsId().build(), store::nextId),
+                store::nextId));
         return id;
     }
 

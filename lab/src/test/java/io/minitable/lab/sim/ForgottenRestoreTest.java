@@ -2,11 +2,14 @@ package io.minitable.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.control.ControlClient;
 import io.minitable.control.state.Restores;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.FinishRestore;
 import io.minitable.protocol.NodeRole;
+import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.TemporaryName;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -27,10 +30,7 @@ class ForgottenRestoreTest {
                                 .setSchema(Messages.of(Workload.SCHEMA))
                                 .build(),
                         0));
-        scene.runSeconds(2);
-        List<SimulatedNode> controllers = scene.cluster.nodes(NodeRole.CONTROLLER);
-        List<SimulatedNode.Backup> copies =
-                controllers.stream().map(SimulatedNode::backUp).toList();
+        Runnable goBack = copyTheControllers(scene);
         FinishRestore.Builder finish = FinishRestore.newBuilder()
                 .addTableIds(scene.cluster.catalog().requireTable(STAGED).id());
         finish.getDefinitionsBuilder()
@@ -39,13 +39,8 @@ class ForgottenRestoreTest {
                 .setSchema(Messages.of(Workload.SCHEMA))
                 .addSampleRates("10%");
         scene.world.await(scene.cluster.control().finishRestore(finish.build()));
-        scene.runSeconds(2);
 
-        controllers.forEach(SimulatedNode::crash);
-        for (int i = 0; i < controllers.size(); i++) {
-            controllers.get(i).restore(copies.get(i));
-        }
-        scene.runSeconds(20);
+        goBack.run();
 
         assertThat(scene.cluster.catalog().requireTable(NAME).descriptor().getSampleRatesList())
                 .containsExactly("10%");
@@ -53,5 +48,57 @@ class ForgottenRestoreTest {
                 .as("the mark that keeps expiry and fences away")
                 .isEmpty();
         scene.workload.awaitFresh(NAME);
+    }
+
+    @Test
+    void thoseThatGoBackToTheMiddleOfAReloadRecallThatItsTableIsInService() {
+        SampleScene scene = new SampleScene(1, Map.of(), "100%");
+        String successor = new TemporaryName(1, 1, SampleScene.TABLE).toString();
+        ControlClient reload = scene.cluster.control().meaning(scene.table());
+        scene.world.await(reload.createLike(SampleScene.TABLE, successor));
+        long successorId = scene.cluster.catalog().requireTable(successor).id();
+        Runnable goBack = copyTheControllers(scene);
+        scene.world.await(reload.succeededBy(successorId).truncateTable(SampleScene.TABLE));
+        TableDescriptor reloaded = scene.table().descriptor();
+
+        goBack.run();
+
+        TableDescriptor recalled = scene.table().descriptor();
+        assertThat(recalled.getId()).isEqualTo(successorId);
+        assertThat(recalled.getSucceedsId())
+                .as("the mark that keeps a block from pinning it")
+                .isZero();
+        assertThat(recalled.getRenamedMicros()).isEqualTo(reloaded.getRenamedMicros());
+    }
+
+    @Test
+    void soIsOneThatWasForgottenWholeAndIsRecovered() {
+        SampleScene scene = new SampleScene(1, Map.of(), "100%");
+        Runnable goBack = copyTheControllers(scene);
+        String successor = new TemporaryName(1, 1, SampleScene.TABLE).toString();
+        scene.world.await(scene.cluster.control().meaning(scene.table()).createLike(SampleScene.TABLE, successor));
+        long successorId = scene.cluster.catalog().requireTable(successor).id();
+        goBack.run();
+
+        scene.world.await(scene.cluster.control().recoverTable(successorId, NAME));
+
+        assertThat(scene.cluster.catalog().requireTable(NAME).descriptor().getSucceedsId())
+                .isZero();
+    }
+
+    /** Gives what takes them back to the copies. */
+    private static Runnable copyTheControllers(SampleScene scene) {
+        scene.runSeconds(2);
+        List<SimulatedNode> controllers = scene.cluster.nodes(NodeRole.CONTROLLER);
+        List<SimulatedNode.Backup> copies =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        return () -> {
+            scene.runSeconds(2);
+            controllers.forEach(SimulatedNode::crash);
+            for (int i = 0; i < controllers.size(); i++) {
+                controllers.get(i).restore(copies.get(i));
+            }
+            scene.runSeconds(20);
+        };
     }
 }
