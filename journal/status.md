@@ -67,10 +67,10 @@ The [README](../README.md#known-issues) lists the open bugs. These have no `@Kno
 
 - The gaps before `finish_upgrade`, and those of 0.4's views.
 - The totals across sites that are still far off at a fixed rate.
-- A checkpoint that may be a total, and a reload's early timestamps.
 - Debezium's sink, statements that stop halfway, and needless refusals under `auto`.
 
-**Worse than 0.4.0:** a checkpoint that may be a total can land before its block's deletes. A reload writes each row twice, and its rows show earlier timestamps in between, which has no test.
+**Worse than 0.4.0:** a checkpoint can land before its block's deletes if it [passes for a copy, or is not the last of over 2,000 steps](bugs/checkpoint-overtook-its-block.md). A block that alternates deletes with other tables' writes takes a round trip for each.
+A reload writes each row twice, and its rows show earlier timestamps in between.
 
 **In the history, but not in the product:**
 
@@ -83,7 +83,7 @@ Queries of `AbsentFiguresTest` and `AutomaticAccuracyTest` gained floors, `Autom
 
 **`.ci/run` has not run on the code of 96aa897e.** The roll from 0.4.0 passed on it. Of 197 scripts of earlier bugs, 64 ran on 62c02bd4. Nine failed, eight of them on a crowded machine, and were not run again.
 
-**Leads, by reading:** a recomputed checkpoint may drop an earlier write to its row, and one of several batches may overtake the deletes. A correlated `(a, b) NOT IN` may still drop rows. Joins now log entries, which is untried on full disks.
+**Leads, by reading:** a correlated `(a, b) NOT IN` may still drop rows. Joins now log entries, which is untried on full disks.
 A backup's check of silent servers' disks needs `finish_upgrade`.
 
 **Right answers that are now refused:** of 100 totals across sites, 51 are answered where 94 were, while those over 50% off fell from 29 to 10. `auto` takes no top list by a mean from a sample without a floor, even over an `IN` list. `import` asks about more valid files.

@@ -1,6 +1,6 @@
 # A loader's checkpoint was written before the rest of its block
 
-**Found by** review. An independent tester (a model) found the race.
+**Found by** review, and by independent testers (models) in each version of the fix.
 
 **How it showed.** A buffered block deleted rows, or truncated or dropped a table, and then wrote a checkpoint to another. After `40003` the checkpoint was there, and so were the old rows. 0.4.0 did not do that.
 The other way round, two workers that ran `DELETE … RETURNING n` and then added `n` to a total lost 164 of 600 rows, with no fault.
@@ -8,24 +8,32 @@ The other way round, two workers that ran `DELETE … RETURNING n` and then adde
 **Cause.** [An earlier fix](commit-erased-before-it-checked.md) erased last of all, but let a closing `UPDATE` follow, even one that a rival could make miss. It also sent a row that was inserted and later updated
 at the insert's turn, with the update's values.
 
-**Fix.** `CommitOrder` follows the block's own order. A table is erased after its own writes and those that came before its last statement. The table of the last statement waits for all the others.
-A row that two rounds write is sent in both. Once rows are erased, no cancel stops the writes that are left.
+**What failed.** Three versions sent all of a table's deletes together, and guessed from the kind of each write whether it was a copy or a checkpoint. Each guess had a counterexample.
 
-Where the client has seen a table's rows, its deletes wait for later writes that may hold them: updates that are computed from a row, and after `RETURNING` new rows too.
+- An archive that had the block's last statement passed for a checkpoint, and was sent after the deletes. So did copies that were made by `UPDATE`: 2,998 of 2,999 rows were lost when the gateway died.
+- Offsets that were upserted after each message passed for copies if one message was a `DELETE`, and went ahead of some 3,000 rows.
+- `n = n + 1` and a compare-and-set passed for totals, and went ahead of the deletes.
+- The last statement was computed anew after a rival, in place of all the block's writes to its row. 303 confirmed commits left a counter at 166.
 
-A second tester lost rows in the first version. An archive that had the block's last statement passed for a checkpoint, and was sent after the deletes. Its new rows now keep their place, and only the last statements wait.
-A reload did not wait for a total, and now counts as an erasure.
+**Fix.** Deletes keep their place in the block. A write that follows a delete from another table starts a round, and each round's deletes go last in it. So it no longer matters which writes are copies.
+A row that two rounds write is sent in both. A commit that erases takes no cancel after its checks.
 
-That let `n = n + 1` overtake the deletes of any table that the block had read. The last statement now keeps a recipe, by which the commit computes its rows anew if a rival comes after the checks.
-So it cannot miss, and stays last. After `DELETE … RETURNING` it stays last if another table gets as many rows as were returned. A commit that erases takes no cancel after its checks, which used to part the deletes from a write that had gone ahead.
+A write that is computed from its row keeps a recipe, by which the commit computes it anew if a rival comes after the checks. Only a row's sole write has one.
+Once the client has seen rows, the block keeps 8 MB of them, and before that only its last batch's.
 
-**What lost.** The block's own order without any exception loses the rows of `DELETE … RETURNING; INSERT` when the gateway dies between them. Putting deleted rows back needs a live gateway, and cannot
-undo a delete that is in doubt. Sending each statement in turn takes a round trip for each, and would part a key's delete from its insert again.
+`DELETE … RETURNING` is the one exception, since its rows can be copied only afterwards. They wait for later new rows of other tables. If those are too few, a later update may be their only trace,
+and the commit is refused if a rival could make that miss: it has no recipe, or its condition tests more than the key.
 
-**What is left.** The gateway cannot tell a copy that the client made from a checkpoint, so no order is right for every block. `DELETE … RETURNING` and one `INSERT` are the same bytes for a summary, which must go first, and for a checkpoint, which must go last.
-A compare-and-set cannot be computed anew. Both go first, since an early checkpoint leaves every row in place.
+**What lost.** The block's order without that exception loses the rows of `DELETE … RETURNING; INSERT` when the gateway dies between them. Refusing that block would stop the commonest way to move a row, which 0.4.0 ran.
+Putting deleted rows back needs a live gateway, and cannot undo a delete that is in doubt. A round for each statement would part a key's delete from its insert, and has no bound on its spools.
 
-**Cost.** A block that repeats a key in several rounds folds its rows twice, and others can see the earlier value. Speed was not measured.
+**What is left.**
 
-**Tests.** `HalfwayCommitsTest` stops each commit at a tablet without a majority. It replaces a test in `FailedCommitsTest` that compared timestamps, which a row that is written twice no longer passes.
-`FailedCommitsTest` has the rival and the cancel.
+- A `DELETE` that returns one row, and an `INSERT` of one, are the same bytes for a move, which must go first, and for a checkpoint, which must go last. It goes first, since an early checkpoint leaves every row in place.
+- After 2,000 steps, each of which is one table's writes in one round, a delete no longer ends its round. Copies still go first and the last statement last, but an earlier checkpoint can pass deletes.
+- A total that is written after its deletes is lost if the commit stops between them, as in 0.4.0. A rival can cause that, by changing what the update's condition tests.
+
+**Cost.** A round trip for each step, where there was one for each table. A block that repeats a key in several rounds folds its rows twice, and others can see the earlier value. Speed was not measured.
+
+**Tests.** `HalfwayCommitsTest` stops each commit at a tablet without a majority, and holds it there for a rival or a cancel. Its `@KnownBug` is the first of the cases that are left.
+`FailedCommitsTest` has the refusal, and the block of over 2,000 steps.

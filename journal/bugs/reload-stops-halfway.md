@@ -21,3 +21,4 @@ An `ALTER` during the filling fails the commit with `40001`. Speed was not measu
 
 **Tests.** `InterruptedWritesTest.aGatewayThatDiesDuringAReloadLeavesTheOldRows`, and the two of reloads in `BufferedBlocksTest`.
 `ReloadedSamplesTest` has the watermark and the wait.
+Its `@KnownBug` has the rows' times between the swap and the empty updates. Updating before the swap only moves the gap, unless the watermark is held meanwhile, so both cures are among those that lost.

@@ -145,33 +145,21 @@ class FailedCommitsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "UPDATE u@ SET n = n + 30",
-                "UPDATE u@ SET n = n + 0 WHERE id = 2; UPDATE u@ SET n = n + 30 WHERE id = 1",
-                "INSERT INTO u@ VALUES (1, 30) ON CONFLICT (id) DO UPDATE SET n = u@.n + excluded.n"
-            })
-    void aClosingTotalThatARivalChangesAfterTheChecksIsComputedAnew(String total) throws Exception {
-        beside("INSERT INTO u@ VALUES (1, 0)");
-        begin(loader, MANY_TABLES + "SELECT * FROM t@; DELETE FROM t@; " + total);
-        loader.send(query("COMMIT"));
-        awaitRows("SELECT count(*) FROM pg_tables WHERE tablename = 'x0@'", "1");
-        beside("UPDATE u@ SET n = n + 5");
+    @CsvSource(delimiter = '/', textBlock = """
+            0A000 Z / 1|10 2|20 1|0 / DELETE FROM t@ RETURNING n; UPDATE u@ SET n = 30 WHERE n = 0
+            0A000 Z / 1|10 2|20 1|0 / DELETE FROM t@ RETURNING n; UPDATE u@ SET n = n + 30 RETURNING n; CREATE TABLE v@ (n int)
+            0A000 Z / 1|10 2|20 1|0 / DELETE FROM t@ RETURNING n; UPDATE fenced@ SET n = n + 30 WHERE id = 1 AND epoch = 0
+            C Z / 1|30 / DELETE FROM t@ RETURNING n; UPDATE u@ SET n = n + 30 WHERE id > 0
+            C Z / 1|30 / SELECT n FROM t@; DELETE FROM t@; UPDATE u@ SET n = 30 WHERE n = 0
+            C Z / 1|31 / UPDATE u@ SET n = 30 WHERE n = 0; DELETE FROM t@ RETURNING n; UPDATE u@ SET n = 31 WHERE id = 1
+            """)
+    void aTotalOfReturnedRowsIsRefusedIfARivalCouldMakeItMiss(String answer, String left, String block)
+            throws Exception {
+        beside("INSERT INTO u@ VALUES (1, 0); CREATE TABLE fenced@ AS SELECT 1 id, 0 n, 0 epoch");
+        begin(loader, block);
 
-        assertThat(loader.readThrough('Z')).isEqualTo("C Z");
-        assertThat(rows("t@") + rows("u@")).isEqualTo("1|35");
-    }
-
-    @Test
-    void aCancelDoesNotKeepTheDeletesFromFollowingAWriteThatWentAhead() throws Exception {
-        beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i");
-        begin(loader, "DELETE FROM u@ RETURNING id; INSERT INTO t@ VALUES (3, 0)");
-        loader.send(query("COMMIT"));
-        awaitRows("SELECT n FROM t@ WHERE id = 3", "0");
-        other.run("SELECT pg_cancel_backend(" + loader.processId() + ")");
-
-        assertThat(loader.readThrough('Z')).isIn("C Z", "40003 Z");
-        assertThat(other.rows(named("SELECT count(*) FROM u@"))).isEqualTo("0");
+        assertThat(commit()).isEqualTo(answer);
+        assertThat((rows("t@") + " " + rows("u@")).strip()).isEqualTo(left);
     }
 
     @Test
@@ -183,6 +171,24 @@ class FailedCommitsTest {
 
         assertThat(other.rows(named("SELECT count(*) FROM u@"))).isEqualTo("0");
         assertThat(loader.readThrough('Z')).isEqualTo("C Z");
+    }
+
+    @Test
+    void soDoesOneAfterMoreMovesThanGetRoundsOfTheirOwn() throws Exception {
+        beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i");
+        beside("CREATE TABLE a@ (id integer PRIMARY KEY); CREATE TABLE b@ (id integer PRIMARY KEY)");
+        beside("INSERT INTO a@ SELECT generate_series(0, 1099)");
+        begin(
+                loader,
+                "UPDATE t@ SET n = 1 WHERE id = 1;"
+                        + repeated(1_100, "INSERT INTO b@ VALUES (%1$d); DELETE FROM a@ WHERE id = %1$d;")
+                        + "DELETE FROM u@; UPDATE t@ SET n = 0 WHERE id = 1");
+        loader.send(query("COMMIT"));
+        awaitRows("SELECT n FROM t@ WHERE id = 1", "0");
+
+        assertThat(rows("u@") + rows("a@")).isEmpty();
+        assertThat(loader.readThrough('Z')).isEqualTo("C Z");
+        assertThat(other.rows(named("SELECT count(*) FROM b@"))).isEqualTo("1100");
     }
 
     @Test

@@ -6,15 +6,23 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import io.minitable.acceptance.TestCluster;
+import io.minitable.node.local.LocalNode;
+import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.function.Executable;
 
 /** What stays of a buffered block whose commit is stopped by a write to {@code stuck}, a table whose tablet has lost its majority. */
 class HalfwayCommitsTest {
@@ -32,17 +40,49 @@ class HalfwayCommitsTest {
             / 7 / DROP TABLE t@; CREATE TABLE t@ (n int); UPDATE u@ SET n = 7; STOP
             1 2 / 0 5 / INSERT INTO u@ VALUES (5, 5); STOP; UPDATE u@ SET n = 6 WHERE id = 5
             1 2 3 / 0 / INSERT INTO t@ VALUES (3, 3); STOP; INSERT INTO u@ VALUES (0, 7) UPSERT
-            1 2 3 / 0 / INSERT INTO t@ VALUES (3, 3); INSERT INTO u@ VALUES (0, 7) UPSERT; STOP; \
+            1 2 3 / 7 / INSERT INTO t@ VALUES (3, 3); INSERT INTO u@ VALUES (0, 7) UPSERT; STOP; \
                     DELETE FROM t@ WHERE id = 1; INSERT INTO u@ VALUES (0, 8) UPSERT
             9 / 0 1 2 / INSERT INTO u@ SELECT * FROM t@; TRUNCATE t@; INSERT INTO t@ VALUES (9, 9); STOP; \
                     UPDATE u@ SET n = 7 WHERE id = 1
-            1 2 / 0 7 / DELETE FROM t@; INSERT INTO u@ VALUES (7, 7); STOP; INSERT INTO t@ VALUES (3, 1)
+            2 / 7 / INSERT INTO u@ VALUES (0, 6) UPSERT; DELETE FROM t@ WHERE id = 1; INSERT INTO u@ VALUES (0, 7) UPSERT; STOP; \
+                    DELETE FROM t@ WHERE id = 2; INSERT INTO u@ VALUES (0, 8) UPSERT
+            1 2 / 0 7 / DELETE FROM t@; INSERT INTO u@ VALUES (7, 7); STOP; INSERT INTO t@ VALUES (1, 3), (2, 4)
+            1 2 / 6 / INSERT INTO u@ VALUES (0, 6) UPSERT; UPDATE t@ SET n = 1 WHERE id = 1; STOP; \
+                    INSERT INTO u@ VALUES (0, 7), (1, 7) UPSERT; DELETE FROM t@ WHERE id = 1; INSERT INTO u@ VALUES (0, 8) UPSERT
+            2 / 1 / UPDATE u@ SET n = 1 WHERE id = 0; DELETE FROM t@ WHERE id = 1; STOP; UPDATE u@ SET n = 2 WHERE id = 0; \
+                    DELETE FROM t@ WHERE id = 2; UPDATE u@ SET n = 3 WHERE id = 0
+            1 2 / 0 / UPDATE total@ SET n = 1; TRUNCATE u@; INSERT INTO u@ VALUES (1, 1); DELETE FROM t@ WHERE id = 1; STOP; \
+                    INSERT INTO u@ VALUES (2, 2)
             1 2 / 0 1 / DELETE FROM t@ RETURNING *; INSERT INTO u@ VALUES (1, 1); STOP
-            1 2 / 1 / SELECT * FROM t@; DELETE FROM t@; UPDATE u@ SET n = n + 1; STOP; UPDATE total@ SET n = n + 2
-            1 2 / 1 / SELECT * FROM t@; TRUNCATE t@; INSERT INTO t@ VALUES (9, 9); UPDATE u@ SET n = n + 1; STOP; \
+            1 2 / 0 1 / DELETE FROM t@ RETURNING *; INSERT INTO u@ VALUES (1, 1); STOP; UPDATE total@ SET n = n + 2
+            / 1 / SELECT * FROM t@; DELETE FROM t@; UPDATE u@ SET n = n + 1; STOP; UPDATE total@ SET n = n + 2
+            9 / 1 / SELECT * FROM t@; TRUNCATE t@; INSERT INTO t@ VALUES (9, 9); UPDATE u@ SET n = n + 1; STOP; \
                     UPDATE total@ SET n = n + 2
-            1 2 / 7 / UPDATE u@ SET n = 7; SELECT * FROM t@; DELETE FROM t@ WHERE id = 1; STOP; DELETE FROM t@ WHERE id = 2; STOP
+            1 2 / 1 / SELECT * FROM t@; UPDATE u@ SET n = n + 1; STOP; DELETE FROM t@; UPDATE total@ SET n = n + 2
+            1 2 / 1 / SELECT * FROM t@; UPDATE u@ SET n = n + 1; STOP; TRUNCATE t@; INSERT INTO t@ VALUES (9, 9); \
+                    UPDATE u@ SET n = 7 WHERE id = 0
+            2 / 7 / UPDATE u@ SET n = 7; SELECT * FROM t@; DELETE FROM t@ WHERE id = 1; STOP; DELETE FROM t@ WHERE id = 2; STOP
             1 2 / 7 / UPDATE u@ SET n = 7; STOP; TRUNCATE t@; INSERT INTO t@ VALUES (9, 9); INSERT INTO u@ VALUES (8, 8); STOP
+            """;
+
+    /**
+     * The commit's answer, the values that row 1 of {@code u@} is left with, what comes while the commit waits for {@code stuck}, and the
+     * rest of its block. A rival adds 5 to the first of those values.
+     */
+    private static final String RACES = """
+            C Z / 35 0 / rival / SELECT * FROM t@; DELETE FROM t@; UPDATE u@ SET n = n + 30
+            C Z / 35 0 / rival / SELECT * FROM t@; DELETE FROM t@; UPDATE u@ SET n = n + 0 WHERE id = 2; \
+                    UPDATE u@ SET n = n + 30 WHERE id = 1
+            C Z / 35 0 / rival / SELECT * FROM t@; DELETE FROM t@; \
+                    INSERT INTO u@ VALUES (1, 30, 0) ON CONFLICT (id) DO UPDATE SET n = u@.n + excluded.n
+            C Z / 35 0 / rival / DELETE FROM t@ RETURNING id; UPDATE u@ SET n = n + 30 WHERE id = 1; \
+                    UPDATE u@ SET n = n + 1 WHERE id = 2
+            C Z / 35 0 / rival / DELETE FROM t@ RETURNING id; UPDATE u@ SET n = n + 30 WHERE id = 1; SAVEPOINT s; \
+                    UPDATE u@ SET n = n + 1 WHERE id = 2; ROLLBACK TO s
+            40003 / 5 0 / rival / DELETE FROM t@; UPDATE u@ SET m = m + 1 WHERE id = 1; \
+                    INSERT INTO u@ (id, n) VALUES (1, 30), (2, 30) UPSERT
+            (C|40003) Z / 7 0 / cancel / UPDATE u@ SET n = 7; DELETE FROM t@
+            (C|40003) Z / 7 0 / cancel / DELETE FROM t@ RETURNING id; INSERT INTO u@ (id, n) VALUES (1, 7), (3, 7) UPSERT
             """;
 
     private record Case(String suffix, String left, String block, Wire session) {}
@@ -53,12 +93,10 @@ class HalfwayCommitsTest {
     @TestFactory
     List<DynamicTest> aCheckpointFollowsAllThatCameBeforeItAndNoRowIsErasedAheadOfItsCopy() throws Exception {
         cluster.execute("CREATE TABLE stuck (id int PRIMARY KEY, n int)");
-        killMajorityOfStuck();
+        stopMajorityOfStuck(cluster::kill);
         List<Case> cases = new ArrayList<>();
         for (String line : CASES.lines().toList()) {
-            cases.add(begin(
-                    Integer.toString(cases.size()),
-                    Splitter.on('/').trimResults().splitToList(line)));
+            cases.add(begin(Integer.toString(cases.size()), parts(line)));
         }
         // They all wait for the tablet together.
         for (Case each : cases) {
@@ -76,7 +114,32 @@ class HalfwayCommitsTest {
                 "; UPDATE progress SET n = n + 1 WHERE id % 100 = @",
                 "; INSERT INTO progress VALUES (@, 1) ON CONFLICT (id) DO UPDATE SET n = progress.n + excluded.n",
                 " RETURNING id; INSERT INTO archive VALUES (@), (-@); UPDATE progress SET n = n + 1 WHERE id = @",
-                " RETURNING id; INSERT INTO archive VALUES (@), (-@); INSERT INTO progress VALUES (200 + @, 1)");
+                " RETURNING id; INSERT INTO archive VALUES (@), (-@); INSERT INTO progress VALUES (200 + @, 1)",
+                " RETURNING id; INSERT INTO archive VALUES (@), (-@); UPDATE progress SET n = 1 WHERE id = @ AND n = 0",
+                "; UPDATE progress SET n = 1 WHERE id = @ AND n = 0",
+                "; UPDATE progress SET n = n + 1 WHERE id = @; UPDATE progress SET n = n + 1 WHERE id = 100 + @",
+                "; UPDATE progress SET n = n + 1 WHERE id = @; INSERT INTO archive VALUES (@)",
+                " RETURNING id; UPDATE progress SET n = n + 1 WHERE id = @",
+                " RETURNING id; INSERT INTO progress VALUES (200 + @, 1)");
+        List<Executable> checks = commitStuckDeletes("id IN (1, 2)", endings);
+        return Streams.zip(endings.stream(), checks.stream(), DynamicTest::dynamicTest)
+                .toList();
+    }
+
+    @Test
+    @KnownBug(
+            value = "One row that is inserted after a DELETE has returned one passes for its copy.",
+            failsWith = "the checkpoint of a delete that was not made")
+    void anInsertedCheckpointFollowsTheDeleteOfOneReturnedRow() throws Throwable {
+        commitStuckDeletes(
+                        "id = 2",
+                        List.of("; DELETE FROM stuck WHERE id = 1 RETURNING id; INSERT INTO progress VALUES (200, 1)"))
+                .getFirst()
+                .execute();
+    }
+
+    /** Commits a block for each way to go on after a delete from {@code stuck}. Returns the checks that none has left a checkpoint. */
+    private List<Executable> commitStuckDeletes(String condition, List<String> endings) throws Exception {
         cluster.execute("CREATE TABLE stuck (id int PRIMARY KEY, n int); INSERT INTO stuck VALUES (1, 1)");
         List<Wire> sessions = new ArrayList<>();
         for (int i = 0; i < endings.size(); i++) {
@@ -84,36 +147,95 @@ class HalfwayCommitsTest {
             // After the upsert the deletes have no condition, so the commit's checks do not read the tablet.
             hold(sessions.getLast(), "SET minitable.transactions = buffered; BEGIN; SELECT * FROM stuck; " + STOP);
         }
-        killMajorityOfStuck();
+        stopMajorityOfStuck(cluster::kill);
         cluster.execute("""
                 CREATE TABLE archive (id int PRIMARY KEY); CREATE TABLE progress (id int PRIMARY KEY, n int);
                 INSERT INTO progress SELECT i, 0 FROM generate_series(0, 199) i""");
-        List<DynamicTest> tests = new ArrayList<>();
+        List<Executable> checks = new ArrayList<>();
         for (Wire session : sessions) {
-            String id = Integer.toString(tests.size());
-            String rest = "DELETE FROM stuck WHERE id IN (1, 2)"
-                    + endings.get(tests.size()).replace("@", id);
-            hold(session, rest);
+            String id = Integer.toString(checks.size());
+            hold(
+                    session,
+                    "DELETE FROM stuck WHERE " + condition
+                            + endings.get(checks.size()).replace("@", id));
             session.send(query("COMMIT"));
-            tests.add(dynamicTest(rest, () -> {
+            checks.add(() -> {
                 try (session) {
                     assertThat(session.readThrough('Z')).containsPattern("^\\d{2}");
                 }
                 assertThat(cluster.value("SELECT sum(n) FROM progress WHERE id % 100 = " + id))
                         .as("the checkpoint of a delete that was not made")
                         .isEqualTo("0");
-            }));
+            });
         }
-        return tests;
+        return checks;
     }
 
-    private void killMajorityOfStuck() throws Exception {
-        for (List<String> server : cluster.query("SELECT unnest(replicas) FROM minitable.tablets LIMIT 2")) {
-            cluster.kill(cluster.node(server.getFirst()));
+    @TestFactory
+    List<DynamicTest> aRivalOrACancelAfterTheChecksPartsNoTotalFromItsDeletes() throws Exception {
+        cluster.execute("CREATE TABLE stuck (id int PRIMARY KEY, n int)");
+        List<LocalNode> majority = stopMajorityOfStuck(cluster::pause);
+        List<List<String>> races = RACES.lines().map(HalfwayCommitsTest::parts).toList();
+        List<Wire> sessions = new ArrayList<>();
+        try {
+            for (List<String> race : races) {
+                String suffix = Integer.toString(sessions.size());
+                cluster.execute("""
+                        CREATE TABLE t@ (id int PRIMARY KEY); INSERT INTO t@ VALUES (1), (2);
+                        CREATE TABLE u@ (id int PRIMARY KEY, n int, m int); INSERT INTO u@ VALUES (1, 0, 0), (2, 0, 0);
+                        CREATE TABLE begun@ (id int PRIMARY KEY)""".replace("@", suffix));
+                sessions.add(new Wire(cluster));
+                hold(
+                        sessions.getLast(),
+                        ("SET minitable.transactions = buffered; BEGIN; INSERT INTO begun@ VALUES (1); STOP; "
+                                        + race.get(3))
+                                .replace("STOP", STOP)
+                                .replace("UPSERT", UPSERT)
+                                .replace("@", suffix));
+            }
+            for (Wire session : sessions) {
+                session.send(query("COMMIT"));
+            }
+            for (int i = 0; i < races.size(); i++) {
+                String begun = "SELECT id FROM begun" + i + " WHERE id = 1";
+                await().atMost(TestCluster.PATIENCE)
+                        .pollDelay(Duration.ZERO)
+                        .until(() -> !cluster.query(begun).isEmpty());
+                cluster.execute(
+                        races.get(i).get(2).equals("cancel")
+                                ? "SELECT pg_cancel_backend(" + sessions.get(i).processId() + ")"
+                                : "UPDATE u" + i + " SET n = n + 5 WHERE id = 1");
+            }
+        } finally {
+            majority.forEach(cluster::resume);
         }
+        return IntStream.range(0, races.size())
+                .mapToObj(i -> dynamicTest(races.get(i).get(3), () -> {
+                    try (Wire session = sessions.get(i)) {
+                        assertThat(session.readThrough('Z'))
+                                .containsPattern("^" + races.get(i).get(0));
+                    }
+                    assertThat(cluster.value("SELECT count(*) FROM t" + i)).isEqualTo("0");
+                    assertThat(cluster.value("SELECT n || ' ' || m FROM u" + i + " WHERE id = 1"))
+                            .isEqualTo(races.get(i).get(1));
+                }))
+                .toList();
+    }
+
+    private static List<String> parts(String line) {
+        return Splitter.on('/').trimResults().splitToList(line);
+    }
+
+    /** Returns those servers. */
+    private List<LocalNode> stopMajorityOfStuck(Consumer<LocalNode> stop) throws Exception {
+        List<LocalNode> majority = cluster.query("SELECT unnest(replicas) FROM minitable.tablets LIMIT 2").stream()
+                .map(server -> cluster.node(server.getFirst()))
+                .toList();
+        majority.forEach(stop);
         await().atMost(TestCluster.PATIENCE)
                 .until(() -> cluster.value("SELECT count(*) FROM minitable.nodes WHERE state = 'down'")
                         .equals("2"));
+        return majority;
     }
 
     private static void hold(Wire session, String statements) throws IOException {

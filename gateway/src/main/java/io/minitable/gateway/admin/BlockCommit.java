@@ -177,7 +177,13 @@ public final class BlockCommit {
                             .ifPresentOrElse(
                                     id -> swapIn(written, id), () -> onTable(written, () -> write(written, round)));
                 }
-                case CommitOrder.Erase(String table) -> erase(table);
+                case CommitOrder.Remove(long tableId, long round) -> {
+                    Written written = requireNonNull(due.get(tableId));
+                    onTable(written, () -> written.rows().sendRemovals(context, written.table(), round));
+                }
+                case CommitOrder.Erase(String table) ->
+                    carryOutAll(change ->
+                            change.erases() && change.definition().name().equals(table));
             }
         }
     }
@@ -196,15 +202,6 @@ public final class BlockCommit {
                 throw failure;
             }
         }
-    }
-
-    private void erase(String table) {
-        for (Written written : due.values()) {
-            if (written.table().name().equals(table) && written.rows().removesRows()) {
-                onTable(written, () -> written.rows().sendRemovals(context, written.table()));
-            }
-        }
-        carryOutAll(change -> change.erases() && change.definition().name().equals(table));
     }
 
     private void write(Written written, long round) {

@@ -2,6 +2,7 @@ package io.minitable.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.HeldBlock.Written;
 import io.minitable.gateway.statement.HeldDefinitions.Definition;
 import java.util.HashSet;
@@ -13,25 +14,18 @@ import java.util.Set;
 final class BlockFacts implements CommitOrder.Facts {
     private final StatementContext context;
     private final Map<Long, Written> due;
-    private final Set<String> queried;
     private final Map<String, Long> handedOut;
     private final Set<String> ended = new HashSet<>();
-    private final Set<String> deletedFrom = new HashSet<>();
 
     BlockFacts(
             StatementContext context,
             Map<Long, Written> due,
             List<Definition> definitions,
-            Set<String> queried,
             Map<String, Long> handedOut) {
         this.context = context;
         this.due = due;
-        this.queried = queried;
         this.handedOut = handedOut;
         definitions.stream().filter(each -> each.formerId() != 0).forEach(each -> ended.add(each.name()));
-        due.values().stream()
-                .filter(each -> each.rows().removesRows())
-                .forEach(each -> deletedFrom.add(each.table().name()));
     }
 
     @Override
@@ -40,41 +34,55 @@ final class BlockFacts implements CommitOrder.Facts {
     }
 
     @Override
-    public boolean losesRows(String table) {
-        return isEnded(table) || deletedFrom.contains(table);
+    public boolean mayGetCopies(long tableId, String source) {
+        return handedOut.containsKey(source)
+                && !nameOf(tableId).equals(source)
+                && rowsOf(tableId).addsRows(context);
     }
 
+    /** It gets one for each of several rows, or those that the other tables lack. */
     @Override
-    public boolean isQueried(String table) {
-        return queried.contains(table);
-    }
-
-    @Override
-    public boolean getsNewRows(long tableId) {
-        return rowsOf(tableId).addsRows(context);
-    }
-
-    /** A client may add what it has seen to a total. What a DELETE returns it can copy only afterwards. */
-    @Override
-    public boolean mayTakeRows(long tableId, String source) {
-        return (queried.contains(source) && rowsOf(tableId).computesFromRows())
-                || (handedOut.containsKey(source) && getsNewRows(tableId));
-    }
-
-    @Override
-    public boolean canFollowErasure(long tableId, String source) {
-        HeldRows rows = rowsOf(tableId);
-        Long returned = handedOut.get(source);
-        if (rows.yieldsToRivals() || returned == null) {
-            return !rows.yieldsToRivals();
+    public boolean getsCopies(long tableId, String source) {
+        if (!mayGetCopies(tableId, source)) {
+            return false;
         }
-        return (rows.count() == 1 || !getsNewRows(tableId))
-                && due.keySet().stream().anyMatch(other -> other != tableId && mayCopy(other, source, returned));
+        long rows = rowsOf(tableId).count();
+        long returned = requireNonNull(handedOut.get(source));
+        long spare = copiesOf(source) - returned;
+        return (rows > 1 && rows >= returned) || (spare >= 0 && spare < rows);
     }
 
-    private boolean mayCopy(long tableId, String source, long rows) {
-        Written written = requireNonNull(due.get(tableId));
-        return !written.table().name().equals(source) && written.rows().count() >= rows && getsNewRows(tableId);
+    /** Rows that a DELETE has returned, and that have no copies, may live on in a later write alone. No rival may make that miss. */
+    void requireSureTotals(List<CommitOrder.Action> actions) {
+        String uncopied = null;
+        for (CommitOrder.Action action : actions) {
+            if (action instanceof CommitOrder.Remove remove && lacksCopies(remove.tableId())) {
+                uncopied = nameOf(remove.tableId());
+            } else if (action instanceof CommitOrder.Send(long tableId, long round)
+                    && uncopied != null
+                    && rowsOf(tableId).yieldsToRivals(context, round)) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                        "another session could make this block's update of \"" + nameOf(tableId)
+                                + "\" fail after the rows that DELETE returned from \"" + uncopied + "\" are gone",
+                        "Nothing was done. Read the rows with SELECT, and leave out RETURNING. If the update is a total"
+                                + " of them, put it before the DELETE.");
+            }
+        }
+    }
+
+    private boolean lacksCopies(long tableId) {
+        return rowsOf(tableId).removesRows() && copiesOf(nameOf(tableId)) < handedOut.getOrDefault(nameOf(tableId), 0L);
+    }
+
+    private long copiesOf(String source) {
+        return due.keySet().stream()
+                .filter(tableId -> mayGetCopies(tableId, source))
+                .mapToLong(tableId -> rowsOf(tableId).count())
+                .sum();
+    }
+
+    private String nameOf(long tableId) {
+        return requireNonNull(due.get(tableId)).table().name();
     }
 
     private HeldRows rowsOf(long tableId) {

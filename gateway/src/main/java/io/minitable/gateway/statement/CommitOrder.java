@@ -4,22 +4,21 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 
 /**
- * The order in which a {@link HeldBlock}'s changes are sent. A commit can stop anywhere, so it follows the block's own order as far as it
- * can without a round trip for each statement. A copy is then stored before its original is erased, and a loader's checkpoint after the
- * work that it vouches for.
+ * The order in which a {@link HeldBlock}'s changes are sent. A commit can stop anywhere, so rows are erased in the block's own order: after
+ * the writes that came before, which may be their copies, and before those to other tables that came later, which may be checkpoints.
  *
  * <ul>
- *   <li>A table's first change starts a <em>round</em>. No later statement can read that table. Rounds go one after another, and in each,
- *       the tables go in the order of their last statements.
- *   <li>A table is <em>erased</em>, which is to send its deletes or to truncate or drop it, after all its own writes, and after those to
- *       other tables that came before its last statement.
- *   <li>The table of the block's last statement may hold a checkpoint that was moved again and again, so its writes wait for the tables
- *       that were unfinished when they were made, unless they may be copies of those.
+ *   <li>Changes go in <em>rounds</em>, one after another. In each, the tables go in the order of their last statements in the block, and
+ *       the deletes go last.
+ *   <li>A write starts a round if it follows a delete from another table. So does a table's first change, since earlier statements may have
+ *       copied what it overwrites. A TRUNCATE or a DROP has a round to itself.
+ *   <li>A table that the block has made or emptied gets all its rows at once, at the turn of the first. If it has the last statement, they
+ *       wait for that one, and the erasures in between wait for them.
+ *   <li>Rows that a DELETE has returned can be copied only afterwards, so they stay until their copies are stored.
  * </ul>
  */
 public final class CommitOrder {
@@ -29,10 +28,17 @@ public final class CommitOrder {
     /** To send a table's writes of one round, but for those that remove a row. */
     public record Send(long tableId, long round) implements Action {}
 
+    /** To send those. */
+    public record Remove(long tableId, long round) implements Action {}
+
+    /** To truncate or drop a table that gets no new rows. */
     public record Erase(String table) implements Action {}
 
     /** Has all the rows of a table that the block has made or emptied. They are sent together. */
     public static final long FILLING_ROUND = 0;
+
+    /** Each takes a spool and a round trip. After so many, a delete no longer ends its round, and only the last statements wait for it. */
+    private static final int MAX_STEPS = 2_000;
 
     /** Stands for the table's id in a step that is a definition. */
     private static final long NO_ROWS = 0;
@@ -40,20 +46,22 @@ public final class CommitOrder {
     /**
      * One table's changes of one round.
      *
-     * @param first with {@code last}, their places among all the block's changes
+     * @param place that of the last, among all the block's changes
      * @param sources the tables that their statements have queried
      */
-    record Step(String table, long tableId, long round, long first, long last, Set<String> sources) {
+    record Step(String table, long tableId, long round, long place, boolean removes, Set<String> sources) {
         boolean hasRows() {
             return tableId != NO_ROWS;
         }
 
-        Send send() {
-            return new Send(tableId, round);
-        }
-
         private Step and(Step later) {
-            return new Step(table, tableId, round, first, later.last, Set.copyOf(Sets.union(sources, later.sources)));
+            return new Step(
+                    table,
+                    tableId,
+                    round,
+                    later.place,
+                    removes || later.removes,
+                    Set.copyOf(Sets.union(sources, later.sources)));
         }
     }
 
@@ -62,18 +70,11 @@ public final class CommitOrder {
         /** Whether it loses all its present rows. */
         boolean isEnded(String table);
 
-        boolean losesRows(String table);
+        /** Whether one gets new rows, and a DELETE has returned rows of the other. */
+        boolean mayGetCopies(long tableId, String source);
 
-        /** Whether the client has seen some of its rows. */
-        boolean isQueried(String table);
-
-        boolean getsNewRows(long tableId);
-
-        /** Whether the writes to one may hold what is erased from the other, even if they came later. */
-        boolean mayTakeRows(long tableId, String source);
-
-        /** Whether they can wait for that all the same: no rival makes them miss, and rows that a DELETE returned have a copy elsewhere. */
-        boolean canFollowErasure(long tableId, String source);
+        /** Whether it also gets enough of them to be no checkpoint. */
+        boolean getsCopies(long tableId, String source);
     }
 
     /** The state at a savepoint. */
@@ -93,28 +94,40 @@ public final class CommitOrder {
         round++;
     }
 
+    /** Makes the next writes to a table wait for the deletes from the others. */
+    void followRemovals(long tableId) {
+        if (earlierRounds.size() < MAX_STEPS && removesBeside(tableId)) {
+            startRound();
+        }
+    }
+
+    private boolean removesBeside(long tableId) {
+        return present.values().stream().anyMatch(step -> step.removes() && step.tableId() != tableId);
+    }
+
     boolean endsWith(long tableId) {
         return !present.isEmpty() && present.lastEntry().getKey() == tableId;
     }
 
-    boolean isInPresentRound(long tableId) {
-        return present.containsKey(tableId);
+    /** Whether the next writes to a table would be sent with its earlier ones, or ahead of another's deletes. */
+    boolean wouldGoEarly(long tableId) {
+        return present.containsKey(tableId) || removesBeside(tableId);
     }
 
     long roundOf(long tableId) {
         return HeldDefinitions.isHeld(tableId) ? FILLING_ROUND : round;
     }
 
-    void addWrites(String table, long tableId, Set<String> sources) {
-        changes++;
-        var step = new Step(table, tableId, roundOf(tableId), changes, changes, Set.copyOf(sources));
+    void addWrites(String table, long tableId, boolean removes, Set<String> sources) {
+        var step = new Step(table, tableId, round, ++changes, removes, Set.copyOf(sources));
         Step earlier = present.remove(tableId);
         present.put(tableId, earlier == null ? step : earlier.and(step));
     }
 
     void addDefinition(String table) {
         startRound();
-        addWrites(table, NO_ROWS, Set.of());
+        addWrites(table, NO_ROWS, false, Set.of());
+        startRound();
     }
 
     Mark mark() {
@@ -131,14 +144,9 @@ public final class CommitOrder {
     /** @param written the ids of the tables whose writes are to be sent */
     List<Action> actions(Set<Long> written, Facts facts) {
         startRound();
-        Map<Send, Step> due = new LinkedHashMap<>();
-        Map<String, Step> spans = new LinkedHashMap<>();
-        for (Step step : earlierRounds) {
-            if (step.hasRows() ? written.contains(step.tableId()) : facts.isEnded(step.table())) {
-                due.merge(step.send(), step, Step::and);
-                spans.merge(step.table(), step, Step::and);
-            }
-        }
-        return spans.isEmpty() ? List.of() : new CommitPlan(due.values(), spans.values(), facts).actions();
+        List<Step> due = earlierRounds.stream()
+                .filter(step -> step.hasRows() ? written.contains(step.tableId()) : facts.isEnded(step.table()))
+                .toList();
+        return due.isEmpty() ? List.of() : new CommitPlan(due, facts).actions();
     }
 }

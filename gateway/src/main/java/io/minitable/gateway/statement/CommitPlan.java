@@ -1,126 +1,107 @@
 package io.minitable.gateway.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.minitable.gateway.statement.CommitOrder.Action;
 import io.minitable.gateway.statement.CommitOrder.Erase;
 import io.minitable.gateway.statement.CommitOrder.Facts;
+import io.minitable.gateway.statement.CommitOrder.Remove;
+import io.minitable.gateway.statement.CommitOrder.Send;
 import io.minitable.gateway.statement.CommitOrder.Step;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Turns the steps of a whole block into actions, by the rules of {@link CommitOrder}. */
 final class CommitPlan {
-    private final Collection<Step> steps;
+    private record Turn(Step step, Action action) {}
+
     private final Facts facts;
 
-    /** Each table's steps as one, in the order of their last statements. */
-    private final List<Step> tables;
+    /** By table, its steps in their order. */
+    private final Map<String, List<Step>> tables;
 
-    private final Step closing;
     private final Step last;
+    private final List<Turn> turns = new ArrayList<>();
 
-    /** By table, the rows that replace its old ones. Sending them is its erasure. */
-    private final Map<String, Step> reloads = new HashMap<>();
+    /** The first round that has rows for the table of the last step, if they all wait for that step. */
+    private long delayedSinceRound = Long.MAX_VALUE;
 
-    private final Set<Step> unerased;
-    private final List<Action> backwards = new ArrayList<>();
-
-    CommitPlan(Collection<Step> steps, Collection<Step> spans, Facts facts) {
-        this.steps = steps;
+    CommitPlan(List<Step> steps, Facts facts) {
         this.facts = facts;
-        this.tables =
-                spans.stream().sorted(Comparator.comparingLong(Step::last)).toList();
-        this.closing = tables.getLast();
-        this.last = Collections.max(steps, Comparator.comparingLong(Step::last));
-        this.unerased = new LinkedHashSet<>(tables.reversed());
+        this.tables = steps.stream().collect(Collectors.groupingBy(Step::table));
+        this.last = Collections.max(steps, Comparator.comparingLong(Step::place));
     }
 
     List<Action> actions() {
-        steps.stream()
-                .filter(step -> step.hasRows() && facts.isEnded(step.table()) && !readsChangedTable(step))
-                .forEach(step -> reloads.put(step.table(), step));
-        for (Step step : withClosingTableBehind().reversed()) {
-            eraseBehind(step);
-            if (step.hasRows() && !reloads.containsKey(step.table())) {
-                backwards.add(step.send());
+        tables.values().forEach(this::addTurns);
+        turns.sort(Comparator.comparingLong((Turn turn) -> turn.step().round())
+                .thenComparing(turn -> turn.action() instanceof Remove)
+                .thenComparingLong(turn -> requireNonNull(tables.get(turn.step().table()))
+                        .getLast()
+                        .place()));
+        Map<String, Integer> lastCopies = new HashMap<>();
+        int lastTurn = turns.stream().map(Turn::step).toList().indexOf(last);
+        List<Action> actions = new ArrayList<>();
+        Map<Integer, List<Action>> waiting = new HashMap<>();
+        for (int i = 0; i < turns.size(); i++) {
+            Step step = turns.get(i).step();
+            int after = i;
+            if (turns.get(i).action() instanceof Remove || facts.isEnded(step.table())) {
+                after = Math.max(after, lastCopies.computeIfAbsent(step.table(), this::lastCopyOf));
+                after = Math.max(after, step.round() >= delayedSinceRound ? lastTurn : i);
             }
+            (after == i ? actions : waiting.computeIfAbsent(after, _ -> new ArrayList<>()))
+                    .add(turns.get(i).action());
+            actions.addAll(waiting.getOrDefault(i, List.of()));
         }
-        return backwards.reversed();
+        return actions;
     }
 
-    private List<Step> withClosingTableBehind() {
-        List<Step> others = tables.subList(0, tables.size() - 1);
-        List<Step> ordered = new ArrayList<>();
-        List<Step> waiting = new ArrayList<>();
-        for (Step step : steps) {
-            if (!isClosing(step)) {
-                ordered.add(step);
-                continue;
-            }
-            waiting.add(step);
-            if (others.stream().noneMatch(other -> other.first() < step.last() && step.first() < other.last())
-                    || readsChangedTable(step)
-                    || others.stream().anyMatch(other -> precedesErasure(step, other))) {
-                ordered.addAll(waiting);
-                waiting.clear();
-            }
-        }
-        ordered.addAll(waiting);
-        return ordered;
-    }
-
-    /** Places the erasures that wait for this step, and for no later one. */
-    private void eraseBehind(Step step) {
-        List<Step> behind = unerased.stream()
-                .filter(table -> table.table().equals(step.table())
-                        || precedesErasure(step, table)
-                        || overtakesErasure(step, table))
-                .toList();
-        for (Step table : behind) {
-            if (unerased.remove(table)) {
-                Step reload = reloads.get(table.table());
-                if (reload != null) {
-                    eraseBehind(reload);
+    private void addTurns(List<Step> ofTable) {
+        List<Step> writes = ofTable.stream().filter(Step::hasRows).toList();
+        if (writes.isEmpty()) {
+            turns.add(new Turn(ofTable.getLast(), new Erase(ofTable.getLast().table())));
+        } else if (HeldDefinitions.isHeld(writes.getFirst().tableId())) {
+            addFilling(writes);
+        } else {
+            for (Step step : writes) {
+                turns.add(new Turn(step, new Send(step.tableId(), step.round())));
+                if (step.removes()) {
+                    turns.add(new Turn(step, new Remove(step.tableId(), step.round())));
                 }
-                backwards.add(reload == null ? new Erase(table.table()) : reload.send());
             }
         }
     }
 
-    /** The closing table's new rows pass for copies if the client has read the other table, or came to this one first. */
-    private boolean precedesErasure(Step step, Step table) {
-        return step.first() < table.last()
-                && (!isClosing(step)
-                        || (step.hasRows()
-                                && facts.losesRows(table.table())
-                                && (facts.isQueried(table.table()) || closing.first() < table.first())
-                                && facts.getsNewRows(step.tableId())));
-    }
-
-    /** If the last step may hold a table's rows, and yet follows their erasure, nothing else comes between the two. */
-    private boolean overtakesErasure(Step step, Step table) {
-        return step.equals(last)
-                ? mayTakeRows(last, table) && !facts.canFollowErasure(last.tableId(), table.table())
-                : mayTakeRows(step, table) || mayTakeRows(last, table);
-    }
-
-    private boolean mayTakeRows(Step step, Step table) {
-        return step.hasRows() && facts.mayTakeRows(step.tableId(), table.table());
-    }
-
-    private boolean isClosing(Step step) {
-        return step.table().equals(closing.table());
+    private void addFilling(List<Step> writes) {
+        Step turn = writes.getFirst();
+        if (!turn.equals(last)
+                && writes.getLast().equals(last)
+                && writes.stream().noneMatch(this::readsChangedTable)) {
+            delayedSinceRound = turn.round();
+            turn = last;
+        }
+        turns.add(new Turn(turn, new Send(turn.tableId(), CommitOrder.FILLING_ROUND)));
     }
 
     private boolean readsChangedTable(Step step) {
-        return tables.stream()
-                .map(Step::table)
-                .anyMatch(other -> !other.equals(step.table()) && step.sources().contains(other));
+        return step.sources().stream().anyMatch(source -> !source.equals(step.table()) && tables.containsKey(source));
+    }
+
+    /** The last turn that may store copies of rows that a DELETE has returned from this table, or -1. */
+    private int lastCopyOf(String table) {
+        return IntStream.range(0, turns.size())
+                .filter(i -> turns.get(i).action() instanceof Send send
+                        && (turns.get(i).step().equals(last)
+                                ? facts.getsCopies(send.tableId(), table)
+                                : facts.mayGetCopies(send.tableId(), table)))
+                .max()
+                .orElse(-1);
     }
 }

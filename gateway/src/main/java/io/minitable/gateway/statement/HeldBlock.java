@@ -1,7 +1,5 @@
 package io.minitable.gateway.statement;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.minitable.client.Write;
@@ -9,17 +7,18 @@ import io.minitable.client.WriteResult;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.Mutation;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,7 @@ public final class HeldBlock implements AutoCloseable {
             CommitOrder.Mark order,
             @Nullable Run run) {}
 
-    /** The latest statements, if they have come back to a table in one round, and what the block held before them. */
+    /** The latest statements, if they are to one table and need a round of their own to go last, and what the block held before them. */
     private record Run(Written written, long rowsBefore, CommitOrder.Mark orderBefore) {}
 
     /**
@@ -55,14 +54,12 @@ public final class HeldBlock implements AutoCloseable {
     /** A statement that has queried its own table. It has a round to itself, since the next may overwrite what it has copied. */
     private @Nullable StatementContext selfCopier;
 
-    /** The tables whose rows the client has seen. */
-    private final Set<String> queried = new HashSet<>();
+    private boolean hasShownRows;
 
     /** By table, how many deleted rows it has been given. */
     private final Map<String, Long> handedOut = new HashMap<>();
 
-    /** By table id, those of the latest writes alone, which may be a checkpoint. */
-    private Map<Long, Map<Key, HeldRows.Recipe>> lastRecipes = Map.of();
+    private final Recipes recipes = new Recipes();
 
     private @Nullable Run run;
     private Privilege needed = Privilege.ANALYST;
@@ -86,7 +83,7 @@ public final class HeldBlock implements AutoCloseable {
             StatementContext statement,
             Table.Stored table,
             List<Write> writes,
-            Map<Key, HeldRows.Recipe> recipes,
+            Map<Key, HeldRows.Recipe> offered,
             Supplier<HeldRows> empty) {
         Written written = byTableId.get(table.id());
         if (written == null) {
@@ -99,20 +96,45 @@ public final class HeldBlock implements AutoCloseable {
         long before = written.rows().count();
         if (before == 0 || (selfCopier != null && !selfCopier.equals(statement))) {
             order.startRound();
+        } else if (!writes.stream().allMatch(HeldBlock::removes)) {
+            order.followRemovals(table.id());
         }
         Set<String> sources = statement.queriedTables();
         selfCopier = sources.contains(table.name()) ? statement : null;
+        HeldRows rows = written.rows();
+        Map<Key, HeldRows.Recipe> forUnwritten = new HashMap<>(Maps.filterKeys(offered, key -> !rows.has(key)));
         List<CompletableFuture<WriteResult>> results = written.rows().add(statement, order.roundOf(table.id()), writes);
         if (written.rows().count() > before) {
             if (!order.endsWith(table.id())) {
-                run = order.isInPresentRound(table.id()) && !HeldDefinitions.isHeld(table.id())
+                run = order.wouldGoEarly(table.id()) && !HeldDefinitions.isHeld(table.id())
                         ? new Run(written, before, order.mark())
                         : null;
             }
-            order.addWrites(written.table().name(), table.id(), sources);
-            lastRecipes = Map.of(table.id(), recipes);
+            order.addWrites(written.table().name(), table.id(), writes.stream().anyMatch(HeldBlock::removes), sources);
+            List<Key> keys = IntStream.range(0, writes.size())
+                    .filter(i -> results.get(i).resultNow().applied())
+                    .mapToObj(i -> writes.get(i).key())
+                    .toList();
+            keepRecipes(table.id(), before, keys, forUnwritten);
         }
         return results;
+    }
+
+    private static boolean removes(Write write) {
+        return write.kind() == Mutation.Kind.DELETE;
+    }
+
+    /** Until the client has seen a row, no write can be a total of rows that it erases, and only a checkpoint needs a recipe. */
+    private void keepRecipes(long tableId, long writesBefore, List<Key> keys, Map<Key, HeldRows.Recipe> forUnwritten) {
+        if (!hasShownRows) {
+            recipes.clear();
+        }
+        Map<Key, HeldRows.Recipe> batch = new HashMap<>();
+        for (Key key : keys) {
+            recipes.remove(tableId, key);
+            batch.compute(key, (_, _) -> forUnwritten.remove(key));
+        }
+        recipes.add(tableId, writesBefore, batch);
     }
 
     private void noteDefinition(String table) {
@@ -126,18 +148,18 @@ public final class HeldBlock implements AutoCloseable {
             Table.Stored table = run.written().table();
             order.rollBackTo(run.orderBefore());
             order.startRound();
-            order.addWrites(table.name(), table.id(), Set.of());
+            order.addWrites(table.name(), table.id(), true, Set.of());
             run.written().rows().moveAllBut(run.rowsBefore(), order.roundOf(table.id()));
         }
     }
 
     void noteQueried(Set<String> tables) {
-        queried.addAll(tables);
+        hasShownRows |= !tables.isEmpty();
     }
 
     /** Notes that a DELETE has returned rows of this table. */
     public void noteHandedOut(String table, long rows) {
-        queried.add(table);
+        hasShownRows = true;
         handedOut.merge(table, rows, Long::sum);
     }
 
@@ -152,16 +174,16 @@ public final class HeldBlock implements AutoCloseable {
     /** As {@link HeldRows#prepare}. */
     public long prepare(StatementContext context, Written written) {
         return written.rows()
-                .prepare(
-                        context,
-                        written.table(),
-                        lastRecipes.getOrDefault(written.table().id(), Map.of()));
+                .prepare(context, written.table(), recipes.of(written.table().id()));
     }
 
-    /** What the commit is to do in turn, once the {@link #due} writes are {@linkplain #prepare prepared}. */
+    /** What the commit is to do in turn, once the {@link #due} writes are {@linkplain #prepare prepared}. Fails if no order is safe. */
     public List<CommitOrder.Action> actions(StatementContext context) {
         Map<Long, Written> due = due();
-        return order.actions(due.keySet(), new BlockFacts(context, due, definitions.net(), queried, handedOut));
+        var facts = new BlockFacts(context, due, definitions.net(), handedOut);
+        List<CommitOrder.Action> actions = order.actions(due.keySet(), facts);
+        facts.requireSureTotals(actions);
+        return actions;
     }
 
     /** Refuses a query of a table that the block has written to, made or emptied. */
@@ -209,10 +231,7 @@ public final class HeldBlock implements AutoCloseable {
         definitions.keepFirst(mark.definitions());
         order.rollBackTo(mark.order());
         run = mark.run();
-        lastRecipes = Map.copyOf(Maps.filterKeys(
-                lastRecipes,
-                id -> requireNonNull(byTableId.get(id)).rows().count()
-                        == mark.rowsByTableId().getOrDefault(id, 0L)));
+        recipes.keepFirst(mark.rowsByTableId());
         byTableId.forEach(
                 (id, written) -> written.rows().keepFirst(mark.rowsByTableId().getOrDefault(id, 0L)));
     }

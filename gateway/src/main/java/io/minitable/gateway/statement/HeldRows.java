@@ -8,13 +8,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The writes to one table that a {@link HeldBlock} keeps, in the order of their statements. */
 public interface HeldRows extends AutoCloseable {
-    /** Computes a write anew from its row as it is now. Empty if its statement would no longer change that row. */
-    interface Recipe {
-        Optional<Write> recompute(StatementContext context);
-    }
+    /**
+     * How to repeat the statement of a write that has missed.
+     *
+     * @param recompute makes a write anew from its row as it is now. Empty if its statement would no longer change that row.
+     * @param isSure whether it would as long as the row exists
+     */
+    record Recipe(Function<StatementContext, Optional<Write>> recompute, boolean isSure, int heapBytes) {}
 
     /** Keeps those of the writes that would be applied now, and gives each the result that it would have, with a made-up timestamp. */
     List<CompletableFuture<WriteResult>> add(StatementContext context, long round, List<Write> writes);
@@ -41,11 +45,8 @@ public interface HeldRows extends AutoCloseable {
     /** Whether the prepared writes may give a key its first row. */
     boolean addsRows(StatementContext context);
 
-    /** Whether a prepared write has new values that rest on the old ones. */
-    boolean computesFromRows();
-
-    /** Whether such a write has no recipe, so that any rival's write makes it miss. */
-    boolean yieldsToRivals();
+    /** Whether a prepared write of this round rests on its row's old values and has no sure recipe, so that a rival's update can make it miss. */
+    boolean yieldsToRivals(StatementContext context, long round);
 
     /** Whether {@link #sendRemovals} has anything to send. */
     boolean removesRows();
@@ -53,8 +54,8 @@ public interface HeldRows extends AutoCloseable {
     /** Sends a round's writes that leave a row. If another session has come between, it sends all the others, and then fails. */
     void send(StatementContext context, Table.Stored table, long round);
 
-    /** The same for the writes of all rounds that remove a row. */
-    void sendRemovals(StatementContext context, Table.Stored table);
+    /** The same for the writes that remove a row. */
+    void sendRemovals(StatementContext context, Table.Stored table, long round);
 
     /** Sends all the rows of a table that the block has made or emptied, and keeps their keys for {@link #restamp}. */
     void sendAhead(StatementContext context, Table.Stored table);

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +48,13 @@ final class RowChanges implements Sender.Revision {
             return Optional.empty();
         }
         List<Change> wanted = List.of(change.withoutCells());
-        return Optional.of(commit -> {
+        Function<StatementContext, Optional<Write>> recompute = commit -> {
             List<Write> made = new ArrayList<>();
             new RowChanges(commit, commit.source(rule.table()), rule, values)
                     .revise(wanted, revised -> made.add(revised.write()));
             return made.stream().findFirst();
-        });
+        };
+        return Optional.of(new HeldRows.Recipe(recompute, rule.testsOnlyKey(), change.heapBytes()));
     }
 
     @Override

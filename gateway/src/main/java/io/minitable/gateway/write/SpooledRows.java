@@ -30,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -43,20 +44,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No lock keeps that true. The commit tests every condition before it writes, and sends each write with its condition.
  *
- * <p>The timestamp of a change that is held here is its {@linkplain CommitOrder round}.
+ * <p>The timestamp of a change that is held here is its {@linkplain CommitOrder round}. Once prepared, those that remove a row are kept
+ * under its negative.
  */
 final class SpooledRows implements HeldRows {
     private static final WriteResult APPLIED = new WriteResult(Long.MAX_VALUE);
     private static final WriteResult MISSED = new WriteResult(0);
 
-    /** Stands for the round of the changes that remove a row. */
-    private static final long REMOVALS = -1;
-
-    /** The same for the keys that the block has given their first rows and deleted again, which are tested, and never sent. */
-    private static final long UNSENT = -2;
+    /** Stands for the round of the keys that the block has given their first rows and deleted again, which are tested, and never sent. */
+    private static final long UNSENT = Long.MIN_VALUE;
 
     /** The same for the empty updates that give rows new timestamps. */
-    private static final long RESTAMPS = -3;
+    private static final long RESTAMPS = UNSENT + 1;
 
     private final Services services;
     private final Table table;
@@ -74,8 +73,6 @@ final class SpooledRows implements HeldRows {
     private boolean addsRows;
 
     private @Nullable Key unreadKey;
-    private boolean computesFromRows;
-    private boolean yieldsToRivals;
     private Map<Key, Recipe> recipes = Map.of();
 
     /** Each key is marked if its last change leaves a row. */
@@ -255,21 +252,30 @@ final class SpooledRows implements HeldRows {
     private long checkAll(StatementContext context, Stored stored, Collection<Spool> rounds) {
         var bytes = new LongAdder();
         for (Spool round : rounds) {
-            try (Claim batches = services.memory().claim(Use.CHANGES)) {
-                context.cancellation().obtain(batches, round.heapBytes(1));
-                round.peekBatches(batch -> {
-                    check(context, stored, batch);
-                    batch.forEach(change -> bytes.add((long) change.key().bytes().length
-                            + change.write().value().size()));
-                });
-            }
+            peek(context, round, batch -> {
+                check(context, stored, batch);
+                batch.forEach(change -> bytes.add((long) change.key().bytes().length
+                        + change.write().value().size()));
+            });
         }
         return bytes.sum();
     }
 
+    private void peek(StatementContext context, Spool round, Consumer<List<Change>> reader) {
+        try (Claim batches = services.memory().claim(Use.CHANGES)) {
+            context.cancellation().obtain(batches, round.heapBytes(1));
+            round.peekBatches(reader);
+        }
+    }
+
+    private static boolean restsOnRow(Change change) {
+        return change.write().ifCommitTimestamp() != 0
+                && !change.write().value().isEmpty();
+    }
+
     private long turnOf(Change change) {
         return switch (change.write().kind()) {
-            case DELETE, ERASE -> HeldDefinitions.isHeld(table.id()) ? UNSENT : REMOVALS;
+            case DELETE, ERASE -> HeldDefinitions.isHeld(table.id()) ? UNSENT : -change.timestamp();
             case CHECK -> UNSENT;
             default -> change.timestamp();
         };
@@ -280,10 +286,6 @@ final class SpooledRows implements HeldRows {
         Map<Key, Change> byKey = new LinkedHashMap<>();
         for (Change change : changes) {
             ByteString cells = change.write().value();
-            if (change.write().ifCommitTimestamp() != 0 && !cells.isEmpty()) {
-                computesFromRows = true;
-                yieldsToRivals |= !recipes.containsKey(change.key());
-            }
             if (isConditional(change.write())
                     || (change.isPatch()
                             && stored.schema().mostBytesBesides(cells) + cells.size() > RowValue.MAX_BYTES)) {
@@ -335,7 +337,7 @@ final class SpooledRows implements HeldRows {
         try (Spool changes = spoolOf(round)) {
             Sender.Revision revision =
                     (missed, sink) -> missed.forEach(change -> Optional.ofNullable(recipes.get(change.key()))
-                            .flatMap(recipe -> recipe.recompute(context))
+                            .flatMap(recipe -> recipe.recompute().apply(context))
                             .map(Change::of)
                             .ifPresentOrElse(sink, () -> firstMiss.compareAndSet(null, change)));
             var _ = new Sender(context, context.source(stored), revision, onWritten).sendAll(changes);
@@ -356,23 +358,31 @@ final class SpooledRows implements HeldRows {
     }
 
     @Override
-    public boolean computesFromRows() {
-        return computesFromRows;
+    public boolean yieldsToRivals(StatementContext context, long round) {
+        var yields = new AtomicBoolean();
+        if (byRound.containsKey(round)) {
+            peek(context, spoolOf(round), batch -> {
+                if (batch.stream().anyMatch(change -> restsOnRow(change) && !hasSureRecipe(change))) {
+                    yields.set(true);
+                }
+            });
+        }
+        return yields.get();
     }
 
-    @Override
-    public boolean yieldsToRivals() {
-        return yieldsToRivals;
+    private boolean hasSureRecipe(Change change) {
+        Recipe recipe = recipes.get(change.key());
+        return recipe != null && recipe.isSure();
     }
 
     @Override
     public boolean removesRows() {
-        return byRound.containsKey(REMOVALS);
+        return !byRound.subMap(RESTAMPS, false, 0L, false).isEmpty();
     }
 
     @Override
-    public void sendRemovals(StatementContext context, Stored stored) {
-        send(context, stored, REMOVALS);
+    public void sendRemovals(StatementContext context, Stored stored, long round) {
+        send(context, stored, -round);
     }
 
     private static MinitableException overtaken(StatementContext context, Stored stored, Change missed) {
