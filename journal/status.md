@@ -58,7 +58,7 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 | 400 million rows in 20 shards | no miss, age p99 250 ms, dashboard p99 500 | **missed, and worse than before.** [One run](twenty-shards.md) with G1, answers unchecked: 5 of 3,000 missed, and an age p99 of 5 to 10 s. With ZGC, on other machines, 22c18646 had no miss and 680 ms. The collector is the likely cause, and the first thing to test |
 | 1,000 servers and 20,000 tablets | no miss, age p99 250 ms | **no miss, but the ages miss.** [One run of 175 s](a-thousand-servers.md) (a3761f88): age p99 2.3 s when calm, about 1 s under faults, and 4.2 s at a zone's return. Write p50 1.3 s. `check` passed. Simulated with 60,000 tablets, the controllers' loop is [36% busy](../docs/scale.md#simulated), where the target is 25% |
 | intervals | hold 93% of the time | [the design notes](../docs/internals/intervals.md) have each case. By site they hold 94.5% or more over six laws together, and 91.7% in the worst single one |
-| useful answers; far off | two thirds; a tenth | **missed:** 29 of [100 questions](a-hundred-questions.md) are useful on a million pages, where the rule of 0.4.0 gave 54. On 3 million pages 4c5c3a65 had 69 and 2, which has not been run again |
+| useful answers; far off | two thirds; a tenth | **missed:** 27 of [100 questions](a-hundred-questions.md) are useful on a million pages, where the rule of 0.4.0 gave 54. On 3 million pages 4c5c3a65 had 69 and 2, which has not been run again |
 | dashboards at `auto` | those for reads | **missed.** [59% refused, 145 misses and a dashboard p99 of 65 s](automatic-rate.md), in one run of the fifth set on 10 million rows (ebc373cb). Joins' look-ups wait for the source, which has no test |
 
 ## Open
@@ -66,7 +66,6 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 The [README](../README.md#known-issues) lists the open bugs. These have no `@KnownBug` test:
 
 - The gaps before `finish_upgrade`, and those of 0.4's views.
-- The totals across sites that are still far off at a fixed rate.
 - Debezium's sink, statements that stop halfway, and needless refusals under `auto`.
 
 **Worse than 0.4.0:** a checkpoint can land before its block's deletes if it [passes for a copy, or is not the last of over 2,000 steps](bugs/checkpoint-overtook-its-block.md). A block that alternates deletes with other tables' writes takes a round trip for each.
@@ -83,10 +82,10 @@ Queries of `AbsentFiguresTest` and `AutomaticAccuracyTest` gained floors, `Autom
 
 **`.ci/run` has not run on the code of 96aa897e.** The roll from 0.4.0 passed on it. Of 197 scripts of earlier bugs, 64 ran on 62c02bd4. Nine failed, eight of them on a crowded machine, and were not run again.
 
-**Leads, by reading:** a correlated `(a, b) NOT IN` may still drop rows. Joins now log entries, which is untried on full disks.
+**Leads, by reading:** joins now log entries, which is untried on full disks.
 A backup's check of silent servers' disks needs `finish_upgrade`.
 
-**Right answers that are now refused:** of 100 totals across sites, 51 are answered where 94 were, while those over 50% off fell from 29 to 10. `auto` takes no top list by a mean from a sample without a floor, even over an `IN` list. `import` asks about more valid files.
+**Right answers that are now refused:** under `auto`, [counts by a stored array's elements](bugs/unsampled-row-repeats-an-element.md). At a fixed rate, of 100 totals across sites, 51 are answered where 94 were, while those over 50% off fell from 29 to 10. `import` asks about more valid files.
 
 **Limits in the manual that stand in for a fix,** and so are open: fences without controllers, restored former servers, a large `DELETE` that stops halfway, the servers' quorum, a lossy link's delays, and undated answers under `auto`.
 

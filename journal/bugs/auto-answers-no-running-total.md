@@ -12,7 +12,7 @@
 **A second pass** took that to 29, and the panels of `bench/` that a 30% sample answers within 20% from 130 to 134 of 343.
 
 - A value that no tail tracks is bounded as if five unseen rows lay at the limit that its columns give it. That suits ages and amounts times a dimension's price. A length's limit is the size of a key or a row, so its mean needs very many sampled rows.
-- Groups by the elements of an array have bounds unless a sampled row is in one of them twice. That counts distinct keys, which is dear. An unsampled array that repeats one element very often would defeat it.
+- Groups by the elements of an array have bounds unless a sampled row is in one of them twice. That counts distinct keys, which is dear. An unsampled array [defeated it](unsampled-row-repeats-an-element.md), so it is now only for arrays that the query keeps short.
 - A moving sum or average has bounds if its groups are consecutive, and a condition on the key accounts for its short first frames.
 
 The new bounds sent `TimeGrids` round a cycle of renamed columns, which gave `54001`. It now follows each definition once.

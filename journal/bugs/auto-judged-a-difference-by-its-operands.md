@@ -6,8 +6,8 @@
 
 **Cause.** `Figures` took arithmetic over a `lag`, a `max` or a `CASE` with a threshold for formatting.
 
-**Fix.** Such arithmetic is a figure, and so is a sum or a difference of intervals. Where bounds cannot follow it they are open, so its margin is infinite.
+**Fix.** Such arithmetic is a figure, and so is any number or interval that is computed from times, but for a list of calls that keep the error's share. A list of the dangerous calls had missed `age`, which gave -738 s for 1.7 s. Where bounds cannot follow it they are open, so its margin is infinite.
 
 **Cost.** These queries read the source or are refused, even if the result is far from zero.
 
-**Test.** `AutomaticRateTest.aDifferenceIsNotJudgedByItsOperands` and `arithmeticWithAnExactMaximumIsJudgedByItsOwnBounds`.
+**Test.** `AutomaticRateTest.aDifferenceIsNotJudgedByItsOperands` and `arithmeticWithAnExactMaximumIsJudgedByItsOwnBounds`, and `AbsentFiguresTest.neitherAFalseFloorNorADifferenceOfIntervalsPasses`.

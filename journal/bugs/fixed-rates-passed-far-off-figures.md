@@ -22,4 +22,4 @@ Refusing sites' totals at a quarter in place of a half answered 39, of which the
 
 **Cost.** Such a total also groups the sample of rows by site. A condition that those rows cannot evaluate is taken to keep the large sites, so some fair totals are refused.
 
-**Test.** `SiteCoverageTest.aBareTotalIsRefusedOrSeldomFarOff` and `MisleadingEstimatesTest.theGroupsOverABarThatOnlyTheLuckiestPasses`. `BiasTest` and `GroupedDistinctCountsTest` each have a `@KnownBug`.
+**Test.** `SiteCoverageTest.aBareTotalIsRefusedOrSeldomFarOff` and `MisleadingEstimatesTest.theGroupsOverABarThatOnlyTheLuckiestPasses`. `BiasTest`, `GroupedDistinctCountsTest` and `SiteCoverageTest` each have a `@KnownBug`.

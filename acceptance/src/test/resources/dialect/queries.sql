@@ -418,6 +418,11 @@ select '{pg_class,pg_type}'::regclass[]::text, array_to_string(array[oid::regtyp
 -- Whether a correlated IN is false or NULL depends on the rows for that outer row alone.
 select v, v in (select n from generate_series(1, hi) n), v not in (select nullif(n, 7) from generate_series(1, 9) n where n < 90 / (hi + 1)), v in (select (select 1 where false) from generate_series(1, 3) n where n < hi) from (values (2, 5), (null, 0), (20, 29), (20, 2)) t (v, hi)
 select v, v in (select nullif(n, 7) from generate_series(1, 9) n where n < hi - random() / 2), v > all (select n from generate_series(1, hi) n where n not in (select generate_series(2, n))) from (values (2, 5), (null, 0), (20, 3), (20, 9)) t (v, hi)
+select v, w, (v, w) in (select n, nullif(n, 7) from generate_series(1, 9) n where n < 90 / (hi + 1)), (v, w) <> all (select n, n from generate_series(1, hi) n) from (values (2, 2, 5), (7, 7, 5), (7, 7, 29), (null, 3, 0), (null, 20, 5), (8, null, 2)) t (v, w, hi)
+select count(*) from mixed m where (id % 5, nullif(id % 3, 0)) not in (select nullif(o.id % 7, 2), o.id % 4 from mixed o where o.id % 9 = m.id % 9 and 100 / (abs(o.id) + 1) > 2)
+-- The value that IN looks for is not computed in a branch that is not taken.
+select id, case when id % 4 <> 0 then 12 / (id % 4) in (select o.id from mixed o where o.id % 2 = m.id % 2) end, coalesce(nullif(id % 4 = 0, false), (12 / (id % 4), 1) not in (select n, n % 2 from generate_series(1, 5) n)) from mixed m
+select sum(case when id % 4 <> 0 then (6 / (id % 4) in (select length(code) from langs))::int end) from mixed
 with b as (select * from langs order by code desc limit 5) select (select code from b where code <= lang limit 1), count(*) from docs group by 1
 select id, coalesce(nullif(id % 2, 0), (select n + 1 from (select n from unnest(array[5, 3, 9]) n union all select 99) q where n > 2 limit 1)) from mixed
 select d in ('2026-11-01 23:30-08', tz) from (values (date '2026-11-01', timestamptz '2020-01-01')) t (d, tz)

@@ -99,4 +99,15 @@ create view price as select id::numeric(5,1) as p from laps
 create or replace view price as select id::numeric(8,3) as p from laps
 create or replace view price as select (id + 1)::numeric(5,1) as p from laps
 select * from price
+create view whole as select id, to_jsonb(l) as doc, (select json_agg(o.*)::text from laps o (n, t)) as docs from laps l
+with c as (select * from laps) select to_jsonb(l), to_jsonb(c), to_jsonb(p) from laps l (n), c c (n), price p (n)
+create view timed as select to_jsonb(l) as doc from laps l where lap_time is not null
+alter table laps drop column extra
+select * from whole
+alter table laps drop column lap_time
+alter table laps drop column lap_time cascade
+select viewname from pg_views where schemaname = 'public' order by 1
+select * from whole
+alter table laps add column lap_time int default 7
+select * from whole
 drop table laps cascade

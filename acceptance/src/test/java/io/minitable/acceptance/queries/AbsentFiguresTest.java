@@ -97,7 +97,10 @@ class AbsentFiguresTest {
                 "SELECT * FROM (SELECT kind, count(*) n FROM freight WHERE # GROUP BY 1 $) t WHERE n < 40000",
                 "SELECT k, lag(count(*)) OVER (ORDER BY k) FROM (SELECT kind * 2 % 3 k FROM freight WHERE #) t GROUP BY 1 $",
                 "SELECT k, lead(count(*)) OVER (ORDER BY k) FROM (SELECT md5(kind::text) k FROM freight WHERE #) t GROUP BY 1 $",
-                "SELECT kind, first_value(count(*)) OVER (ORDER BY kind DESC) FROM freight WHERE # GROUP BY 1 $"
+                "SELECT kind, first_value(count(*)) OVER (ORDER BY kind DESC) FROM freight WHERE # GROUP BY 1 $",
+                "SELECT kind, count(*) FROM freight WHERE # GROUP BY 1 $ ORDER BY 1 DESC LIMIT 1",
+                "SELECT DISTINCT ON (half) id % 2 half, kind, count(*) FROM freight WHERE # GROUP BY 1, 2 $ ORDER BY 1, 2 DESC",
+                "SELECT * FROM (SELECT kind, count(*), row_number() OVER (ORDER BY kind DESC) r FROM freight WHERE # GROUP BY 1 $) t WHERE r = 2"
             })
     void anAbsentGroupThatCouldChangeOtherRowsMustBeShutOutByAFloor(String sql) throws SQLException {
         assertThat(noticeOf(sql.replace("$", ""))).contains("sample=off");
@@ -110,7 +113,69 @@ class AbsentFiguresTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT kind, count(*) FROM freight GROUP BY 1 ORDER BY 1 DESC LIMIT 4",
+                "SELECT kind, count(*) FROM freight GROUP BY 1 ORDER BY 1 LIMIT 10000",
+                "SELECT kind, count(*) FROM freight WHERE kind IN (0, 1) GROUP BY 1 ORDER BY 1 LIMIT 2",
+                "SELECT kind, count(*), row_number() OVER (ORDER BY count(*) DESC, kind) FROM freight WHERE kind > 0 OR id > 30000 GROUP BY 1",
+                "SELECT kind, date_trunc('second', avg(id) * interval '1 second'), make_interval(secs => avg(id)) FROM freight GROUP BY 1"
+            })
+    void aLimitThatCutsNothingOrAFormattedSpanStaysOnTheSample(String sql) throws SQLException {
+        assertThat(noticeOf(sql)).contains("sample=30%");
+    }
+
+    /** {@code $} is a list of kinds. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT kind, avg(id) FROM freight WHERE # AND kind IN $ GROUP BY 1 ORDER BY 2 LIMIT 1",
+                "SELECT kind, percentile_cont(0.9) WITHIN GROUP (ORDER BY id) FROM freight WHERE # AND kind IN $ GROUP BY 1 ORDER BY 2 LIMIT 2",
+                "SELECT kind, id % 2, avg(id) FROM freight WHERE # AND kind IN $ AND id % 2 IN (0, 1) GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 2",
+                "SELECT kind, rank() OVER (ORDER BY avg(id)) FROM freight WHERE # AND kind IN $ GROUP BY 1"
+            })
+    void aContestOfNamedGroupsNeedsNoFloorIfAllAreSampled(String sql) throws SQLException {
+        assertThat(noticeOf(sql.replace("$", "(0, 1)"))).contains("sample=30%");
+        assertThat(noticeOf(sql.replace("$", "(0, 1, 2)"))).contains("sample=off");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT kind, id % 2, avg(id) FROM freight WHERE kind IN (0, 1) GROUP BY 1, 2 ORDER BY 3 LIMIT 1",
+                "SELECT kind, avg(id) FROM freight WHERE kind IN (0, 1) OR weight > 2000 GROUP BY 1 ORDER BY 2 LIMIT 1",
+                "SELECT * FROM (SELECT kind, avg(id) m FROM freight WHERE # AND kind IN (0, 1, 2) GROUP BY 1) t, generate_series(1, 2) ORDER BY m LIMIT 1",
+                "SELECT kind, avg(id) FROM freight WHERE # AND kind IN (0, 1, 2) GROUP BY ROLLUP (1) ORDER BY 2 LIMIT 1"
+            })
+    void groupsThatAreNotAllNamedStillNeedOne(String sql) throws SQLException {
+        assertThat(noticeOf(sql)).contains("sample=off");
+    }
+
+    /** Only the giant's row repeats its element. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "unnest(string_to_array(kind || repeat(',2', weight / 50000), ',')) tag",
+                "jsonb_array_elements_text(('[' || kind || repeat(',2', weight / 50000) || ']')::jsonb) tag",
+                "generate_series(1::bigint, 1 + weight / 60000) n, LATERAL (SELECT kind + sign(n) AS tag) t"
+            })
+    void anUnsampledRowMayRepeatAnElement(String tags) throws SQLException {
+        assertThat(noticeOf("SELECT tag, count(*) FROM freight, " + tags + " GROUP BY 1"))
+                .contains("sample=off");
+        assertThat(noticeOf("SELECT tag, count(DISTINCT id) FROM freight, " + tags + " GROUP BY 1"))
+                .contains("sample=30%");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"unnest(ARRAY[kind, 7]) WITH ORDINALITY t (tag, place)", "generate_series(0, kind) tag"})
+    void elementsThatCannotRepeatOftenAreCountedOnASample(String tags) throws SQLException {
+        assertThat(noticeOf("SELECT tag, count(*) FROM freight, " + tags + " GROUP BY 1"))
+                .contains("sample=30%");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "SELECT kind, percentile_cont(0.9) WITHIN GROUP (ORDER BY weight) FROM freight WHERE # GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
+                "SELECT kind, count(*), max(kind) OVER () FROM freight WHERE # GROUP BY 1",
                 "SELECT avg(w / i) FROM (SELECT sum(weight::float8) w, sum(id + 60000) i FROM freight GROUP BY crate) t"
             })
     void aGiantThatNoBoundAllowsForIsNotOverlooked(String sql) throws SQLException {
@@ -151,6 +216,8 @@ class AbsentFiguresTest {
                 "SELECT * FROM (SELECT kind, avg(id) m FROM freight WHERE # GROUP BY 1 ORDER BY count(*) DESC LIMIT 10) t ORDER BY m LIMIT 1",
                 "SELECT kind, avg(id) FROM freight WHERE # GROUP BY 1 HAVING count(*) >= (SELECT count(*) / 100000.0 FROM freight) ORDER BY 2 LIMIT 1",
                 "SELECT kind, cume_dist() OVER (ORDER BY count(*) DESC) FROM freight WHERE # GROUP BY 1",
+                "SELECT age(to_timestamp(avg(id) FILTER (WHERE kind = 0)), to_timestamp(avg(id) FILTER (WHERE kind = 1))) FROM freight",
+                "SELECT to_timestamp(1000 * avg(id))::date - date '1970-12-14' FROM freight",
                 "SELECT avg(id) FILTER (WHERE kind = 0) * interval '1 second' - avg(id) FILTER (WHERE kind = 1) * interval '1 second' FROM freight"
             })
     void neitherAFalseFloorNorADifferenceOfIntervalsPasses(String sql) throws SQLException {

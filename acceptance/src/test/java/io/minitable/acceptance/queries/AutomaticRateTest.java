@@ -29,7 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AutomaticRateTest {
     private static final int ROWS = 200_000;
     private static final String AUTO = "SET minitable.sample = 'auto'";
-    private static final String ALLOW = "SET minitable.allow_large_scans = on; SET minitable.max_staleness = '1h'";
+    private static final String PATIENT = "SET minitable.max_staleness = '1h'";
+    private static final String ALLOW = "SET minitable.allow_large_scans = on; " + PATIENT;
     private static final String TOTAL = "SELECT count(*) FROM numbers";
     private static final String BY_KIND = "SELECT kind, count(*) FROM numbers GROUP BY 1 ORDER BY 1";
     private static final String RARE = "SELECT count(*) FROM numbers WHERE weight < 5";
@@ -77,7 +78,7 @@ class AutomaticRateTest {
     @Test
     void theSpreadOfTheValuesCountsAndNotOnlyTheirNumber() throws SQLException {
         try (Analyst analyst = new Analyst(cluster, 0, AUTO, ALLOW)) {
-            String byKind = "SELECT kind, %s FROM numbers GROUP BY 1 ORDER BY 1 LIMIT 5";
+            String byKind = "SELECT kind, %s FROM numbers GROUP BY 1 ORDER BY 1 LIMIT 10";
 
             assertThat(rateOf(analyst, byKind.formatted("round(avg(weight + 5000), 1)")))
                     .isEqualTo("1%");
@@ -545,7 +546,7 @@ class AutomaticRateTest {
                 "SELECT name, count(*) FROM numbers, jsonb_object_keys(jsonb_build_object('a', kind, 'b', 2)) name GROUP BY 1"
             })
     void whatASampleCanBoundIsAnsweredByOne(String sql) throws SQLException {
-        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, PATIENT)) {
             assertThat(rateOf(analyst, sql)).isIn("1%", "10%");
         }
     }
@@ -559,8 +560,18 @@ class AutomaticRateTest {
                 "SELECT avg(1000 + weight / (id - 0.99999)) FROM numbers"
             })
     void whatOnlyLooksLikeThatIsNot(String sql) throws SQLException {
-        try (Analyst analyst = new Analyst(cluster, 0, AUTO)) {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, PATIENT)) {
             analyst.assertFails(sql, "0A000", "minitable.sample");
+        }
+    }
+
+    @Test
+    void theFirstGroupsByKeyHaveANoticeWhereTheSourceIsRefused() throws SQLException {
+        try (Analyst analyst = new Analyst(cluster, 0, AUTO, PATIENT)) {
+            assertThat(rateOf(analyst, BY_KIND + " LIMIT 7")).isEqualTo("10%");
+            assertThat(analyst.notices()).anyMatch(notice -> notice.contains("first of the sampled groups"));
+            analyst.run(BY_KIND + " LIMIT 8");
+            assertThat(analyst.notices()).noneMatch(notice -> notice.contains("first of the sampled groups"));
         }
     }
 

@@ -235,6 +235,9 @@ final class AutomaticRate {
         if (!gauged.get().showsBounds()) {
             answer.withhold(Caveat.OUTLIERS);
         }
+        if (!precision.isLacking()) {
+            answer.withhold(Caveat.FIRST_GROUPS);
+        }
         if (precision.errorOfAll() > maxError) {
             answer.note(
                     "only the leading figures meet minitable.max_error by their own size, and smaller counts and sums by the size of those; see minitable_low() and minitable_high()");

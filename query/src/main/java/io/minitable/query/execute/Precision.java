@@ -94,7 +94,8 @@ record Precision(
         } else {
             boolean isPartial = columns.isEmpty()
                     || estimates.listsSampledRows()
-                    || !Collections.disjoint(estimates.caveats(), OF_PARTIAL_ANSWERS);
+                    || !Collections.disjoint(estimates.caveats(), OF_PARTIAL_ANSWERS)
+                    || (estimates.caveats().contains(Caveat.FIRST_GROUPS) && !cutsNothing(query, answer.rowsAhead()));
             kind = isPartial ? Kind.PARTIAL : Kind.MEASURED;
         }
         return new Precision(
@@ -102,11 +103,26 @@ record Precision(
                 worst(columns, FigureErrors::ofAll),
                 worst(columns, FigureErrors::ofLarge),
                 worst(columns, FigureErrors::ofHeadline),
-                Stream.of(Caveat.NO_TAIL, Caveat.UNKNOWN_TAIL, Caveat.NO_ROW_SAMPLE)
+                Stream.of(Caveat.NO_TAIL, Caveat.UNKNOWN_TAIL, Caveat.NO_ROW_SAMPLE, Caveat.REPEATED_ELEMENTS)
                         .filter(estimates.caveats()::contains)
                         .map(Caveat::notice)
                         .findFirst()
                         .orElse(null));
+    }
+
+    /** Whether the query's only limit is on its answer, and has room for more than these rows. */
+    private static boolean cutsNothing(Relation query, int rows) {
+        Relation last = query;
+        while (last instanceof Project project) {
+            last = project.input();
+        }
+        return last instanceof Limit limit
+                && limit.offset() == 0
+                && rows < limit.count()
+                && Trees.operators(query).stream()
+                                .filter(Limit.class::isInstance)
+                                .count()
+                        == 1;
     }
 
     /** Tools do that to learn a query's columns. */

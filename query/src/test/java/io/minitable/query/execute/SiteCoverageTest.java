@@ -12,6 +12,7 @@ import io.minitable.core.Sampling;
 import io.minitable.core.TableSchema;
 import io.minitable.sql.estimate.Unsettled;
 import io.minitable.sql.sampling.SamplingHash;
+import io.minitable.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -151,6 +153,20 @@ class SiteCoverageTest {
     @ParameterizedTest
     @EnumSource
     void aBareTotalIsRefusedOrSeldomFarOff(Sizes sizes, @TempDir Path directory) {
+        assertThat(bareTotalsFarOff(sizes, directory)).isLessThanOrEqualTo(BARE_TRIALS / 4);
+    }
+
+    @Test
+    @KnownBug(
+            value = "at a fixed rate, some totals across very unequal sites are over 50% off",
+            failsWith = "totals that are far off")
+    void aBareTotalThatIsShownIsNeverFarOff(@TempDir Path directory) {
+        assertThat(bareTotalsFarOff(Sizes.PARETO, directory))
+                .as("totals that are far off")
+                .isZero();
+    }
+
+    private static long bareTotalsFarOff(Sizes sizes, Path directory) {
         try (var tables = new LocalTables(directory)) {
             List<List<Host>> crawls = load(sizes, BARE_TRIALS, tables);
             List<Double> errors = new ArrayList<>();
@@ -170,7 +186,7 @@ class SiteCoverageTest {
             long farOff = errors.stream().filter(error -> error > 0.5).count();
             System.out.printf(
                     "BARE %s | %d of %d answered | %d over 50%% off%n", sizes, errors.size(), BARE_TRIALS, farOff);
-            assertThat(farOff).isLessThanOrEqualTo(BARE_TRIALS / 4);
+            return farOff;
         }
     }
 

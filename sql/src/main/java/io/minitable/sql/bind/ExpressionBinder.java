@@ -158,16 +158,21 @@ final class ExpressionBinder {
 
     List<Named> item(Query.Item item) {
         if (item.value() instanceof Star star) {
-            List<Named> columns = scope.expandStar(star.table());
-            context.budget().spend(columns.size());
+            List<Named> columns = expanded(star.table());
             columns.forEach(column -> context.relations().noteRead(column.value()));
-            return columns.stream()
-                    .map(column -> column.withCollation(collations.of(column.value())))
-                    .toList();
+            return columns;
         }
         Scalar value = whole(item.value());
         return List.of(new Named(Objects.requireNonNullElseGet(item.alias(), () -> ColumnNames.of(item.value())), value)
                 .withCollation(collations.ofLatest()));
+    }
+
+    private List<Named> expanded(@Nullable String table) {
+        List<Named> columns = scope.expandStar(table);
+        context.budget().spend(columns.size());
+        return columns.stream()
+                .map(column -> column.withCollation(collations.of(column.value())))
+                .toList();
     }
 
     /** A column that is NULL only where an outer join found no row of the table, for {@code count(table.*)}. */
@@ -190,7 +195,7 @@ final class ExpressionBinder {
         if (table == null) {
             return bind(expression);
         }
-        List<Named> columns = context.relations().wholeRow(item(new Query.Item(new Star(table), null)));
+        List<Named> columns = context.relations().wholeRow(expanded(table));
         if (takesValues && scope.loneValueOf(table).isPresent()) {
             return columns.getFirst().value();
         }

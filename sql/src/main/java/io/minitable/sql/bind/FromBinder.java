@@ -80,10 +80,14 @@ final class FromBinder {
             case Aliased aliased
             when aliased.item() instanceof FunctionRows function ->
                 function(function, aliased.alias(), aliased.columns(), lateral);
-            case Aliased aliased ->
-                Source.named(
-                        aliased.alias(),
-                        item(aliased.item(), lateral).output.renamed(aliased.alias(), aliased.columns()));
+            case Aliased aliased -> {
+                Output rows = item(aliased.item(), lateral).output;
+                Output renamed = rows.renamed(aliased.alias(), aliased.columns());
+                if (aliased.item() instanceof TableName) {
+                    context.relations().noteAlias(rows, renamed);
+                }
+                yield Source.named(aliased.alias(), renamed);
+            }
             case Join join -> join(join, lateral);
         });
     }

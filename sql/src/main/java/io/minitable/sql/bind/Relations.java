@@ -45,7 +45,7 @@ final class Relations {
     private final Map<Name, Source.Builder> sources = new LinkedHashMap<>();
     private final Map<Scalar, Origin> origins = new HashMap<>();
 
-    /** The columns that the sources of views have today, by those that the view knows. */
+    /** The columns that tables and views have today, by those that the statement or a view knows. */
     private final Map<List<Named>, List<Named>> wholeRows = new HashMap<>();
 
     private boolean recording;
@@ -92,9 +92,7 @@ final class Relations {
             throw Errors.unsupported("a view that names \"" + written + "\" without its schema");
         }
         Output known = pinned.map(source -> asKnown(output, source)).orElse(output);
-        if (pinned.isPresent()) {
-            wholeRows.put(visible(known), visible(output));
-        }
+        wholeRows.put(visible(known), visible(output));
         return known;
     }
 
@@ -127,8 +125,16 @@ final class Relations {
         return output.columns().stream().filter(column -> !column.hidden()).toList();
     }
 
-    /** Even in a view, a whole row has the columns that its table has now. */
+    /** An alias renames no column in the whole row of a table or a view. */
+    void noteAlias(Output rows, Output renamed) {
+        Optional.ofNullable(wholeRows.get(visible(rows))).ifPresent(row -> wholeRows.put(visible(renamed), row));
+    }
+
+    /** Even in a view, a whole row has the columns that its table has now, so it depends on none of them. That of a join lists them. */
     List<Named> wholeRow(List<Named> columns) {
+        if (!wholeRows.containsKey(columns)) {
+            columns.forEach(column -> noteRead(column.value()));
+        }
         return wholeRows.getOrDefault(columns, columns);
     }
 

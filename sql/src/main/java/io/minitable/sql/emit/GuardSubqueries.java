@@ -65,7 +65,11 @@ public final class GuardSubqueries {
             case Call call when call.name().equals("coalesce") -> firstValue(call.arguments(), call.type(), reached);
             case Call call ->
                 new Call(call.name(), GuardFailures.argumentsOf(call), call.type()).map(each -> guard(each, reached));
-            case Subquery subquery -> onlyWhere(reached, subquery.map(operand -> guard(operand, reached)));
+            case Subquery subquery ->
+                onlyWhere(
+                        reached,
+                        subquery.map(
+                                operand -> canFail(operand) ? nullUnless(reached, guard(operand, reached)) : operand));
             // A lambda's parameters mean nothing outside it.
             case Scalar.Raw raw
             when raw.template().contains("lambda ") ->

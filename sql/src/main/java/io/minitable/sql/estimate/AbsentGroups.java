@@ -148,6 +148,20 @@ final class AbsentGroups {
         return Optional.empty();
     }
 
+    /** Whether an absent group may come first whatever its size. Such an order is treated as a minimum of the keys is. */
+    private static boolean isLedByKey(List<Scalar> partition, List<SortKey> order, ScalarReader reader) {
+        return !reader.input().key().isUniqueOn(partition)
+                && order.stream()
+                        .map(SortKey::value)
+                        .filter(key -> !partition.contains(key))
+                        .limit(1)
+                        .anyMatch(key -> isExact(key, reader));
+    }
+
+    private static boolean isExact(Scalar value, ScalarReader reader) {
+        return !reader.read(value).meaning().kind().isEstimate();
+    }
+
     /** Whether a group comes before every absent one in this order. */
     private Scalar leads(SortKey key, ScalarReader reader) {
         return scaling.inquiry().figures().isTotal(key.value())
@@ -163,30 +177,77 @@ final class AbsentGroups {
                 && reader.read(key.value()).meaning().oneRow() != null;
     }
 
-    /** The groups that a limit has kept of the reader's. If it has room for them all, they are a listing. */
-    Lineage limited(Limit limit, Lineage kept, ScalarReader reader) {
-        if (!mayBeAmong(reader.input())
-                || !(limit.input() instanceof Sort sort)
-                || limit.count() >= TopLists.MOST_PLACES) {
-            return kept;
+    /** The groups that a limit keeps of the reader's. If it has room for them all, they are a listing. */
+    Lineage limited(Limit limit, ScalarReader reader) {
+        Lineage input = reader.input();
+        var limits = new CheckLimits(scaling);
+        if (!mayBeAmong(input) || !(limit.input() instanceof Sort sort) || limit.count() >= TopLists.MOST_PLACES) {
+            return limits.apply(limit, input);
         }
-        Optional<SortKey> contest = figureIn(List.of(), sort.keys(), reader);
-
-        return contest.filter(key -> !isByCount(key, reader))
-                .map(key ->
-                        kept.with(tested(kept.relation(), leads(key, reader), limit.offset() > 0 ? 0 : limit.count())))
-                .orElse(kept);
+        boolean mayCut = limit.count() > 0 && (limit.offset() > 0 || limit.count() < namedAmong(input.relation()));
+        if (mayCut && isLedByKey(List.of(), sort.keys(), reader)) {
+            scaling.note(Caveat.FIRST_GROUPS);
+        }
+        Optional<SortKey> contest = figureIn(List.of(), sort.keys(), reader).filter(key -> !isByCount(key, reader));
+        if (contest.isEmpty()) {
+            return limits.apply(limit, input);
+        }
+        Scalar leads = leads(contest.get(), reader);
+        long fewest = limit.offset() > 0 ? 0 : limit.count();
+        if (leads.equals(Logic.truth(false))
+                && input.relation() instanceof Sort all
+                && namedAmong(all) < Double.POSITIVE_INFINITY) {
+            return limits.apply(limit, input.with(new Sort(tested(all.input(), leads, fewest), all.keys())));
+        }
+        Lineage kept = limits.apply(limit, input);
+        return kept.with(tested(kept.relation(), leads, fewest));
     }
 
-    /** The input of a window. A place in an order of keys only numbers the listed rows. */
+    /** How many groups the source can have, by the query's lists of their keys. If there are so many here, none is absent. */
+    private double namedAmong(Relation groups) {
+        return switch (groups) {
+            case Relation.Project _, Relation.Filter _, Sort _, Windowing _ ->
+                namedAmong(groups.inputs().getFirst());
+            case Relation.Aggregation plain
+            when plain.groupingSets().isEmpty() && !plain.keys().isEmpty() -> {
+                RowPath path = RowPath.of(plain.input(), scaling);
+                yield plain.keys().stream()
+                        .mapToDouble(key -> listedValues(path.inline(key.value()), path.conditions()))
+                        .reduce(1, (some, more) -> some * more);
+            }
+            default -> Double.POSITIVE_INFINITY;
+        };
+    }
+
+    private static double listedValues(Scalar key, List<Scalar> conditions) {
+        return conditions.stream()
+                .filter(condition ->
+                        (Logic.isCall(condition, "in") || Logic.isCall(condition, "=")) && Trees.isMovable(condition))
+                .map(Scalar::children)
+                .filter(list -> Conditions.unwidened(list.getFirst()).equals(Conditions.unwidened(key))
+                        && list.stream().skip(1).allMatch(Scalar.Constant.class::isInstance))
+                .mapToDouble(list -> list.size() - 1)
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** The input of a window. */
     Relation under(Window window, Relation groups, ScalarReader reader) {
-        boolean isPlace = Figures.PLACES.contains(window.function().name());
-        if (!mayBeAmong(reader.input())
-                || !(isPlace || Neighbours.areUsedBy(window))
-                || reader.input().key().isUniqueOn(window.partition())) {
+        String name = window.function().name();
+        boolean isPlace = Figures.PLACES.contains(name);
+        if (!mayBeAmong(reader.input()) || reader.input().key().isUniqueOn(window.partition())) {
             return groups;
         }
-        if (isPlace && !ScaleWindows.RANKS.contains(window.function().name())) {
+        if (isPlace && isLedByKey(window.partition(), window.order(), reader)) {
+            scaling.note(Caveat.POSITIONS);
+        } else if ((RowAggregates.EXTREMES.contains(name) || ScaleAggregates.LISTS.contains(name))
+                && window.function().arguments().stream().allMatch(argument -> isExact(argument, reader))) {
+            scaling.noteUnscaled(name);
+        }
+        if (!isPlace && !Neighbours.areUsedBy(window)) {
+            return groups;
+        }
+        if (isPlace && !ScaleWindows.RANKS.contains(name)) {
             // A share of all the groups counts the absent ones too.
             throw Refusal.ABSENT_GROUP.error();
         }
@@ -211,8 +272,8 @@ final class AbsentGroups {
         }
     }
 
-    /** Asks that all the groups are safe, if there are at least so many. No probe can run for each row of an outer query. */
-    private static Relation tested(Relation groups, Scalar isSafe, long fewest) {
+    /** Asks that all the groups are safe, if there are at least so many and some may be absent. No probe can run for each row of an outer query. */
+    private Relation tested(Relation groups, Scalar isSafe, long fewest) {
         if (!Trees.outerVariables(groups).isEmpty()) {
             throw Refusal.ABSENT_GROUP.error();
         }
@@ -221,12 +282,16 @@ final class AbsentGroups {
                         groups,
                         List.of(),
                         List.of(Scalars.integer(1), Numbers.indicator(isSafe)),
-                        List.of(Numbers.real((double) fewest)))
+                        List.of(
+                                Numbers.real((double) fewest),
+                                Numbers.real(Math.min(namedAmong(groups), Long.MAX_VALUE))))
                 .attached();
     }
 
     /** Judges what {@link #tested} asks. */
     static boolean matter(Summary summary) {
-        return summary.total(1) < summary.total(0) && summary.total(0) >= summary.total(2);
+        return summary.total(1) < summary.total(0)
+                && summary.total(0) >= summary.total(2)
+                && summary.total(0) < summary.total(3);
     }
 }

@@ -9,6 +9,7 @@ public enum Caveat {
     RARE_GROUPS(
             "groups and values that are too rare to be sampled are missing, from listings and from aggregates of groups"),
     TOP_ROWS("these are the sample's first rows in this order: most of the table's true first rows are not sampled"),
+    FIRST_GROUPS("these are the first of the sampled groups: one that is too rare to be sampled may come before them"),
     SITES("these are the rows of the sampled sites: each of those is whole, and all other sites are missing"),
     SITE_TOTALS(
             "a total or an average over sampled sites lacks most of the largest sites, and can be far off; see minitable_low() and minitable_high()"),
@@ -23,7 +24,9 @@ public enum Caveat {
     NO_TAIL(
             "a bound of a sum or an average is NULL: the tablet servers have not reported a column's largest values as they were at this watermark; ask again shortly, at the current watermark"),
     UNKNOWN_TAIL(
-            "a bound of a sum or an average is NULL: its argument may have outliers that no numeric column of the table shows; store it as a column, or limit it with least()");
+            "a bound of a sum or an average is NULL: its argument may have outliers that no numeric column of the table shows; store it as a column, or limit it with least()"),
+    REPEATED_ELEMENTS(
+            "a bound of a group of elements is NULL: a row outside the sample may repeat one any number of times; count distinct primary keys instead");
 
     private final String notice;
 

@@ -98,7 +98,7 @@ record Estimator(Scaling scaling, Predicate<Scan> isSampled, List<Lineage> outer
         if (limit.count() == 1 && limit.input() instanceof Sort sort) {
             scaling.kinds().declareFirstRow(sort, input);
         }
-        return scaling.absentGroups().limited(limit, new CheckLimits(scaling).apply(limit, input), reader(input));
+        return scaling.absentGroups().limited(limit, reader(input));
     }
 
     private Lineage inputOf(Relation operator) {

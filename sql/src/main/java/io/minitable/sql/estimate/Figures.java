@@ -2,6 +2,7 @@ package io.minitable.sql.estimate;
 
 import com.google.common.collect.Sets;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -38,6 +39,13 @@ final class Figures {
     static final Set<String> PLACES = Set.of("row_number", "rank", "dense_rank", "ntile", "percent_rank", "cume_dist");
 
     private static final Set<String> FILLING = Set.of("coalesce", "nullif");
+
+    private static final Set<PgType> TIMES =
+            Set.of(PgType.DATE, PgType.TIME, PgType.TIMESTAMP, PgType.TIMESTAMPTZ, PgType.INTERVAL);
+
+    /** The interval that one of these gives is as precise as its operands are. */
+    private static final Set<String> KEEPING_SPANS = Set.of(
+            "*", "/", "case", "least", "greatest", "date_trunc", "justify_days", "justify_hours", "justify_interval");
 
     private final EstimatedColumns estimated;
     private final Map<Variable, Scalar> definitions = new HashMap<>();
@@ -139,13 +147,23 @@ final class Figures {
                 && (isEstimate(test) || Scalars.contains(test, part -> Logic.isCall(part, "is null")));
     }
 
-    /** Whether it computes a number from others that have a sampling error. Precise operands do not make a precise difference. */
+    /** Whether it computes a number or a span from values that have a sampling error. Precise operands do not make a precise difference. */
     private boolean mayMagnifyError(Scalar value) {
-        return value instanceof Call call
-                && ((call.type().is(PgType.INTERVAL) && Set.of("+", "-").contains(call.name()))
-                        || (Numbers.isNumber(call.type())
-                                && call.arguments().stream().allMatch(argument -> Numbers.isNumber(argument.type()))))
-                && hasSamplingError(call);
+        if (!(value instanceof Call call
+                && (Numbers.isNumber(call.type()) || call.type().is(PgType.INTERVAL)))) {
+            return false;
+        }
+        boolean isOfNumbers = Numbers.isNumber(call.type())
+                && call.arguments().stream().allMatch(argument -> Numbers.isNumber(argument.type()));
+        boolean isOfTimes = call.arguments().stream()
+                .anyMatch(argument -> TIMES.contains(argument.type().kind()));
+        return (isOfNumbers || (isOfTimes && !keepsErrorOfTime(call))) && hasSamplingError(call);
+    }
+
+    private static boolean keepsErrorOfTime(Call call) {
+        return call.name().equals("extract")
+                ? TimeFields.field(call.arguments().getFirst()).equals("epoch")
+                : KEEPING_SPANS.contains(call.name());
     }
 
     /** A place has none, and a value that is picked from some rows has only what it had there. */

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class RowAggregates {
     static final Set<String> EXTREMES = Set.of("min", "max", "bool_and", "bool_or", "every");
 
+    private static final Set<String> KEEP_SHORT =
+            Set.of("unnest", "string_to_array", "||", "generate_series", "greatest", "set size");
+
     private final Scaling scaling;
     private final Lineage input;
     private final Aggregation aggregation;
@@ -118,10 +121,40 @@ final class RowAggregates {
 
     /** The bound for independent rows, which is open in a group that has two copies of a sampled one. */
     private Scalar unlessRepeated(Aggregate bound) {
+        if (!areCopiesFew()) {
+            scaling.note(Caveat.REPEATED_ELEMENTS);
+            return new Constant(null, bound.type());
+        }
         Scalar copies = Reals.minus(aggregates.add(Aggregates.countRows(null)), draws(null));
         return Numbers.stored(
                 Formula.OPENED.call(bound.side(), scaling.fraction(), List.of(bounds().of(bound, true), copies)),
                 bound.type());
+    }
+
+    /** Whether no row of the source has many copies in one group. A sample cannot show that of an array whose length is up to the data. */
+    private boolean areCopiesFew() {
+        List<Scalar> grouped = keys.stream().map(Binding::value).toList();
+        return DistinctCopies.of(input.relation(), grouped, scaling)
+                        .filter(copies -> copies.marks().isEmpty())
+                        .isPresent()
+                || Trees.operators(input.relation()).stream()
+                        .filter(Unnest.class::isInstance)
+                        .flatMap(unnest -> unnest.scalars().stream())
+                        .allMatch(array -> isShort(path.inline(array)));
+    }
+
+    /** Whether the query's own text limits the length of an array or a text, or the positions of such an array. */
+    private static boolean isShort(Scalar value) {
+        return switch (value) {
+            case Scalar _ when Trees.variables(value).isEmpty() -> true;
+            case Scalar.Cast(Scalar operand, SqlType type) ->
+                (operand.type().isInteger() && Coercions.isString(type.kind())) || isShort(operand);
+            case Scalar.Call call ->
+                call.name().equals("array")
+                        || (KEEP_SHORT.contains(call.name())
+                                && call.arguments().stream().allMatch(RowAggregates::isShort));
+            default -> false;
+        };
     }
 
     /** Whether a group may have several rows of one site, which are one draw. */
