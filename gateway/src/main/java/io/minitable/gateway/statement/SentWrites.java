@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
  */
 public final class SentWrites {
     /** No row has it. A delete is taken even by a server whose disk is full. */
-    private static final long IMPOSSIBLE_TIMESTAMP = Long.MAX_VALUE;
+    public static final long IMPOSSIBLE_TIMESTAMP = Long.MAX_VALUE;
 
     private static final Duration GRACE = Duration.ofSeconds(1);
 

@@ -81,6 +81,7 @@ public final class Transaction {
     private final SentWrites sentWrites;
     private @Nullable BlockDefinitions definitions;
     private HeldBlock held = new HeldBlock();
+    private boolean isSendingHeld;
 
     public Transaction(SessionSettings settings, MemoryAccount memory, ClusterClock clock) {
         this.sentWrites = new SentWrites(clock);
@@ -198,9 +199,16 @@ public final class Transaction {
                 held = new HeldBlock();
                 status = Status.NO_BLOCK;
                 block.end();
+                isSendingHeld = true;
                 sender.accept(block);
+            } finally {
+                isSendingHeld = false;
             }
         }
+    }
+
+    public boolean isSendingHeld() {
+        return isSendingHeld;
     }
 
     /** Above READ COMMITTED, refuses a write unless it depends on one row and changes no other, since only that one keeps the level. */

@@ -64,6 +64,7 @@ final class Sender {
 
     /** Sends all the changes, and returns the number of rows written. It waits for its turn and for memory before the first, and not after. */
     long sendAll(Spool changes) {
+        TrialWrites.requireTaken(context, table, changes);
         long bytes = changes.heapBytes(BATCHES_IN_FLIGHT);
         if (Use.CHANGES.isSmall(bytes) || context.isInBlock()) {
             return sendAll(changes, () -> {});
