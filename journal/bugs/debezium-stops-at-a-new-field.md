@@ -6,6 +6,9 @@
 
 **Cause.** It sends `ALTER TABLE` inside a block, which `Transaction.requireHoldable` refuses. It asks for columns of type `json`, and only `jsonb` is stored.
 
-**Outcome.** Both would be new features: a held `ADD COLUMN`, and a stored `json`. The refusals name the way round, and the manual now says what the sink cannot do.
+**Fix.** The sink commits each `ALTER TABLE` by itself, so a block holds one that only adds columns, and takes no other change or later statement. Its commit is then one command, and atomic.
+In a block, `json` is stored as `jsonb`, as by `CREATE TABLE AS`.
 
-**Test.** `EvolvingSinkTest` checks the refusals, and that the sink's cast to `json` fills a column of `jsonb`.
+**What lost.** Altering at once would outlive a `ROLLBACK`. Rows beside the alteration would be held in two shapes. Taking `json` for `jsonb` everywhere would change the text of values for users who can choose a type.
+
+**Test.** `EvolvingSinkTest`.

@@ -3,11 +3,14 @@ package io.minitable.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The statements by which Debezium's sink follows the fields of its records are refused, with the way round. */
+/** The statements by which Debezium's sink follows the fields of its records. */
 class EvolvingSinkTest {
     @AfterEach
     void dropTable() throws SQLException {
@@ -15,19 +18,87 @@ class EvolvingSinkTest {
     }
 
     @Test
-    void aNewFieldsColumnMustBeAddedOutsideABlock() throws SQLException {
-        try (Sql sql = Sql.connect(0)) {
-            sql.run("CREATE TABLE evolving (id integer PRIMARY KEY)");
-            sql.run("SET minitable.transactions = buffered");
+    void aBlockAddsAColumnAtItsCommit() throws SQLException {
+        try (Sql sql = loader()) {
+            sql.run("BEGIN; ALTER TABLE evolving ADD COLUMN unwanted text; ROLLBACK");
+            sql.run("BEGIN; SAVEPOINT s; ALTER TABLE evolving ADD COLUMN unwanted text; ROLLBACK TO s; COMMIT");
+            sql.run("BEGIN; ALTER TABLE evolving ADD COLUMN note text NULL, ADD COLUMN body json NULL; COMMIT");
 
-            assertThat(Sql.fails("0A000", () -> sql.run("BEGIN; ALTER TABLE evolving ADD COLUMN note text NULL"))
-                            .getMessage())
-                    .contains("ALTER TABLE cannot run inside a transaction block", "Use autocommit");
+            Sql.update(sql.prepare("INSERT INTO evolving VALUES (1, 'a', cast(? as json))"), "[1]");
+
+            assertThat(sql.rows("SELECT *, pg_typeof(body) FROM evolving")).isEqualTo("1|a|[1]|jsonb");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO evolving VALUES (1); ALTER TABLE evolving ADD note text",
+                "ALTER TABLE evolving ADD note text; INSERT INTO evolving VALUES (1)",
+                "ALTER TABLE evolving ADD note text; SELECT * FROM evolving",
+                "ALTER TABLE evolving RENAME id TO k"
+            })
+    void itCanDoNothingBesides(String block) throws SQLException {
+        try (Sql sql = loader()) {
+            sql.refuses("0A000", "BEGIN; " + block);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO evolving VALUES (?)", "SELECT * FROM evolving WHERE id = ?"})
+    void notEvenByAStatementThatIsPrepared(String text) throws SQLException {
+        try (Sql sql = loader()) {
+            PreparedStatement statement = sql.prepare(text);
+            for (int id = 0; id < 10; id++) {
+                Sql.with(statement, id).execute();
+            }
+            sql.run("BEGIN; ALTER TABLE evolving ADD note text");
+
+            Sql.fails("0A000", () -> Sql.with(statement, 10).execute());
         }
     }
 
     @Test
-    void aJsonFieldGoesIntoAColumnOfJsonb() throws SQLException {
+    void itsCommitFailsIfTheTableHasChangedMeanwhile() throws SQLException {
+        try (Sql sql = loader()) {
+            sql.run("BEGIN; ALTER TABLE evolving ADD note text");
+            TestCluster.shared().execute("ALTER TABLE evolving ADD other integer");
+
+            sql.refuses("40001", "COMMIT");
+        }
+    }
+
+    @Test
+    void orAFunctionThatTheNewDefaultCalls() throws SQLException {
+        try (Sql sql = loader()) {
+            sql.run("CREATE FUNCTION evolving_stamp() RETURNS timestamptz STABLE RETURN now()");
+            sql.run("BEGIN; ALTER TABLE evolving ADD seen timestamptz DEFAULT evolving_stamp()");
+            TestCluster.shared().execute("DROP FUNCTION evolving_stamp");
+
+            sql.refuses("40001", "COMMIT");
+            sql.refuses("42703", "SELECT seen FROM evolving");
+        }
+    }
+
+    @Test
+    void aBlockThatHasFailedAddsNothing() throws SQLException {
+        try (Sql sql = loader()) {
+            sql.refuses("0A000", "BEGIN; ALTER TABLE evolving ADD note text; SELECT 1");
+            sql.run("COMMIT; BEGIN; COMMIT");
+
+            sql.refuses("42703", "SELECT note FROM evolving");
+        }
+    }
+
+    private static Sql loader() throws SQLException {
+        Sql sql = Sql.connect(0);
+        sql.run("CREATE TABLE evolving (id integer PRIMARY KEY)");
+        sql.run("SET minitable.transactions = buffered");
+        return sql;
+    }
+
+    @Test
+    void outsideABlockAColumnOfJsonIsRefused() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
             assertThat(Sql.fails("0A000", () -> sql.run("CREATE TABLE evolving (id integer PRIMARY KEY, body json)"))
                             .getMessage())

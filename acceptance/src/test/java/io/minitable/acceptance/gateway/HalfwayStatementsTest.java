@@ -16,7 +16,8 @@ class HalfwayStatementsTest {
     @Test
     void theTrialsOfALargeOneLeaveNoTrace() throws SQLException {
         try (Sql sql = Sql.connect(0)) {
-            sql.run("CREATE TABLE tried (id int PRIMARY KEY, gone int DEFAULT 1, n int NOT NULL) WITH (tablet_splits = '{5000}')");
+            sql.run(
+                    "CREATE TABLE tried (id int PRIMARY KEY, gone int DEFAULT 1, n int NOT NULL) WITH (tablet_splits = '{5000}')");
             sql.run("ALTER TABLE tried DROP gone");
             String insert = "INSERT INTO tried SELECT i, 1 FROM generate_series(0, 9999) i";
             assertThat(sql.run(insert)).isEqualTo(10_000);

@@ -1,15 +1,19 @@
 package io.minitable.gateway.admin;
 
+import io.minitable.control.ControlClient;
 import io.minitable.core.SqlState;
+import io.minitable.core.TableSchema;
+import io.minitable.gateway.catalog.SessionNamespace;
 import io.minitable.gateway.statement.HeldDefinitions;
 import io.minitable.gateway.statement.StatementContext;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.syntax.Errors;
+import java.util.List;
 import java.util.Optional;
 
-/** One CREATE TABLE, DROP TABLE or TRUNCATE in a buffered block. It is checked now, and goes to the controllers at the commit. */
+/** One CREATE TABLE, DROP TABLE, TRUNCATE or ADD COLUMN in a buffered block. It is checked now, and goes to the controllers at the commit. */
 final class BlockCommands {
     private final StatementContext context;
     private final HeldDefinitions held;
@@ -43,6 +47,23 @@ final class BlockCommands {
         } else {
             throw SqlState.DUPLICATE_TABLE.error("relation \"" + name + "\" already exists");
         }
+    }
+
+    /** The commit fails if the table has changed meanwhile, or a function that one of its defaults calls. */
+    void addColumns(Catalog.Table table, TableSchema after) {
+        CreateTable like = ControlClient.creation(table.name(), after, List.of(), List.of());
+        List<String> calls = CallingDefault.callsOf(like, context.namespace());
+        context.session().transaction().holdAlteration(commit -> {
+            Catalog now = commit.confirmedCatalog();
+            var names = new SessionNamespace(commit.services(), commit.session(), now, commit.cancellation());
+            if (TableChange.idByName(now, table.name(), table.schema()) != table.id()
+                    || !CallingDefault.callsOf(like, names).equals(calls)) {
+                throw TableChange.changedMeanwhile(table.name());
+            }
+            var rights = new Rights(commit);
+            new OldKeys(commit, now.requireTable(rights.requireOwned(table.name())), after)
+                    .checkAndAlter(rights.controllers(), List.of());
+        });
     }
 
     void truncate(String name) {

@@ -11,6 +11,9 @@ import io.minitable.sql.bind.WrittenDefault;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Statement;
+import io.minitable.sql.syntax.TypeName;
+import io.minitable.sql.type.TypeNames;
+import io.minitable.sql.value.PgType;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,8 @@ final class ColumnChanges {
 
     /** A column of a new table. */
     Column column(Statement.ColumnDefinition definition, List<String> keyNames) {
-        Column column = new Column(definition.name(), Binder.columnType(definition.type()), definition.notNull(), null);
+        Column column =
+                new Column(definition.name(), Binder.columnType(storedType(definition)), definition.notNull(), null);
         if (definition.generatedSql() != null) {
             return column.generatedAs(new Generation(
                     definition.generatedSql(),
@@ -45,6 +49,19 @@ final class ColumnChanges {
         return WrittenDefault.isConstant(column, sql)
                 ? new Column(column.name(), column.type(), column.notNull(), defaultNow(written))
                 : written;
+    }
+
+    /** A loader that runs in buffered blocks picks its types itself. Elsewhere the refusal of {@code json} leaves the choice to the user. */
+    private TypeName storedType(Statement.ColumnDefinition definition) {
+        if (!context.isInBlock() || TypeNames.resolve(definition.type()).kind() != PgType.JSON) {
+            return definition.type();
+        }
+        context.session()
+                .warn(
+                        new SqlState("01000"),
+                        "column \"" + definition.name()
+                                + "\" gets the type jsonb, which keeps no spaces, repeated keys or order of keys");
+        return new TypeName(PgType.JSONB.catalogName(), List.of(), false);
     }
 
     /** A statement ends with {@link #finish}. */

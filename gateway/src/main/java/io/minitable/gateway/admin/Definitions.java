@@ -56,11 +56,13 @@ public final class Definitions {
             case Statement.CreateTableAs create -> SavedQuery.plan(create, parameters, context);
             case Statement.DropTable drop -> tables.holdable("DROP TABLE", () -> tables.drop(drop));
             case Statement.Truncate truncate -> tables.holdable("TRUNCATE TABLE", () -> tables.truncate(truncate));
-            case Statement.AlterTable alter ->
-                tables.command(
-                        "ALTER TABLE",
-                        () -> context.tableInCatalog(alter.table(), alter.ifExists())
-                                .ifPresent(name -> tables.alter(alter, name)));
+            case Statement.AlterTable alter -> {
+                Runnable action = () -> context.tableInCatalog(alter.table(), alter.ifExists())
+                        .ifPresent(name -> tables.alter(alter, name));
+                yield alter.alterations().stream().allMatch(Statement.AddColumn.class::isInstance)
+                        ? tables.holdable("ALTER TABLE", action)
+                        : tables.command("ALTER TABLE", action);
+            }
             case Statement.Rename rename ->
                 tables.command(
                         rename.viewOnly() ? "ALTER VIEW" : "ALTER TABLE",
@@ -254,6 +256,10 @@ public final class Definitions {
                 readers.addAll(catalog.views().readersOf(name, cascading.getLast()));
             }
             schema = changes.apply(schema, alteration);
+        }
+        if (context.isInBlock()) {
+            new BlockCommands(context).addColumns(table, schema);
+            return;
         }
         new OldKeys(context, table, changes.finish(schema)).checkAndAlter(controllers, cascading);
         noteCascade(catalog.views().withReaders(readers), List.of());

@@ -146,6 +146,7 @@ final class SessionCommands {
             }
             if (commit) {
                 transaction.sendHeld(block -> BlockCommit.run(block, context));
+                transaction.makeAlteration(context);
             }
             portals.endTransaction(commit);
             if (commit) {

@@ -83,6 +83,9 @@ public final class Transaction {
     private HeldBlock held = new HeldBlock();
     private boolean isSendingHeld;
 
+    /** An ALTER TABLE that waits for the commit. It is the block's only change and its last statement, so no row is held, or read, in two shapes. */
+    private @Nullable Consumer<StatementContext> alteration;
+
     public Transaction(SessionSettings settings, MemoryAccount memory, ClusterClock clock) {
         this.sentWrites = new SentWrites(clock);
         this.settingsMemory = memory.claim(Use.KEPT);
@@ -211,6 +214,36 @@ public final class Transaction {
         return isSendingHeld;
     }
 
+    public void holdAlteration(Consumer<StatementContext> atCommit) {
+        if (!held.isEmpty()) {
+            throw alterationIsNotAlone();
+        }
+        alteration = atCommit;
+    }
+
+    public void requireNoAlteration() {
+        if (alteration != null) {
+            throw alterationIsNotAlone();
+        }
+    }
+
+    private static MinitableException alterationIsNotAlone() {
+        return SqlState.FEATURE_NOT_SUPPORTED.error(
+                "ALTER TABLE must be the only change of a transaction block, and its last statement",
+                "Commit first, or use autocommit.");
+    }
+
+    /** As {@link #sendHeld}, it ends the block whatever comes of it. */
+    public void makeAlteration(StatementContext commit) {
+        Consumer<StatementContext> due = alteration;
+        if (due != null) {
+            alteration = null;
+            status = Status.NO_BLOCK;
+            commit.markUnrepeatable();
+            due.accept(commit);
+        }
+    }
+
     /** Above READ COMMITTED, refuses a write unless it depends on one row and changes no other, since only that one keeps the level. */
     public void requireIsolationKept(String command, BooleanSupplier isOfOneRow) {
         if (isRepeatable() && !isOfOneRow.getAsBoolean()) {
@@ -332,6 +365,7 @@ public final class Transaction {
         savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
         settings.restore(savepoints.getLast().settings());
         held.rollBackTo(savepoints.getLast().held());
+        alteration = null;
         status = Status.IN_BLOCK;
         return savepoints.getLast().portalsOpened();
     }
@@ -362,6 +396,7 @@ public final class Transaction {
         start = null;
         pin = null;
         definitions = null;
+        alteration = null;
         if (!held.isEmpty()) {
             held.close();
             held = new HeldBlock();

@@ -28,7 +28,9 @@ final class TrialWrites {
     private TrialWrites() {}
 
     static void requireTaken(StatementContext context, Table table, Spool changes) {
-        if (changes.count() <= Spool.BATCH_ROWS || context.isInBlock() || context.session().transaction().isSendingHeld()) {
+        if (changes.count() <= Spool.BATCH_ROWS
+                || context.isInBlock()
+                || context.session().transaction().isSendingHeld()) {
             return;
         }
         NavigableSet<Key> starts = new TreeSet<>(List.of(Key.EMPTY));
