@@ -66,14 +66,10 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 The [README](../README.md#known-issues) lists the open bugs. These have no `@KnownBug` test:
 
 - The gaps before `finish_upgrade`, and those of 0.4's views.
-- Debezium's sink, statements that stop halfway, and needless refusals under `auto`.
+- Needless refusals under `auto`.
 
 **Worse than 0.4.0:** a checkpoint can land before its block's deletes if it [passes for a copy, or is not the last of over 2,000 steps](bugs/checkpoint-overtook-its-block.md). A block that alternates deletes with other tables' writes takes a round trip for each.
 A reload writes each row twice, and its rows show earlier timestamps in between.
-
-**In the history, but not in the product:**
-
-- d52233ea..d8587eeb mend Debezium's sink and statements that stop halfway. `CrowdsTest` timed out twice with them.
 
 **Untested or unexplained:** `SmallHeapTest`'s top list failed once on a crowded machine, when its sample server stopped responding.
 
@@ -131,10 +127,10 @@ A reviewer who wrote none of them found these tests weaker than before:
 
 - `KnownMisses` exempts 77 more cells as too cautious, and `CoverageThroughSqlTest` one. The wider low bounds caused both. The floor of 93% is unchanged, and a cautious cell's shorter side now has a limit.
 - `EstimateCheck` excuses a NULL count whose high bound is eight times as large, though it is stricter otherwise. Nobody has reviewed the lines that `released-numbers.txt` lost.
-- `EvolvingSinkTest` asserts the refusals. `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
+- `RateChoiceTest` has no unit test in its place. `MainJobTest` has seven analysts for the thresholds of three.
 
 `PlanCacheTest` wants two of its plans only at the fourth refresh, and none for one rehearsed panel. Many planted bugs' remembered seeds are stale, which costs CI minutes.
 
-Loaders: `ALTER TABLE` in a buffered block is refused. [`bench/features`](../docs/performance.md#the-other-features) has run again, and its worst gaps are not mended: small exact sums, small imports and scattered batches. Exact scans are two to three times as slow as [in the first release](earlier-figures.md#the-other-features), on another machine.
+Loaders: a buffered block takes no `ALTER TABLE` but a lone `ADD COLUMN`. [`bench/features`](../docs/performance.md#the-other-features) has run again, and its worst gaps are not mended: small exact sums, small imports and scattered batches. Exact scans are two to three times as slow as [in the first release](earlier-figures.md#the-other-features), on another machine.
 
 The manual has 22,900 words outside `docs/internals/`. Its recovery procedures were rewritten, but not rehearsed.

@@ -7,10 +7,13 @@
 **Cause.** Nothing asked the tablets before the first write.
 
 **Fix.** A statement of more than 4,096 rows first sends each of its tablets a write that cannot apply (`TrialWrites`). If one refuses, nothing is written, and the error says so.
+A block's commit sends none, since its rounds could not be tried together, and it has a safe order instead.
 
 **What is left.** A smaller statement, or a fault that begins later, can still leave a part, and so can a large `DELETE` that loses its snapshot. Each ends with `40003`. Only a commit across tablets would end that.
 Trying every statement would double the commits of an ordinary batch, and waiting without a limit would hold the gateway's memory for as long as the tablet is down.
 
 **Cost.** One more commit on each tablet, and one more pass over the spool. Speed was not measured.
+`CrowdsTest` had timed out twice with this and the fix of [rival readers](reader-waited-for-its-own-pins.md), on a crowded machine. Run side by side with four times as much work as cores, it passed in 347 s with them and 356 s without.
+The logs of the two timeouts are gone. The likely cause is a limit on the time of the whole class, which takes 251 s on a quiet machine and had not ended after 526 s with eight times as much work as cores.
 
-**Test.** `HalfwayStatementsTest`. `ExpiryTest` has the `40003` of a large `DELETE`.
+**Test.** `HalfwayStatementsTest`, in which `aSmallOneWritesNothingEither` is marked `@KnownBug`. `ExpiryTest` has the `40003` of a large `DELETE`.

@@ -4,40 +4,26 @@ import static io.minitable.acceptance.gateway.Wire.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Statements that write to several tablets. */
 class HalfwayStatementsTest {
     private static final String INSERT = "INSERT INTO t SELECT generate_series(%d, 9999, %d)";
 
-    @Test
-    void theTrialsOfALargeOneLeaveNoTrace() throws SQLException {
-        try (Sql sql = Sql.connect(0)) {
-            sql.run(
-                    "CREATE TABLE tried (id int PRIMARY KEY, gone int DEFAULT 1, n int NOT NULL) WITH (tablet_splits = '{5000}')");
-            sql.run("ALTER TABLE tried DROP gone");
-            String insert = "INSERT INTO tried SELECT i, 1 FROM generate_series(0, 9999) i";
-            assertThat(sql.run(insert)).isEqualTo(10_000);
-            String rows = "SELECT count(*), sum(n), max(_commit_ts) FROM tried";
-            String before = sql.rows(rows);
+    private static String largeAnswer;
+    private static String smallAnswer;
 
-            assertThat(sql.run(insert + " ON CONFLICT DO NOTHING")).isZero();
+    /** The keys that a sound tablet has afterwards, counted from its start. */
+    private static List<List<String>> written;
 
-            assertThat(sql.rows(rows)).isEqualTo(before).startsWith("10000|10000|");
-            assertThat(sql.run("UPDATE tried SET n = n + 1")).isEqualTo(10_000);
-            assertThat(sql.run("DELETE FROM tried USING generate_series(1, 9999) i WHERE id = i"))
-                    .isEqualTo(9_999);
-            assertThat(sql.rows("SELECT * FROM tried")).isEqualTo("0|2");
-            sql.run("DROP TABLE tried");
-        }
-    }
-
-    /** Each tablet has a thousand keys. */
-    @Test
-    void whileSomeHaveNoMajorityALargeOneWritesNothingAndASmallOneOwnsUp() throws Exception {
+    /** Each tablet has a thousand keys, and some have lost their majority. The large statement has the even keys, the small one odd ones. */
+    @BeforeAll
+    static void writeWhileTabletsAreDown() throws Exception {
         try (TestCluster cluster = TestCluster.start(5, 1, Map.of("controller.balance", "off"));
                 Wire large = new Wire(cluster);
                 Wire small = new Wire(cluster, 1)) {
@@ -55,10 +41,46 @@ class HalfwayStatementsTest {
             large.send(query(INSERT.formatted(0, 2)));
             small.send(query(INSERT.formatted(1, 1000)));
 
-            assertThat(large.readThrough('Z')).isEqualTo("57P03 Z");
-            assertThat(small.readThrough('Z')).isEqualTo("40003 Z");
-            assertThat(cluster.query("SELECT id % 1000 FROM t WHERE id BETWEEN " + sound + " AND " + (sound + 999)))
-                    .containsExactly(List.of("1"));
+            largeAnswer = large.readThrough('Z');
+            smallAnswer = small.readThrough('Z');
+            written = cluster.query("SELECT id % 1000 FROM t WHERE id BETWEEN " + sound + " AND " + (sound + 999));
+        }
+    }
+
+    @Test
+    void aLargeOneWritesNothingAndASmallOneOwnsUp() {
+        assertThat(largeAnswer).isEqualTo("57P03 Z");
+        assertThat(smallAnswer).isEqualTo("40003 Z");
+        assertThat(written).isSubsetOf(List.of(List.of("1")));
+    }
+
+    @Test
+    @KnownBug(
+            value = "only a statement of several batches tries its tablets first",
+            failsWith = "rows of failed statements")
+    void aSmallOneWritesNothingEither() {
+        assertThat(written).as("rows of failed statements").isEmpty();
+    }
+
+    @Test
+    void theTrialsOfALargeOneLeaveNoTrace() throws SQLException {
+        try (Sql sql = Sql.connect(0)) {
+            sql.run(
+                    "CREATE TABLE tried (id int PRIMARY KEY, gone int DEFAULT 1, n int NOT NULL) WITH (tablet_splits = '{5000}')");
+            sql.run("ALTER TABLE tried DROP gone");
+            String insert = "INSERT INTO tried SELECT i, 1 FROM generate_series(0, 9999) i";
+            assertThat(sql.run(insert)).isEqualTo(10_000);
+            String rows = "SELECT count(*), sum(n), max(_commit_ts) FROM tried";
+            String before = sql.rows(rows);
+
+            assertThat(sql.run(insert + " ON CONFLICT DO NOTHING")).isZero();
+
+            assertThat(sql.rows(rows)).isEqualTo(before).startsWith("10000|10000|");
+            assertThat(sql.run("UPDATE tried SET n = n + 1")).isEqualTo(10_000);
+            assertThat(sql.run("DELETE FROM tried WHERE id IN (SELECT generate_series(1, 9999))"))
+                    .isEqualTo(9_999);
+            assertThat(sql.rows("SELECT * FROM tried")).isEqualTo("0|2");
+            sql.run("DROP TABLE tried");
         }
     }
 }
