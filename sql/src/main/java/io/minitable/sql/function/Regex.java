@@ -208,9 +208,10 @@ public final class Regex {
             case 'w', 's' ->
                 (inSet ? "%s" : "[%s]").formatted(membersOf(letter == 'w' ? NamedClass.WORD : NamedClass.SPACE));
             case 'W', 'S' -> "[^" + membersOf(letter == 'W' ? NamedClass.WORD : NamedClass.SPACE) + "]";
-            case 'b' -> "\\x{8}";
+            // Without braces they make no tree, so a column that release 0.4 could not compute is refused.
+            case 'b' -> isFormer ? "\\x08" : "\\x{8}";
+            case 'e' -> isFormer ? "\\x1b" : "\\x{1b}";
             case 'B' -> "\\\\";
-            case 'e' -> "\\x{1b}";
             case 'Z' -> "\\z";
             case 'y', 'm', 'M' -> "\\" + letter;
             case 'd', 'D', 'A', 'a', 'f', 'n', 'r', 't', 'v' -> text;

@@ -1,12 +1,16 @@
 package io.minitable.sql.generated;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Generation;
 import io.minitable.core.Key;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.parse.Parser;
@@ -15,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Samples store these values and choose rows by their hashes, so no release may compute others. */
 class GeneratedColumnsTest {
@@ -51,6 +56,7 @@ class GeneratedColumnsTest {
             text    | nullif((at AT TIME ZONE 'UTC')::date, timestamp '2024-01-03') | a | 1970-01-01 00:00:00 | 1970-01-01
             text    | initcap(url)                       | Ⅱb       | ⅡB   | Ⅱb
             boolean | url = ANY ('{a\1,b}')              | a        | true | false
+            boolean | url ~ '^a\\x8?\\x1b?$'              | a        | true | true
             boolean | url = N'a '                        | a        | false | true
             """)
     void aColumnKeepsTheMeaningsOfItsRelease(String type, String sql, String url, String former, String mended) {
@@ -62,8 +68,33 @@ class GeneratedColumnsTest {
                 .isEqualTo(mended);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(url ~ 'a\\b')::text",
+                "(url ~* '[\\e]')::text",
+                "(url ~ '[\\b-z]')::text",
+                "substring(url from '\\e(.)')",
+                "regexp_replace(url, '\\b', '', 'g')"
+            })
+    void whatTheFormerReleaseCannotComputeWaitsForTheEndOfTheUpgrade(String sql) {
+        assertThatThrownBy(() -> define(sql, ClusterVersion.FIRST))
+                .isInstanceOfSatisfying(
+                        MinitableException.class,
+                        refusal -> assertThat(refusal.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED));
+        assertThatNoException().isThrownBy(() -> define(sql, new ClusterVersion(5)));
+    }
+
+    private static void define(String sql, ClusterVersion version) {
+        GeneratedColumns.requireComputable(schemaOf("text", new Generation(sql, KEY_NAMES, version)), 3, version);
+    }
+
     private static Object valueOf(String type, Generation generation, Key key) {
-        var schema = new TableSchema(
+        return GeneratedColumns.of(schemaOf(type, generation)).valueAt(3, key);
+    }
+
+    private static TableSchema schemaOf(String type, Generation generation) {
+        return new TableSchema(
                 List.of(
                         Column.of("url", ColumnType.TEXT),
                         Column.of("id", ColumnType.BIGINT),
@@ -71,6 +102,5 @@ class GeneratedColumnsTest {
                         Column.of("part", Binder.columnType(Parser.parseType(type)))
                                 .generatedAs(generation)),
                 List.of(0, 1, 2));
-        return GeneratedColumns.of(schema).valueAt(3, key);
     }
 }
