@@ -70,21 +70,21 @@ enum PlantedBug {
             "public Duration hungFor() { if (true) return Duration.ZERO;"),
     CANDIDATES_GIVING_UP_BEFORE_A_VOTE_IS_SYNCED(
             34, "replication.consensus.Raft", "if (waitedTicks > 1) {", "election = null; if (false) {"),
-    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(52, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
+    BEATS_WAITING_BEHIND_A_LARGE_ENTRY(237, "replication.exchange.Pulses", "bytes >= LARGE_BYTES", "false"),
     A_FORCES_NOTICE_GIVING_TOO_LATE_A_TIME(
-            595,
+            331,
             Runs.DISASTERS,
             "control.leader.ForcedRecovery",
             "Micros.toInstant(completeUntil)",
             "Micros.toInstant(term.state().clock().getCeilingMicros())"),
     A_LISTED_LOSS_BEGINNING_TOO_LATE(
-            775,
+            707,
             Runs.DISASTERS,
             "control.keeper.Histories",
             "loss.setNoticedAt(noticedAt)",
             "loss.setNoticedAt(noticedAt).setFrom(loss.getTo() - 1)"),
     RESTORED_CONTROLLERS_HALTING(
-            91,
+            251,
             Runs.DISASTERS,
             "control.leader.Reminders",
             "LOG.error(",
