@@ -327,11 +327,15 @@ final class ForgottenHistory {
         Set<Long> abandoned = new LinkedHashSet<>(present.getAbandonedTabletIdsList());
         abandoned.addAll(remembered.getAbandonedTabletIdsList());
         TableDescriptor.Builder table = present.toBuilder();
-        if (isNewer && present.getSucceedsId() != 0) {
-            table.setSucceedsId(remembered.getSucceedsId()).setRenamedMicros(remembered.getRenamedMicros());
+        if (store.keepsLastChanges()) {
+            // No read may reach back across a rename of either history.
+            table.setRenamedMicros(Math.max(present.getRenamedMicros(), remembered.getRenamedMicros()));
+            remembered.getColumnsRenamedMicrosMap().forEach((position, micros) -> table.putColumnsRenamedMicros(
+                    position, Math.max(micros, present.getColumnsRenamedMicrosOrDefault(position, 0))));
         }
         return SampleBands.fitted(table.setSchema(schema)
                 .setRestoringAs((isNewer ? remembered : present).getRestoringAs())
+                .setSucceedsId((isNewer ? remembered : present).getSucceedsId())
                 .setAlteredVersion(Math.max(present.getAlteredVersion(), remembered.getAlteredVersion()))
                 .clearAbandonedTabletIds()
                 .addAllAbandonedTabletIds(abandoned)

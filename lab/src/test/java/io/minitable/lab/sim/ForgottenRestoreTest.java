@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.control.ControlClient;
 import io.minitable.control.state.Restores;
+import io.minitable.core.TableSchema;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.FinishRestore;
 import io.minitable.protocol.NodeRole;
@@ -84,6 +85,22 @@ class ForgottenRestoreTest {
 
         assertThat(scene.cluster.catalog().requireTable(NAME).descriptor().getSucceedsId())
                 .isZero();
+    }
+
+    @Test
+    void theTimesOfRenamesAreRecalledWithTheNames() {
+        SampleScene scene = new SampleScene(1, Map.of(), "100%");
+        Runnable goBack = copyTheControllers(scene);
+        TableSchema after = Workload.SCHEMA.withColumn(1, Workload.SCHEMA.columns().get(1).withName("amount"));
+        scene.world.await(scene.cluster.control().alterTable(scene.table(), after, List.of()));
+        scene.world.await(scene.cluster.control().rename(SampleScene.TABLE, NAME));
+        TableDescriptor renamed = scene.cluster.catalog().requireTable(NAME).descriptor();
+
+        goBack.run();
+
+        TableDescriptor recalled = scene.cluster.catalog().requireTable(NAME).descriptor();
+        assertThat(recalled.getRenamedMicros()).isPositive().isEqualTo(renamed.getRenamedMicros());
+        assertThat(recalled.getColumnsRenamedMicrosMap()).containsOnlyKeys(1).isEqualTo(renamed.getColumnsRenamedMicrosMap());
     }
 
     /** Gives what takes them back to the copies. */
