@@ -66,6 +66,7 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 The [README](../README.md#known-issues) lists the open bugs. These have no `@KnownBug` test:
 
 - The gaps before `finish_upgrade`, and those of 0.4's views.
+- A schedule's backups that restored controllers have forgotten.
 - Needless refusals under `auto`.
 
 **Worse than 0.4.0:** a checkpoint can land before its block's deletes if it [passes for a copy, or is not the last of over 2,000 steps](bugs/checkpoint-overtook-its-block.md). A block that alternates deletes with other tables' writes takes a round trip for each.

@@ -13,6 +13,6 @@ Ending a schedule also cancels its expiry.
 
 **Cost.** A version of the catalog for each change. After a change of leader, expiry waits for a silent server for up to `controller.repair_after`.
 
-**What is left.** The list needs cluster version 5, so a change that was made before `finish_upgrade` can still be forgotten. It has the last 256 ended schedules. Backups that only the forgotten history took never expire.
+**What is left.** The list needs cluster version 5, so a change that was made before `finish_upgrade` can still be forgotten. It has the last 256 ended schedules. Backups that only the forgotten history took never expire, and an independent tester (a model) showed that they hold their bases too. No fix was tried: expiry would have to list the store, where it now trusts its own records.
 
 **Test.** `ControllersGoBackTest`, `OneHistoryTest.aScheduleThatWasEndedStaysSo` and `aKeepThatWasLengthenedStaysSo`.

@@ -31,4 +31,7 @@ refuse it with `40001` if another has the function's name in its text (`DefaultC
 **The other way round,** by review: a restore brought a user's `price(int)` beside an admin's `price(bigint)`, whose calls it took. That needed a whole restore, or an overload that was made while the rows were loaded.
 Now the controllers refuse the last step with `42723` if the owner could not have made the function beside the present ones. That needs cluster version 0.5.
 
+**Open.** An independent tester (a model) had a restore refused for a dropped `fee(text)`, though the default called `fee(int)`. Only binding the default would tell, which a job cannot do.
+Comparing the parameters' kinds was rejected by argument: `fee('5')` calls the first, and would then call the second. `anOverloadThatNoDefaultCallsNeedNotBeThere` is a `@KnownBug`.
+
 **Test.** `RestoredDefaultsTest` and `CheckedDefaultsTest`.

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.testing.KnownBug;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -194,5 +195,24 @@ class RestoredDefaultsTest {
                 "DROP FUNCTION price(int)");
 
         refuses("42883", () -> restore(ALONE));
+    }
+
+    @Test
+    @KnownBug(
+            value = "a restore binds no default, so it cannot tell which overload that calls",
+            failsWith = "a default may need")
+    void anOverloadThatNoDefaultCallsNeedNotBeThere() throws Exception {
+        backup = Files.createTempDirectory(folder, "backup");
+        cluster.execute(
+                "CREATE FUNCTION price(x int) RETURNS int RETURN 1",
+                "CREATE FUNCTION price(x float8) RETURNS int RETURN 2",
+                "CREATE TABLE t (k int PRIMARY KEY, v int DEFAULT price(1))",
+                "CALL minitable.backup('" + backup + "')",
+                "DROP TABLE t",
+                "DROP FUNCTION price(float8)");
+
+        restore(ALONE);
+
+        assertThat(cluster.value(INSERT)).isEqualTo("1");
     }
 }

@@ -95,7 +95,7 @@ public final class ImportCommand implements Callable<Integer> {
         if (replace && !target.hasKey()) {
             throw SqlState.FEATURE_NOT_SUPPORTED.error(
                     "table " + target.sqlName() + " has no primary key, so --replace would add its rows again",
-                    "To repeat an import, TRUNCATE the table first.");
+                    "To add rows, leave out --replace. To replace all of them, TRUNCATE the table first.");
         }
         Optional<ProgressBar> bar = progress.start("Importing", PROGRESS_STEPS);
         var ifStopped = new Thread(() -> command.commandLine()

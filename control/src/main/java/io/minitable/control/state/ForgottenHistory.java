@@ -330,8 +330,10 @@ final class ForgottenHistory {
         if (store.keepsLastChanges()) {
             // No read may reach back across a rename of either history.
             table.setRenamedMicros(Math.max(present.getRenamedMicros(), remembered.getRenamedMicros()));
-            remembered.getColumnsRenamedMicrosMap().forEach((position, micros) -> table.putColumnsRenamedMicros(
-                    position, Math.max(micros, present.getColumnsRenamedMicrosOrDefault(position, 0))));
+            remembered
+                    .getColumnsRenamedMicrosMap()
+                    .forEach((position, micros) -> table.putColumnsRenamedMicros(
+                            position, Math.max(micros, present.getColumnsRenamedMicrosOrDefault(position, 0))));
         }
         return SampleBands.fitted(table.setSchema(schema)
                 .setRestoringAs((isNewer ? remembered : present).getRestoringAs())

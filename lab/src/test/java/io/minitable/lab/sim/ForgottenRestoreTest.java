@@ -91,7 +91,8 @@ class ForgottenRestoreTest {
     void theTimesOfRenamesAreRecalledWithTheNames() {
         SampleScene scene = new SampleScene(1, Map.of(), "100%");
         Runnable goBack = copyTheControllers(scene);
-        TableSchema after = Workload.SCHEMA.withColumn(1, Workload.SCHEMA.columns().get(1).withName("amount"));
+        TableSchema after =
+                Workload.SCHEMA.withColumn(1, Workload.SCHEMA.columns().get(1).withName("amount"));
         scene.world.await(scene.cluster.control().alterTable(scene.table(), after, List.of()));
         scene.world.await(scene.cluster.control().rename(SampleScene.TABLE, NAME));
         TableDescriptor renamed = scene.cluster.catalog().requireTable(NAME).descriptor();
@@ -100,7 +101,9 @@ class ForgottenRestoreTest {
 
         TableDescriptor recalled = scene.cluster.catalog().requireTable(NAME).descriptor();
         assertThat(recalled.getRenamedMicros()).isPositive().isEqualTo(renamed.getRenamedMicros());
-        assertThat(recalled.getColumnsRenamedMicrosMap()).containsOnlyKeys(1).isEqualTo(renamed.getColumnsRenamedMicrosMap());
+        assertThat(recalled.getColumnsRenamedMicrosMap())
+                .containsOnlyKeys(1)
+                .isEqualTo(renamed.getColumnsRenamedMicrosMap());
     }
 
     /** Gives what takes them back to the copies. */
