@@ -83,3 +83,19 @@ The last row has not been profiled.
 | 1,000 single updates | 5.4 (5.4–16.8) | 6.0 (4.9–8.0) |
 | 30 buffered blocks of 2,000 rows | 1.7 (1.7–4.1) | 2.3 (2.0–2.6) |
 | 200 repeats of a grouped count and sum under `auto` | 5.5 (5.4–9.8) | **15.0** (13.3–16.9) |
+
+a48e004a ran in the same way. The ranges of the third to fifth rows, and of the last, are apart.
+
+| seconds | 47cfcb9a | a48e004a |
+| --- | --- | --- |
+| insert 300,000 rows | 6.6 (5.8–7.6) | 6.5 (6.3–6.8) |
+| 1,000 single updates | 5.8 (5.2–6.1) | 6.3 (5.4–6.8) |
+| 30 buffered blocks of 2,000 rows | 2.3 (2.2–2.4) | 2.6 (2.6–2.8) |
+| 3 blocks that each move 300 rows, by an `INSERT` and a `DELETE` for each | 4.2 (3.5–4.2) | **10.5** (10.2–11.3) |
+| 3 blocks that each reload 100,000 rows | 4.2 (4.1–4.6) | **10.4** (9.4–10.6) |
+| 200 joins of a sample to a small table | 3.8 (3.6–3.9) | 3.8 (3.5–3.9) |
+| 200 repeats of a grouped count and sum under `auto` | 3.4 (3.4–3.5) | **11.3** (10.8–12.5) |
+
+The [trial writes](bugs/statement-stops-halfway.md) of large statements came later, and were not timed.
+
+**Availability** was not measured. [The review](promises-and-tests-since-0.4.md) lists what now waits or is refused. A tablet server that starts without controllers also serves 3 s later.
