@@ -15,7 +15,7 @@ at the insert's turn, with the update's values.
 - `n = n + 1` and a compare-and-set passed for totals, and went ahead of the deletes.
 - The last statement was computed anew after a rival, in place of all the block's writes to its row. 303 confirmed commits left a counter at 166.
 
-**Fix.** Deletes keep their place in the block. A write that follows a delete from another table starts a round, and each round's deletes go last in it. So it no longer matters which writes are copies.
+**Fix.** Deletes keep their place in the block. A write that follows a delete starts a round, unless its table is alone in it, and each round's deletes go last in it. So it no longer matters which writes are copies.
 A row that two rounds write is sent in both. A commit that erases takes no cancel after its checks.
 
 A write that is computed from its row keeps a recipe, by which the commit computes it anew if a rival comes after the checks. Only a row's sole write has one.
@@ -29,8 +29,8 @@ Putting deleted rows back needs a live gateway, and cannot undo a delete that is
 
 **What is left.**
 
-- A `DELETE` that returns one row, and an `INSERT` of one, are the same bytes for a move, which must go first, and for a checkpoint, which must go last. It goes first, since an early checkpoint leaves every row in place.
-- After 2,000 steps, each of which is one table's writes in one round, a delete no longer ends its round. Copies still go first and the last statement last, but an earlier checkpoint can pass deletes.
+- A `DELETE` that returns one row, and an `INSERT` of one, are the same bytes for a move, which must go first, and for a checkpoint, which must go last. It goes first, since an early checkpoint leaves every row in place. That holds even if another table has got a row, which a tester showed may be a log line.
+- After 2,000 steps, each of which is one table's writes in one round, a delete no longer ends its round. Copies still go first and the last statement last, but an earlier checkpoint can pass deletes, and a row that is deleted and inserted again can pass its copy if that is in the last statement's table.
 - A total that is written after its deletes is lost if the commit stops between them, as in 0.4.0. A rival can cause that, by changing what the update's condition tests.
 
 **Cost.** A round trip for each step, where there was one for each table. A block that repeats a key in several rounds folds its rows twice, and others can see the earlier value. Speed was not measured.

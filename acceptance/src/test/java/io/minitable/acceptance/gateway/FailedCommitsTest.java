@@ -162,6 +162,20 @@ class FailedCommitsTest {
         assertThat((rows("t@") + " " + rows("u@")).strip()).isEqualTo(left);
     }
 
+    /** The reload gives the erasure a time. */
+    @Test
+    void aReturnedRowWaitsForItsCopyThoughALogLineCameFirst() throws Exception {
+        beside("CREATE TABLE log@ (line text)");
+        begin(
+                loader,
+                "DELETE FROM t@ WHERE id = 1 RETURNING *; " + RELOAD
+                        + "; INSERT INTO log@ VALUES ('moved'); INSERT INTO u@ VALUES (1, 10)");
+
+        assertThat(commit()).isEqualTo("C Z");
+        assertThat(other.rows(named("SELECT count(*) FROM u@, t@ WHERE u@._commit_ts < t@._commit_ts")))
+                .isEqualTo("2");
+    }
+
     @Test
     void anUpdatedCheckpointFollowsTheDeletes() throws Exception {
         beside("INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i");

@@ -53,6 +53,7 @@ class HalfwayCommitsTest {
                     DELETE FROM t@ WHERE id = 2; UPDATE u@ SET n = 3 WHERE id = 0
             1 2 / 0 / UPDATE total@ SET n = 1; TRUNCATE u@; INSERT INTO u@ VALUES (1, 1); DELETE FROM t@ WHERE id = 1; STOP; \
                     INSERT INTO u@ VALUES (2, 2)
+            1 2 / 0 / UPDATE t@ SET n = 1 WHERE id = 1; STOP; DELETE FROM t@ WHERE id = 2; INSERT INTO t@ VALUES (2, 9); STOP
             1 2 / 0 1 / DELETE FROM t@ RETURNING *; INSERT INTO u@ VALUES (1, 1); STOP
             1 2 / 0 1 / DELETE FROM t@ RETURNING *; INSERT INTO u@ VALUES (1, 1); STOP; UPDATE total@ SET n = n + 2
             / 1 / SELECT * FROM t@; DELETE FROM t@; UPDATE u@ SET n = n + 1; STOP; UPDATE total@ SET n = n + 2

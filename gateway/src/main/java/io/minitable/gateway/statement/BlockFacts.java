@@ -40,7 +40,7 @@ final class BlockFacts implements CommitOrder.Facts {
                 && rowsOf(tableId).addsRows(context);
     }
 
-    /** It gets one for each of several rows, or those that the other tables lack. */
+    /** It gets one for each row, or those that the other tables lack. */
     @Override
     public boolean getsCopies(long tableId, String source) {
         if (!mayGetCopies(tableId, source)) {
@@ -49,7 +49,7 @@ final class BlockFacts implements CommitOrder.Facts {
         long rows = rowsOf(tableId).count();
         long returned = requireNonNull(handedOut.get(source));
         long spare = copiesOf(source) - returned;
-        return (rows > 1 && rows >= returned) || (spare >= 0 && spare < rows);
+        return rows >= returned || (spare >= 0 && spare < rows);
     }
 
     /** Rows that a DELETE has returned, and that have no copies, may live on in a later write alone. No rival may make that miss. */

@@ -14,7 +14,7 @@ import java.util.Set;
  * <ul>
  *   <li>Changes go in <em>rounds</em>, one after another. In each, the tables go in the order of their last statements in the block, and
  *       the deletes go last.
- *   <li>A write starts a round if it follows a delete from another table. So does a table's first change, since earlier statements may have
+ *   <li>A write starts a round if it follows a delete, unless its table is alone in the round. So does a table's first change, since earlier statements may have
  *       copied what it overwrites. A TRUNCATE or a DROP has a round to itself.
  *   <li>A table that the block has made or emptied gets all its rows at once, at the turn of the first. If it has the last statement, they
  *       wait for that one, and the erasures in between wait for them.
@@ -94,9 +94,15 @@ public final class CommitOrder {
         round++;
     }
 
-    /** Makes the next writes to a table wait for the deletes from the others. */
-    void followRemovals(long tableId) {
-        if (earlierRounds.size() < MAX_STEPS && removesBeside(tableId)) {
+    /**
+     * Makes the next writes to a table wait for the others' deletes, and for the copies of its own deleted rows, which they may replace.
+     *
+     * @param removes whether they come in one batch with deletes
+     */
+    void followRemovals(long tableId, boolean removes) {
+        if (earlierRounds.size() < MAX_STEPS
+                && (removes || present.values().stream().anyMatch(Step::removes))
+                && present.keySet().stream().anyMatch(other -> other != tableId)) {
             startRound();
         }
     }
@@ -147,6 +153,6 @@ public final class CommitOrder {
         List<Step> due = earlierRounds.stream()
                 .filter(step -> step.hasRows() ? written.contains(step.tableId()) : facts.isEnded(step.table()))
                 .toList();
-        return due.isEmpty() ? List.of() : new CommitPlan(due, facts).actions();
+        return due.isEmpty() ? List.of() : new CommitPlan(due, earlierRounds.size() >= MAX_STEPS, facts).actions();
     }
 }

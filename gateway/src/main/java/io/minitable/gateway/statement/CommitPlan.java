@@ -23,6 +23,9 @@ final class CommitPlan {
 
     private final Facts facts;
 
+    /** Whether a round may have a row's copy, its delete and its replacement. */
+    private final boolean hasMixedRounds;
+
     /** By table, its steps in their order. */
     private final Map<String, List<Step>> tables;
 
@@ -32,7 +35,8 @@ final class CommitPlan {
     /** The first round that has rows for the table of the last step, if they all wait for that step. */
     private long delayedSinceRound = Long.MAX_VALUE;
 
-    CommitPlan(List<Step> steps, Facts facts) {
+    CommitPlan(List<Step> steps, boolean hasMixedRounds, Facts facts) {
+        this.hasMixedRounds = hasMixedRounds;
         this.facts = facts;
         this.tables = steps.stream().collect(Collectors.groupingBy(Step::table));
         this.last = Collections.max(steps, Comparator.comparingLong(Step::place));
@@ -42,6 +46,8 @@ final class CommitPlan {
         tables.values().forEach(this::addTurns);
         turns.sort(Comparator.comparingLong((Turn turn) -> turn.step().round())
                 .thenComparing(turn -> turn.action() instanceof Remove)
+                .thenComparing(turn -> turn.step().table().equals(last.table()))
+                .thenComparing(turn -> hasMixedRounds && turn.step().removes())
                 .thenComparingLong(turn -> requireNonNull(tables.get(turn.step().table()))
                         .getLast()
                         .place()));

@@ -97,7 +97,7 @@ public final class HeldBlock implements AutoCloseable {
         if (before == 0 || (selfCopier != null && !selfCopier.equals(statement))) {
             order.startRound();
         } else if (!writes.stream().allMatch(HeldBlock::removes)) {
-            order.followRemovals(table.id());
+            order.followRemovals(table.id(), writes.stream().anyMatch(HeldBlock::removes));
         }
         Set<String> sources = statement.queriedTables();
         selfCopier = sources.contains(table.name()) ? statement : null;
