@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * replicas of all {@link KnownServers} in reach before it serves, and again at times. It is an old copy if one has its keys at a later version.
  */
 final class PeerChecks {
-    private static final ClusterVersion SINCE = new ClusterVersion(5);
+    static final ClusterVersion SINCE = new ClusterVersion(5);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** Every server may be asking every other, so rounds are rarer in a large cluster. */
