@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A write on its way, and the future that waits for it. */
 final class PendingWrite {
     private static final ClusterVersion NAMED_CELLS_SINCE = new ClusterVersion(5);
+    private static final ClusterVersion MARKS_SINCE = new ClusterVersion(5);
 
     final Write write;
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
@@ -71,7 +72,7 @@ final class PendingWrite {
         if (write.namedCells() != null && version.isAtLeast(NAMED_CELLS_SINCE)) {
             mutation.setNamedCells(write.namedCells().bits());
         }
-        if (write.columnsMark() != null) {
+        if (write.columnsMark() != null && version.isAtLeast(MARKS_SINCE)) {
             mutation.setColumnsMark(write.columnsMark());
         }
         return mutation.build();

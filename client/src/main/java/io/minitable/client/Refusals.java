@@ -23,7 +23,9 @@ final class Refusals {
                         "the disk of the tablet server that has row (" + key + ") is full",
                         "Free some space, delete rows, drop a table or add a tablet server.");
             case DROPPED_COLUMN ->
-                SqlState.UNDEFINED_COLUMN.error("the write has a value for a column that has been dropped", REOPEN);
+                SqlState.UNDEFINED_COLUMN.error(
+                        "the write has a value for a column that has been dropped, or that a rollback has changed",
+                        REOPEN);
             case NO_DEFAULT ->
                 SqlState.FEATURE_NOT_SUPPORTED.error(
                         "the table has a new column whose default cannot be filled in", REOPEN);

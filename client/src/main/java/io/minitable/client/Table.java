@@ -1,6 +1,7 @@
 package io.minitable.client;
 
 import com.google.protobuf.MessageLite;
+import io.minitable.core.CellSet;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
@@ -54,6 +55,8 @@ public final class Table {
     /** Only an added column can be forgotten, and those are listed only under cluster versions that know marks. */
     private final @Nullable ColumnsMark mark;
 
+    private final @Nullable ColumnsMark markOfWrites;
+
     /** Some rows of a scan, and the keys that are still to be read. */
     public record Page(List<Row> rows, Optional<KeyRange> rest) {}
 
@@ -73,6 +76,17 @@ public final class Table {
         this.mark = checksShapes && table.descriptor().getColumnsAddedVersionCount() > 0
                 ? ColumnMarks.of(table.descriptor())
                 : null;
+        this.markOfWrites = withDrops(mark, table);
+    }
+
+    /** A rollback can bring back a dropped column, whose cell every write clears. It cannot if the table was made without it. */
+    private static @Nullable ColumnsMark withDrops(@Nullable ColumnsMark mark, Catalog.Table table) {
+        CellSet dropped = table.schema().droppedCells();
+        return dropped.isEmpty() || table.descriptor().getAlteredVersion() == 0
+                ? mark
+                : (mark == null ? ColumnsMark.newBuilder() : mark.toBuilder())
+                        .setDroppedCells(dropped.bits())
+                        .build();
     }
 
     private Table(Table same, Giver giver) {
@@ -81,6 +95,7 @@ public final class Table {
         this.session = same.session;
         this.giver = giver;
         this.mark = same.mark;
+        this.markOfWrites = same.markOfWrites;
     }
 
     /**
@@ -145,16 +160,20 @@ public final class Table {
     }
 
     private CompletableFuture<WriteResult> give(Write own) {
-        return session.write(List.of(own.marked(mark)), giver).getFirst();
+        return session.write(List.of(own.marked(markOfWrites)), giver).getFirst();
     }
 
     private List<Write> checked(List<Write> writes) {
         List<Write> given = List.copyOf(writes);
         if (checksShapes) {
             given.forEach(write -> WriteShapes.require(write, schema()));
-            return given.stream().map(write -> named(write).marked(mark)).toList();
+            return given.stream()
+                    .map(write -> named(write).marked(markOfWrites))
+                    .toList();
         }
-        return given;
+        return markOfWrites == null
+                ? given
+                : given.stream().map(write -> write.marked(markOfWrites)).toList();
     }
 
     /** A patch names each column that it sets, even to NULL. A whole row has to give something for every column. */

@@ -367,6 +367,22 @@ public final class TableSchema {
         return cell <= lastDroppedCell && cellColumns[cell] == DROPPED;
     }
 
+    public CellSet droppedCells() {
+        return lastDroppedCell < 0
+                ? CellSet.NONE
+                : CellSet.of(IntStream.rangeClosed(0, lastDroppedCell).filter(this::isDropped));
+    }
+
+    /** Whether one of these cells is that of a column which is not dropped. */
+    public boolean keepsAnyOf(CellSet cells) {
+        for (int cell = 0; !cells.isEmpty() && cell < cellColumns.length; cell++) {
+            if (!isDropped(cell) && cells.contains(cell)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Whether one of these cells is that of a dropped column. */
     public boolean hasDroppedAnyOf(CellSet cells) {
         for (int cell = 0; cell <= lastDroppedCell; cell++) {
@@ -409,9 +425,7 @@ public final class TableSchema {
 
     /** The same, where the rows are those of a later definition of the table. */
     public void requireUndropped(IntPredicate usesPosition, TableSchema later) {
-        requireUndropped(
-                usesPosition,
-                CellSet.of(IntStream.rangeClosed(0, later.lastDroppedCell).filter(later::isDropped)));
+        requireUndropped(usesPosition, later.droppedCells());
     }
 
     /** The error for a read or a write that was planned before one of its columns was dropped. */

@@ -38,7 +38,7 @@ final class Screening {
         this.spareBytes = spareBytes;
     }
 
-    /** A column that the cluster has forgotten is as one that was dropped. This also takes the marks off, which no log needs. */
+    /** A write for columns that a rollback has changed is as one for a dropped column. This also takes the marks off, which no log needs. */
     static WriteRequest forForgottenColumns(WriteRequest request, Predicate<ColumnsMark> isContradicted) {
         return request.getMutationsList().stream().noneMatch(Mutation::hasColumnsMark)
                 ? request

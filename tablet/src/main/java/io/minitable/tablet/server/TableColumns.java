@@ -4,7 +4,9 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
+import io.minitable.core.CellSet;
 import io.minitable.core.ClusterVersion;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.ColumnsMark;
 import io.minitable.protocol.KnownColumns;
@@ -16,6 +18,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a leader knows of its table's columns. A node forgets its catalog when it stops, and takes writes before the controllers
@@ -49,6 +52,20 @@ final class TableColumns {
                 .map(Catalog.Table::descriptor)
                 .map(table -> MARKS.getUnchecked(table.getSchema()).contradict(mark, table.getAlteredVersion()))
                 .orElseGet(() -> MARKS.getUnchecked(logged.getSchema()).contradict(mark, logged.getAlteredVersion()));
+    }
+
+    /**
+     * Whether a write would clear a column that a rollback has brought back. A tablet is fenced from before a drop until it has logged
+     * that, so while it takes writes it has missed none. Fails with 53000, after which writers try again, if the columns are not known.
+     */
+    static boolean haveRegained(ColumnsMark mark, @Nullable TableSchema columns) {
+        var dropped = new CellSet(mark.getDroppedCells());
+        if (columns == null && !dropped.isEmpty()) {
+            throw SqlState.OVERLOADED.error(
+                    "the tablet's server has not yet heard which columns the table has",
+                    "Nothing was written. Check that most of the controllers are up, and try again.");
+        }
+        return columns != null && columns.keepsAnyOf(dropped);
     }
 
     /** Of the same version: the generated columns that are about to be added, each time with the key's. */

@@ -107,12 +107,13 @@ public final class WriteService {
         }
         Catalog catalog = cluster.catalog();
         TabletRecord tablet = replica.tablet().record();
-        WriteRequest unmarked =
-                Screening.forForgottenColumns(request, mark -> TableColumns.contradict(mark, tablet, catalog));
+        TableSchema schema = TableColumns.of(tablet, catalog).orElse(null);
+        WriteRequest unmarked = Screening.forForgottenColumns(
+                request,
+                mark -> TableColumns.haveRegained(mark, schema) || TableColumns.contradict(mark, tablet, catalog));
         if (diskFull.getAsBoolean()) {
             return propose(request, Screening.forFullDisk(unmarked), replica);
         }
-        TableSchema schema = TableColumns.of(tablet, catalog).orElse(null);
         WriteRequest checked = TableColumns.stamped(unmarked, tablet, catalog, cluster.version());
         if (schema != null) {
             checked = Screening.forGeneratedColumns(Screening.forDroppedColumns(checked, schema), schema);
