@@ -1,11 +1,18 @@
-# The automatic rate overlooks an infinity that is not sampled
+# The automatic rate overlooked an infinity that was not sampled
 
-**Found by** an independent tester (a model). **Open.**
+**Found by** an independent tester (a model).
 
-**How it showed.** `sum(w)` gave 174,451 from a 10% sample, where the source gives `Infinity` or `NaN`. A value of 1e300 sends the query to the source.
+**How it showed.** `sum(w)` gave 174,451 from a 10% sample, where the source gives `Infinity` or `NaN`. A value of 1e300 sent the query to the source.
 
-**Cause,** by reading. A tablet's tail takes only rows whose priority is finite, and `FollowTails` lists only finite values. So no bound learns of the row.
+**Cause.** A tablet's tail took only rows whose priority was finite, and `FollowTails` listed only finite values. So no bound learnt of the row.
 
-**No fix was tried.** Such rows must enter the tails without crowding out the finite ones, and gateways of 0.4 read the same reports.
+**Fix.** Such rows have an infinite size, and are drawn and thinned apart from the others, so a column full of `NaN` keeps its finite outliers. They pass through the query's filters and groups like any outlier, and open the bound of their own group.
+With that alone, `avg(ln(w))` was still finite, since a logarithm was taken to need no tail. Under `auto`, it now has no bound if the tail of one of its float columns has such a value. So do `sign`, `sin` and their like.
 
-**Test.** `OpenAnswersTest.anUnsampledInfinityIsAnOutlier` is a `@KnownBug`.
+**Cost.** A column with many such rows takes up to twice the memory for its tail on a tablet server, and a quarter more in a reply. Under `auto`, a logarithm of a float column asks for its tail.
+If the column has such a value, a sum of its logarithm or of its cast to an exact type has no bound, even where a condition on another column leaves the row out.
+
+**Limits.** A tail keeps about 1,000 such rows. Beyond that they are drawn by chance, as equal finite outliers are. At a fixed rate, the bounds of a logarithm's sum still assume finite values.
+No field is new: by reading, a gateway of 0.4 leaves these rows out of its lists, and a tablet server of 0.4 sends none.
+
+**Tests.** `InfiniteValuesTest`, `TabletTailTest` and `SurveyorTest`. Two of the latter's cases had asserted the fault: that the tail leaves out `NaN`, and that a mean which is `NaN` has a finite bound.

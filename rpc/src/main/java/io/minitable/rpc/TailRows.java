@@ -11,6 +11,8 @@ import java.util.List;
  * Priority sampling of a column's rows by the square of their size. The largest are kept for certain and the others by a
  * known chance, so what is kept shows without bias how much of the tail any filter or group has. Samples of separate key
  * ranges merge by being put together, and thinned again.
+ *
+ * <p>Rows of infinite {@link #size} are drawn as equals, and apart from the others, which they would crowd out.
  */
 public final class TailRows {
     /** What a column's tail may take, on one tablet server or on a gateway: 4,096 short rows. */
@@ -21,15 +23,28 @@ public final class TailRows {
     /** Odd, and so it spreads the hashes of any sample's rows over the whole range. */
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
+    /** The rows of infinite size may take this part of the room, on top of it. */
+    private static final int ROOM_TO_INFINITE = 4;
+
     private TailRows() {}
+
+    /** The absolute value. It is infinite for NaN, and for a number so large that its priority would be. */
+    public static double size(Number value, long keyHash) {
+        double size = Math.abs(value.doubleValue());
+        return Double.isFinite(size) && Double.isFinite(priority(size, keyHash)) ? size : Double.POSITIVE_INFINITY;
+    }
+
+    private static double drawnSize(double size) {
+        return Double.isFinite(size) ? size : 1;
+    }
 
     /** A row draws the same number for all its columns, so its chance to be in any of their tails is the highest one. */
     public static double priority(double size, long keyHash) {
-        return size / Math.sqrt((((keyHash * MIXER) >>> 11) + 1) * 0x1p-53);
+        return drawnSize(size) / Math.sqrt((((keyHash * MIXER) >>> 11) + 1) * 0x1p-53);
     }
 
     public static double chance(TailRow row) {
-        return Math.pow(Math.min(1, row.getSize() / row.getThreshold()), 2);
+        return Math.pow(Math.min(1, drawnSize(row.getSize()) / row.getThreshold()), 2);
     }
 
     public static boolean existsAt(TailRow row, long timestamp) {
@@ -38,6 +53,16 @@ public final class TailRows {
 
     public static int bytes(TailRow row) {
         return Math.max(LEAST_ROW_BYTES, row.getKey().size() + row.getValue().size());
+    }
+
+    /** The rows of finite size and the others, each {@link #thinned} by themselves. */
+    public static List<TailRow> thinnedApart(Collection<TailRow> rows, long maxBytes) {
+        List<TailRow> finite = new ArrayList<>();
+        List<TailRow> infinite = new ArrayList<>();
+        rows.forEach(row -> (Double.isFinite(row.getSize()) ? finite : infinite).add(row));
+        List<TailRow> kept = new ArrayList<>(thinned(finite, maxBytes));
+        kept.addAll(thinned(infinite, maxBytes / ROOM_TO_INFINITE));
+        return kept;
     }
 
     /** The rows of the highest priority that fit, and at least one. The first to be left out is their new threshold. */

@@ -3,12 +3,9 @@ package io.minitable.acceptance.queries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
-import io.minitable.core.Key;
-import io.minitable.core.Rate;
 import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 
@@ -18,27 +15,7 @@ class OpenAnswersTest {
 
     @AfterAll
     static void drop() throws SQLException {
-        cluster.execute("DROP TABLE IF EXISTS spiked", "DROP TABLE IF EXISTS saved_in_c");
-    }
-
-    @Test
-    @KnownBug(value = "auto overlooks an infinite value that is not sampled", failsWith = "the sum with an infinity")
-    void anUnsampledInfinityIsAnOutlier() throws SQLException {
-        long unsampled = LongStream.iterate(1, id -> id + 1)
-                .filter(id -> !Rate.parse("30%").hashes().contains(Key.of(id).hash()))
-                .findFirst()
-                .orElseThrow();
-        cluster.execute(
-                "CREATE TABLE spiked (id bigint PRIMARY KEY, weight float8)",
-                "INSERT INTO spiked SELECT n, 1 + n % 10 / 10.0 FROM generate_series(1::bigint, 60000) n",
-                "UPDATE spiked SET weight = 'Infinity' WHERE id = " + unsampled);
-        cluster.createSamples("spiked", "30%");
-        try (Analyst analyst =
-                new Analyst(cluster, 0, "SET minitable.sample = 'auto'", "SET minitable.max_staleness = '1h'")) {
-            assertThat(analyst.run("SELECT sum(weight) FROM spiked"))
-                    .as("the sum with an infinity")
-                    .containsExactly(List.of("Infinity"));
-        }
+        cluster.execute("DROP TABLE IF EXISTS saved_in_c");
     }
 
     @Test

@@ -372,8 +372,8 @@ final class LocalTables implements AutoCloseable {
         TableSchema schema = column.table().schema();
         List<TailRow> rows = new ArrayList<>();
         requireNonNull(tables.get(column.table().name())).rows.forEach((key, row) -> {
-            double size = row.get(column.position()) instanceof Number value ? Math.abs(value.doubleValue()) : 0;
-            if (size > 0 && Double.isFinite(size)) {
+            double size = row.get(column.position()) instanceof Number value ? TailRows.size(value, key.hash()) : 0;
+            if (size > 0) {
                 rows.add(TailRow.newBuilder()
                         .setKey(key.toByteString())
                         .setValue(schema.encode(row.subList(0, row.size() - 1)))
@@ -382,7 +382,7 @@ final class LocalTables implements AutoCloseable {
                         .build());
             }
         });
-        return ColumnTail.of(schema, TailRows.thinned(rows, TailRows.MAX_BYTES));
+        return ColumnTail.of(schema, TailRows.thinnedApart(rows, TailRows.MAX_BYTES));
     }
 
     /** The rows of any plan, with no checks. */

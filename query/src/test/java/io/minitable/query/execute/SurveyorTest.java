@@ -200,9 +200,17 @@ class SurveyorTest {
 
     @Test
     void zerosNegativesAndNaNAreSurveyedWithoutHarm() {
-        String sql = "SELECT minitable_high(avg(odd)) FROM sales";
+        String sql = "SELECT minitable_high(avg(odd)) FROM sales WHERE odd <> 'NaN'";
         assertThat(value(sql, RATE, 2)).isBetween(-1.0, 1.0);
         assertThat(tables.surveyed(sql, RATE, 2).estimates().caveats()).containsExactly(Caveat.OUTLIERS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(odd)", "avg(odd)", "stddev(odd)", "sum(amount - odd)"})
+    void aNaNThatOnlyTheSourceHasOpensTheBoundOfItsOwnGroup(String figure) {
+        String sql = "SELECT minitable_high(%s) IS NULL FROM sales GROUP BY shop IS NULL ORDER BY shop IS NULL"
+                .formatted(figure);
+        assertThat(tables.run(sql, RATE, 2)).containsExactly(List.of(false), List.of(true));
     }
 
     @Test

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A few thousand rows of the source, drawn by the size of one column, so that its outliers are among them.
  *
  * @param omitted the positions of the columns that some row lacks, as they were too long
- * @param typicalSize the median of the column's absolute value in these rows
+ * @param typicalSize the median of the column's finite absolute values in these rows
  */
 public record ColumnTail(List<Row> rows, Set<Integer> omitted, double typicalSize) {
     /**
@@ -37,8 +37,19 @@ public record ColumnTail(List<Row> rows, Set<Integer> omitted, double typicalSiz
             rows.add(new Row(key, values, weight));
             omitted.addAll(row.getOmittedList());
         }
-        double[] sizes = kept.stream().mapToDouble(TailRow::getSize).sorted().toArray();
+        double[] sizes = kept.stream()
+                .mapToDouble(TailRow::getSize)
+                .filter(Double::isFinite)
+                .sorted()
+                .toArray();
         return new ColumnTail(rows, omitted, sizes.length == 0 ? 0 : sizes[sizes.length / 2]);
+    }
+
+    /** NaN counts as one. */
+    boolean hasInfinite(int position) {
+        return rows.stream()
+                .anyMatch(row ->
+                        row.values.get(position) instanceof Number value && !Double.isFinite(value.doubleValue()));
     }
 
     boolean hasNegative(int position) {

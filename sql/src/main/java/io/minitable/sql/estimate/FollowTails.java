@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import io.minitable.core.Sampling;
 import io.minitable.sql.function.FinalFunction;
-import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.CommonUse;
@@ -271,7 +270,7 @@ record FollowTails(Inquiry inquiry, Variables variables) {
         Aggregate marker = (Aggregate) wanted.value();
         Scalar number = Numbers.stored(value, SqlType.DOUBLE);
         List<Scalar> filter = new ArrayList<>(usableParts(marker.filter(), usable));
-        filter.add(PlanFunction.IS_FINITE.call(SqlType.BOOLEAN, Reals.times(number, weight)));
+        filter.add(Scalars.call("not", Scalars.call("is null", Reals.times(number, weight))));
         return new Binding(
                 wanted.variable(),
                 Aggregates.call(

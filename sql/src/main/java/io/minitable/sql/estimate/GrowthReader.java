@@ -36,6 +36,7 @@ final class GrowthReader {
     private final boolean entersSites;
     private final Map<Variable, Scalar> definitions = new HashMap<>();
     private final Map<Variable, Scan> scans = new HashMap<>();
+    private final Map<Variable, Relation> groupings = new HashMap<>();
     private final Map<Variable, Growth> known = new HashMap<>();
     private @Nullable Scan followed;
     private Reach withoutTail = Reach.UNKNOWN;
@@ -72,6 +73,7 @@ final class GrowthReader {
                 collect(project.input());
             }
             case Relation.Aggregation bySite when entersSites -> collect(FollowTails.ofLoneRows(bySite));
+            case Relation.Aggregation groups -> groups.columns().forEach(column -> groupings.put(column, groups));
             case Filter _, Join _, Sort _, Windowing _, Unnest _ ->
                 rows.inputs().forEach(this::collect);
             default -> {}
@@ -150,8 +152,9 @@ final class GrowthReader {
             case "sqrt", "|/" -> power(arguments.getFirst(), 0.5);
             case "abs", "@" -> read(arguments.getFirst()).absolute();
             case "round", "trunc", "floor", "ceil", "ceiling", "cbrt" -> read(arguments.getFirst());
-            // A logarithm of any double lies within a few hundred of zero.
-            case "ln", "log", "log10", "sign", "sin", "cos", "tanh", "atan" -> Growth.between(-1, 1);
+            // A logarithm of any finite double lies within a few hundred of zero.
+            case "ln", "log", "log10", "sign", "sin", "cos", "tanh", "atan" ->
+                inquiry.isGauged() && usesInfiniteColumn(call) ? Growth.UNKNOWN : Growth.between(-1, 1);
             case "extract" ->
                 !arguments.getLast().type().is(PgType.INTERVAL)
                                 && CYCLIC_FIELDS.contains(TimeFields.field(arguments.getFirst()))
@@ -177,6 +180,29 @@ final class GrowthReader {
                         .toList());
             default -> Growth.UNKNOWN;
         };
+    }
+
+    /** Whether the tail of one of its columns has an infinity or NaN. It asks for them all. */
+    private boolean usesInfiniteColumn(Scalar value) {
+        boolean isFound = false;
+        for (Variable variable : Trees.variables(value)) {
+            Scalar definition = definitions.get(variable);
+            Relation groups = groupings.get(variable);
+            Scan scan = scans.get(variable);
+            if (definition != null) {
+                isFound |= usesInfiniteColumn(definition);
+            } else if (groups != null) {
+                isFound |= ofLoneRows(groups, inquiry).usesInfiniteColumn(variable);
+            } else if (scan != null
+                    && scan.table() instanceof Table.Stored table
+                    && (variable.type().is(PgType.FLOAT4) || variable.type().is(PgType.FLOAT8))) {
+                int position = scan.columns().indexOf(variable);
+                isFound |= inquiry.tail(new StoredColumn(table, position))
+                        .filter(tail -> tail.hasInfinite(position))
+                        .isPresent();
+            }
+        }
+        return isFound;
     }
 
     /** A constant term is in every row, and so makes no outliers. */

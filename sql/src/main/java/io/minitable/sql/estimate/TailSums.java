@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 /**
  * Sums over the lists of a group's values and weights in the tail. Each value is multiplied by the sign, and counts by how far it then exceeds the
  * sample's extreme. A site's value is an estimate, with a margin of error in place of a weight, and counts only if it exceeds the extreme by more than that.
+ * NaN lies infinitely far out on either side.
  *
  * @param reachesZero whether an extreme below zero, or none, is taken for zero
  */
@@ -22,7 +23,7 @@ record TailSums(Scalar values, Scalar weights, Scalar sign, Scalar extreme, bool
     static final List<Scalar> NONE =
             GroupTail.NONE.numbers().mapToObj(Numbers::real).toList();
 
-    private static final String EXCESS = "greatest({2} * r[1] - {3}, 0)";
+    private static final String EXCESS = "greatest(if(isnan(r[1]), 'inf'::DOUBLE, {2} * r[1]) - {3}, 0)";
     private static final Builtin TOTAL = sum("tail total", "r[2] * " + EXCESS, (weight, excess) -> weight * excess);
     private static final Builtin CERTAIN = sum("tail rows", EXCESS, (_, excess) -> excess);
     private static final Builtin VARIANCE = sum(
@@ -44,9 +45,9 @@ record TailSums(Scalar values, Scalar weights, Scalar sign, Scalar extreme, bool
     private static final Builtin EXTREME = Builtin.ofFinalStep(
             "tail extreme",
             true,
-            call -> call.fill("list_max(list_transform({0}, lambda r: {1} * r))"),
+            call -> call.fill("list_max(list_transform({0}, lambda r: if(isnan(r), 'inf'::DOUBLE, {1} * r)))"),
             _ -> row -> row.list(0).stream()
-                    .map(value -> row.real(1) * (Double) value)
+                    .map(value -> signed(row.real(1), (Double) value))
                     .max(Double::compare)
                     .orElse(null));
 
@@ -94,6 +95,10 @@ record TailSums(Scalar values, Scalar weights, Scalar sign, Scalar extreme, bool
         return new Call(sum, List.of(values, weights, sign, edge), SqlType.DOUBLE);
     }
 
+    private static double signed(double sign, double value) {
+        return Double.isNaN(value) ? Double.POSITIVE_INFINITY : sign * value;
+    }
+
     private static Builtin sum(String name, String sql, DoubleBinaryOperator term) {
         return Builtin.ofFinalStep(
                 name,
@@ -105,8 +110,8 @@ record TailSums(Scalar values, Scalar weights, Scalar sign, Scalar extreme, bool
                             ? 0
                             : Math.min(row.list(0).size(), row.list(1).size());
                     for (int i = 0; i < count; i++) {
-                        double excess =
-                                Math.max(row.real(2) * (Double) row.list(0).get(i) - row.real(3), 0);
+                        double excess = Math.max(
+                                signed(row.real(2), (Double) row.list(0).get(i)) - row.real(3), 0);
                         sum += term.applyAsDouble((Double) row.list(1).get(i), excess);
                     }
                     return sum;

@@ -29,7 +29,7 @@ final class RemovedRows {
         if (bytes > maxBytes) {
             long horizon = timestamp - KEPT_MICROS;
             forgottenThrough = completeSince(horizon);
-            rows = new ArrayList<>(TailRows.thinned(after(horizon), maxBytes / 2));
+            rows = new ArrayList<>(TailRows.thinnedApart(after(horizon), maxBytes / 2));
             bytes = rows.stream().mapToLong(TailRows::bytes).sum();
         }
     }

@@ -35,22 +35,33 @@ final class TabletTail {
 
     private final TableSchema schema;
     private final GeneratedColumns generated;
-    private final Map<Integer, Tail> tails = new TreeMap<>();
+    private final Map<Integer, Tails> tails = new TreeMap<>();
     private final Map<Integer, Limits> limits = new TreeMap<>();
     private final boolean needsKey;
     private final long maxBytes;
 
+    /** Those of one column, for its rows of finite size and for the others. */
+    private record Tails(Tail finite, Tail infinite, RemovedRows removed) {
+        void offer(StoredRow row, long hash, Number value) {
+            double size = TailRows.size(value, hash);
+            (Double.isFinite(size) ? finite : infinite).offer(row, hash, size);
+        }
+
+        void remove(Change change) {
+            finite.remove(change, removed);
+            infinite.remove(change, removed);
+        }
+    }
+
     private final class Tail {
         final Map<Key, TailRow> rows = new HashMap<>();
-        final RemovedRows removed = new RemovedRows(maxBytes);
         double threshold;
         long bytes;
         long edits;
 
-        void offer(StoredRow row, long hash, @Nullable Object value) {
-            double size = value instanceof Number number ? Math.abs(number.doubleValue()) : 0;
+        void offer(StoredRow row, long hash, double size) {
             double priority = TailRows.priority(size, hash);
-            if (priority > threshold && Double.isFinite(priority)) {
+            if (priority > threshold) {
                 put(withoutLongCells(row)
                         .setKey(row.key().toByteString())
                         .setCommitTimestamp(row.commitTimestamp())
@@ -78,7 +89,11 @@ final class TabletTail {
             edits++;
         }
 
-        void remove(Change change) {
+        boolean isDepleted() {
+            return threshold > 0 && bytes < maxBytes / 4;
+        }
+
+        void remove(Change change, RemovedRows removed) {
             TailRow row = rows.remove(change.key());
             if (row != null) {
                 removed.add(row, change.timestamp());
@@ -104,7 +119,8 @@ final class TabletTail {
         }
         this.needsKey = schema.keyColumns().stream().anyMatch(limits::containsKey);
         this.maxBytes = maxBytes * MAX_FULL_COLUMNS / Math.max(MAX_FULL_COLUMNS, numeric.size());
-        numeric.forEach(position -> tails.put(position, new Tail()));
+        numeric.forEach(
+                position -> tails.put(position, new Tails(new Tail(), new Tail(), new RemovedRows(this.maxBytes))));
     }
 
     /** Blocks. */
@@ -147,9 +163,9 @@ final class TabletTail {
 
     private void offer(int position, StoredRow row, long hash, @Nullable Object value) {
         limits(position).offer(hash, value);
-        Tail tail = tails.get(position);
-        if (tail != null) {
-            tail.offer(row, hash, value);
+        Tails tail = tails.get(position);
+        if (tail != null && value instanceof Number number) {
+            tail.offer(row, hash, number);
         }
     }
 
@@ -174,12 +190,16 @@ final class TabletTail {
 
     /** The tail of the numeric column at this position. */
     Collection<TailRow> rows(int position) {
-        return requireNonNull(tails.get(position)).rows.values();
+        Tails both = requireNonNull(tails.get(position));
+        List<TailRow> rows = new ArrayList<>(both.finite.rows.values());
+        rows.addAll(both.infinite.rows.values());
+        return rows;
     }
 
     /** Rises whenever {@link #rows} changes. */
     long edits(int position) {
-        return requireNonNull(tails.get(position)).edits;
+        Tails both = requireNonNull(tails.get(position));
+        return both.finite.edits + both.infinite.edits;
     }
 
     RemovedRows removed(int position) {
@@ -192,6 +212,6 @@ final class TabletTail {
 
     /** Whether so many kept rows have gone that the threshold should be lower, which takes a new scan. */
     boolean isDepleted() {
-        return tails.values().stream().anyMatch(tail -> tail.threshold > 0 && tail.bytes < maxBytes / 4);
+        return tails.values().stream().anyMatch(both -> both.finite.isDepleted() || both.infinite.isDepleted());
     }
 }

@@ -88,14 +88,41 @@ class TabletTailTest {
     }
 
     @Test
-    void longCellsAreOmittedAndWhatIsNoNumberIsLeftOut() {
+    void longCellsAreOmittedAndNullIsLeftOut() {
         put(1, "x".repeat(100_000), 7.0);
-        put(2, "", Double.NaN);
-        put(3, "", Double.NEGATIVE_INFINITY);
-        put(4, "", null);
+        put(2, "", null);
         TailRow row = assertThat(tail.rows(AMOUNT)).singleElement().actual();
         assertThat(row.getOmittedList()).containsExactly(1);
         assertThat(SCHEMA.decode(Key.from(row.getKey()), row.getValue())).containsExactly(1L, null, 7.0);
-        assertThat(tail.rows(0)).hasSize(4);
+        assertThat(tail.rows(0)).hasSize(2);
+    }
+
+    @Test
+    void valuesThatAreNotFiniteAreKeptUntilTheyAreReplaced() {
+        put(1, "", Double.NaN);
+        put(2, "", Double.NEGATIVE_INFINITY);
+        put(3, "", Double.MAX_VALUE);
+        assertThat(tail.rows(AMOUNT)).hasSize(3).allMatch(row -> TailRows.chance(row) == 1);
+        long edits = tail.edits(AMOUNT);
+        put(1, "", null);
+        assertThat(tail.rows(AMOUNT)).hasSize(2);
+        assertThat(tail.removed(AMOUNT).after(0)).hasSize(1);
+        assertThat(tail.edits(AMOUNT)).isGreaterThan(edits);
+    }
+
+    @Test
+    void manyNaNsCrowdOutNoNumberAndAreDrawnAnewOnceTheyAreGone() {
+        for (long id = 0; id < 20_000; id++) {
+            put(id, "", id < 1_000 ? 1e-9 : Double.NaN);
+        }
+        assertThat(TailRows.thinnedApart(tail.rows(AMOUNT), TailRows.MAX_BYTES / 2))
+                .hasSize(1_000 + 512)
+                .filteredOn(row -> row.getSize() == 1e-9 && TailRows.chance(row) == 1)
+                .hasSize(1_000);
+        assertThat(tail.isDepleted()).isFalse();
+        for (long id = 1_000; id < 20_000; id++) {
+            put(id, "", null);
+        }
+        assertThat(tail.isDepleted()).isTrue();
     }
 }
