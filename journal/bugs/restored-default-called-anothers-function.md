@@ -19,7 +19,7 @@ While a default cannot be bound, only its table's owner or an admin may define a
 
 **Rejected.** Refusing whenever a function is missing: one table restores into any cluster. Dropping the default: inserts would store NULL.
 
-**Cost.** A job has no session to bind in, so it goes by names. It may bring, or be refused for, an overload that the default does not use.
+**Cost.** A job has no session to bind in, so it goes by names. It may bring an overload that the default does not use. It may be refused for one that is missing, if the default needs a session, as `current_user` does.
 
 **A fault of the fix,** which an independent tester (a model) found. A restore revived a dropped `fee(int)`, which then took live statements' calls from its successor `fee(bigint)`.
 Now no function is brought if the cluster has one of its name and number of parameters. The default calls that one, with the notice, and if it cannot, inserts that need the default fail.
@@ -31,7 +31,7 @@ refuse it with `40001` if another has the function's name in its text (`DefaultC
 **The other way round,** by review: a restore brought a user's `price(int)` beside an admin's `price(bigint)`, whose calls it took. That needed a whole restore, or an overload that was made while the rows were loaded.
 Now the controllers refuse the last step with `42723` if the owner could not have made the function beside the present ones. That needs cluster version 0.5.
 
-**Open.** An independent tester (a model) had a restore refused for a dropped `fee(text)`, though the default called `fee(int)`. Only binding the default would tell, which a job cannot do.
-Comparing the parameters' kinds was rejected by argument: `fee('5')` calls the first, and would then call the second. `anOverloadThatNoDefaultCallsNeedNotBeThere` is a `@KnownBug`.
+**A fault of that refusal.** An independent tester (a model) had a restore refused for a dropped `fee(text)`, though the default called `fee(int)`. The default is now bound among the backup's functions first (`SavedFunctions`).
+Comparing the parameters' kinds was rejected by argument: `fee('5')` calls the first, and would then call the second.
 
 **Test.** `RestoredDefaultsTest` and `CheckedDefaultsTest`.

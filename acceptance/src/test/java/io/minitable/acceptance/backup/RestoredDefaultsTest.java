@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.minitable.acceptance.TestCluster;
-import io.minitable.testing.KnownBug;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -183,13 +182,14 @@ class RestoredDefaultsTest {
         assertThat(cluster.value("SELECT price(1)")).isEqualTo("7");
     }
 
-    @Test
-    void anOverloadThatStoodBesideADefaultsFunctionDoesNotStandInForIt() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"price(1)", "price(length(current_user))"})
+    void anOverloadThatStoodBesideADefaultsFunctionDoesNotStandInForIt(String call) throws Exception {
         backup = Files.createTempDirectory(folder, "backup");
         cluster.execute(
                 "CREATE FUNCTION price(x int) RETURNS int RETURN 1",
                 "CREATE FUNCTION price(x float8) RETURNS int RETURN 2",
-                "CREATE TABLE t (k int PRIMARY KEY, v int DEFAULT price(1))",
+                "CREATE TABLE t (k int PRIMARY KEY, v int DEFAULT " + call + ")",
                 "CALL minitable.backup('" + backup + "')",
                 "DROP TABLE t",
                 "DROP FUNCTION price(int)");
@@ -198,9 +198,6 @@ class RestoredDefaultsTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a restore binds no default, so it cannot tell which overload that calls",
-            failsWith = "a default may need")
     void anOverloadThatNoDefaultCallsNeedNotBeThere() throws Exception {
         backup = Files.createTempDirectory(folder, "backup");
         cluster.execute(

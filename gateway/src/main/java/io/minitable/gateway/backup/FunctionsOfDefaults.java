@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.graph.Traverser;
+import io.minitable.core.Column;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.TableDescriptor;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * The users' functions that restored defaults may call. A default is stored as text, and calls whatever has that name in its cluster. So
- * the restore brings those that are missing and could take no call from a present one, and lets no stranger's stand in. With no session to bind in, it goes by names, with all their overloads.
+ * the restore brings those that are missing and could take no call from a present one, and lets no stranger's stand in. It goes by names, with all their overloads.
  */
 final class FunctionsOfDefaults {
     private final Map<String, ViewDescriptor> saved;
@@ -32,15 +33,26 @@ final class FunctionsOfDefaults {
     FunctionsOfDefaults(CatalogState definitions) {
         saved = Maps.uniqueIndex(definitions.getViewsList(), ViewDescriptor::getName);
         tables = definitions.getTablesList();
-        calledNames =
-                tables.stream().flatMap(FunctionsOfDefaults::namesCalledBy).collect(toSet());
+        calledNames = columns().flatMap(FunctionsOfDefaults::namesCalledBy).collect(toSet());
     }
 
-    private static Stream<String> namesCalledBy(TableDescriptor table) {
-        return Messages.schema(table.getSchema()).columns().stream()
-                .filter(column -> !column.dropped())
-                .flatMap(column -> Stream.ofNullable(column.defaultSql()))
-                .flatMap(sql -> Parser.calledNames(sql).stream());
+    private Stream<Column> columns() {
+        return tables.stream()
+                .flatMap(table -> Messages.schema(table.getSchema()).columns().stream())
+                .filter(column -> !column.dropped());
+    }
+
+    private static Stream<String> namesCalledBy(Column column) {
+        return Optional.ofNullable(column.defaultSql()).stream().flatMap(sql -> Parser.calledNames(sql).stream());
+    }
+
+    /** Whether a default may have called this very overload. */
+    private boolean mayBeChosen(ViewDescriptor function) {
+        var then = new SavedFunctions(saved.values());
+        return columns()
+                .filter(column ->
+                        namesCalledBy(column).anyMatch(function.getFunction().getName()::equals))
+                .anyMatch(column -> then.mayBeCalledBy(column, function));
     }
 
     private boolean isCalled(ViewDescriptor function) {
@@ -83,7 +95,7 @@ final class FunctionsOfDefaults {
     /** An overload that stood beside it in the backup is no successor. To bring the function or to leave it out would each give some calls another meaning. */
     private void requireNoSibling(ViewDescriptor function, Catalog catalog) {
         for (ViewDescriptor present : catalog.views().overloadedBy(function)) {
-            if (saved.containsKey(present.getName())) {
+            if (saved.containsKey(present.getName()) && mayBeChosen(function)) {
                 throw SqlState.UNDEFINED_FUNCTION.error(
                         "a default may need function %s, which cannot be restored, as it could take calls from %s"
                                 .formatted(function.getName(), present.getName()),
