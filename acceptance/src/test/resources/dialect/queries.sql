@@ -430,3 +430,7 @@ select min(x), max(x) from (select case when id = 1 then N'z' when id % 2 = 0 th
 select (select 1), (select 1) b from mixed group by rollup (1, b)
 select count(*) from (select random() a, random() b from generate_series(1, 3) group by 1, 2) q where a = b
 select (select n), (select n) from generate_series(1, 3) n group by rollup (2, (select n))
+select g in (select 1), count(*) from generate_series(1, 3) t (g) group by g, rollup (t.g in (select 1))
+select t.g not in (select 1), g + 1 > all (select 2), grouping(g not in (select 1)) from generate_series(1, 3) t (g) group by g, cube (g not in (select 1), t.g + 1 > all (select 2))
+select (g, 1) in (select 2, 1), g + 1 in (select 2), g + (0 + 1) in (select 2), g in (select 3) from generate_series(1, 3) t (g) group by g, rollup ((t.g, 1) in (select 2, 1), t.g + 1 in (select 2), t.g in (select 2))
+select (select t.g + 1), (select g + 2) from generate_series(1, 3) t (g) group by g, (select g + 1), rollup ((select g + 3))

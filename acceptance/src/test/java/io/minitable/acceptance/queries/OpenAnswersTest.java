@@ -19,16 +19,6 @@ class OpenAnswersTest {
     }
 
     @Test
-    @KnownBug(value = "a key with a subquery is matched by its spelling", failsWith = "the subtotal's key")
-    void aKeyWithASubqueryIsNullInItsSubtotalHoweverItIsSpelt() throws SQLException {
-        assertThat(
-                        cluster.query(
-                                "SELECT (g IN (SELECT 1)) IS NULL FROM generate_series(1, 1) t (g) GROUP BY g, ROLLUP (t.g IN (SELECT 1))"))
-                .as("the subtotal's key")
-                .containsExactlyInAnyOrder(List.of("f"), List.of("t"));
-    }
-
-    @Test
     @KnownBug(value = "CREATE TABLE AS drops a collation", failsWith = "the saved text in lower case")
     void aSavedColumnKeepsItsCollation() throws SQLException {
         cluster.execute("CREATE TABLE saved_in_c AS SELECT 'École'::text COLLATE \"C\" AS name");

@@ -62,7 +62,7 @@ final class ExpressionBinder {
     private final Scope scope;
     private final Map<String, Window> windows;
     private final @Nullable TwinExpressions twins;
-    private final Map<Expression, Scalar> firstSubqueries = new HashMap<>();
+    private final Map<Object, Scalar> firstSubqueries = new HashMap<>();
 
     /** Each subquery has variables of its own. This gives the first that was written like it. */
     private final Map<Scalar, Scalar> likeSubqueries = new HashMap<>();
@@ -238,9 +238,24 @@ final class ExpressionBinder {
 
     private Scalar remembered(Expression written, Scalar value) {
         if (Scalars.contains(value, Scalar.Subquery.class::isInstance)) {
-            likeSubqueries.put(value, firstSubqueries.computeIfAbsent(written, _ -> value));
+            likeSubqueries.put(value, firstSubqueries.computeIfAbsent(spellingOf(written, value), _ -> value));
         }
         return value;
+    }
+
+    /** The left side of {@code IN} counts as it is bound, so that {@code g} and {@code t.g} are the same there. */
+    private Object spellingOf(Expression written, Scalar value) {
+        if (written instanceof Quantified test
+                && test.right() instanceof Subquery right
+                && right.kind() == SubqueryKind.SCALAR) {
+            Scalar any = test.all() ? value.children().getFirst() : value;
+            return List.of(
+                    test.operator(),
+                    test.all(),
+                    right,
+                    any.children().stream().map(this::asWritten).toList());
+        }
+        return written;
     }
 
     /** Is equal for two expressions that are written the same, even if they have subqueries or call {@code random()}. */

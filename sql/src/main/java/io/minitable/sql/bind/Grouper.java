@@ -102,6 +102,7 @@ final class Grouper {
         if (key.isPresent() && !(scalar instanceof Constant)) {
             return key.get();
         }
+        refuseRespeltKey(scalar);
         return switch (scalar) {
             case Aggregate aggregate -> aggregates.variableFor(checked(aggregate));
             case Variable variable -> ungrouped(variable);
@@ -120,6 +121,23 @@ final class Grouper {
                         .filter(key -> asWritten.apply(key.value()).equals(asWritten.apply(scalar)))
                         .map(Binding::variable)
                         .findFirst());
+    }
+
+    /** Whether PostgreSQL takes it for the key, and so makes it NULL in subtotals, depends on aliases and constants that binding has dropped. */
+    private void refuseRespeltKey(Scalar scalar) {
+        if (sets.size() == 1 || !Scalars.contains(scalar, Scalar.Subquery.class::isInstance)) {
+            return;
+        }
+        for (Binding key : keys.lifted()) {
+            if (Scalars.contains(key.value(), Scalar.Subquery.class::isInstance)
+                    && !sets.stream().allMatch(set -> set.contains(key.variable()))
+                    && !asWritten.apply(key.value()).equals(asWritten.apply(scalar))
+                    && Outlines.of(key.value()).equals(Outlines.of(scalar))) {
+                throw Errors.unsupported(
+                        "a subquery that a grouping set spells differently",
+                        "Spell both alike, or group by its position in the select list.");
+            }
+        }
     }
 
     /** A whole item of the select list, where a constant that is a key is NULL in the groupings that leave it out. */
