@@ -15,6 +15,16 @@ Taking them for the key would be wrong too: PostgreSQL tells apart `1 + 1` and `
 
 **Tests.** `dialect/queries.sql` and `dialect/refused.sql`.
 
+## A saved collation
+
+**How it showed.** After `CREATE TABLE … AS SELECT t COLLATE "C"`, `lower(t)` changed letters beyond ASCII.
+
+**Cause.** A column cannot have a collation, and the statement dropped it.
+
+**Fix.** It gives `0A000`, as `CREATE TABLE` does for a column with `COLLATE`. A text that has the collation of a `name`, such as `relname::text`, is still saved with the default one if the statement has no `COLLATE`, since refusing it would stop copies of the catalog.
+
+**Test.** `schema/saved.sql`.
+
 ## Other leads
 
 The tester saw these once each, and they have no test:

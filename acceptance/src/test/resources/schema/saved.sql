@@ -16,4 +16,9 @@ create table bad (a, b) as values (1)
 select * from bad
 create temp table public.bad (a int)
 refused: create table bad as select at - at from sales
-drop table sales, copied, totals, shape
+refused: create table bad as select name collate "C" from sales
+refused: create table bad as select upper(t) from (select 'École' collate "C" t) s order by 1
+refused: create table bad as select array[name collate "C"] from sales union all select tags from sales
+create table lettered as select lower('École' collate "C") collate "default" a, t collate "default" b, length(t), name, 'x'::name n from (select name, name collate "C" t from sales) s order by s.name collate "C"
+select lower(a), b, length, name, n::text from lettered
+drop table sales, copied, totals, shape, lettered

@@ -37,7 +37,7 @@ final class SavedQuery {
     }
 
     static Plan plan(Statement.CreateTableAs create, Parameters parameters, StatementContext context) {
-        BoundQuery query = Binder.bindToExplain(create.query(), context.namespace(), parameters);
+        BoundQuery query = Binder.bindToSave(create.query(), context.namespace(), parameters);
         return new Plan(query.parameterTypes(), null, () -> Result.done(new SavedQuery(context, create, query).run()));
     }
 

@@ -1,10 +1,12 @@
 package io.minitable.sql.bind;
 
 import io.minitable.core.ColumnType;
+import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.syntax.TypeName;
 import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.type.SqlType;
 import io.minitable.sql.type.TypeNames;
 
@@ -21,6 +23,20 @@ public final class Binder {
     /** Binding it changes no setting. */
     public static BoundQuery bindToExplain(Query query, Namespace namespace, Parameters parameters) {
         return bind(query, new BindContext(namespace, parameters));
+    }
+
+    /** For {@code CREATE TABLE AS}. Binding it changes no setting. */
+    public static BoundQuery bindToSave(Query query, Namespace namespace, Parameters parameters) {
+        BindContext context = new BindContext(namespace, parameters);
+        BoundQuery bound = bind(query, context);
+        for (Variable column : bound.relation().columns()) {
+            if (context.collations().isCollated(column)) {
+                throw Errors.unsupported(
+                        "saving column \"" + column.name() + "\" with a collation",
+                        "Add COLLATE \"default\" to it, and repeat its collation in queries.");
+            }
+        }
+        return bound;
     }
 
     private static BoundQuery bind(Query query, BindContext context) {

@@ -54,6 +54,8 @@ final class Collations {
     private Collation ofOperands = Collation.NONE;
     private Collation ofLatest = Collation.NONE;
 
+    private boolean sawWritten;
+
     /** Null outside the body of a user's function. */
     private @Nullable Collation ofParameters;
 
@@ -108,6 +110,7 @@ final class Collations {
 
     /** Says that the current expression is this {@code COLLATE}. */
     void noteWritten(Operator collate) {
+        sawWritten |= !collate.name().equals(Operator.COLLATE_DEFAULT);
         ofOperands = new Collation(
                 Strength.WRITTEN,
                 switch (collate.name()) {
@@ -127,6 +130,13 @@ final class Collations {
         return Trees.variables(column).stream()
                 .map(variable -> ofColumns.getOrDefault(variable, Collation.DEFAULT))
                 .reduce(Collation.DEFAULT, Collation::and);
+    }
+
+    /** Whether the statement has a {@code COLLATE}, and the column has other letters than its type alone gives it. */
+    boolean isCollated(Variable column) {
+        return sawWritten
+                && of(column).ctype() != Ctype.LIBC
+                && of(column).ctype() != Collation.of(column.type()).ctype();
     }
 
     /** Says that some of a column's values have this collation. */
