@@ -13,9 +13,10 @@ If no node remembers the column, the operator adds `_mixed_N bytea` there, which
 A place that no tablet has used is given out. When a node brings the forgotten column, the later one stays, provided that every tablet has a leader that has logged it. The forgotten one and its views are listed, and the samples are rebuilt.
 Without that proof the tablets may be back on the other history's disks, so the table leaves service, and is recovered with a `bytea` column.
 
-A Java client can outlive every node's memory of its column. So a `Table` with added columns sends their number, a hash of what they were made as, and the version of their last alteration (`ColumnMarks`).
-A tablet refuses it with `42703` if it has others in their places, or fewer by a later alteration. That takes about 25 bytes a mutation, which are not logged. It needs a client of 0.5, a column that was added under 0.5, and a leader that has heard of the new column.
+A Java client can outlive every node's memory of its column. So the `Table` of an altered table sends the number of its columns, a hash of what they were made as, and the version of their last alteration (`ColumnMarks`).
+A tablet refuses it with `42703` if it has others in their places, or fewer by a later alteration. That takes about 25 bytes a mutation, which are not logged. It needs a client of 0.5, a table that was opened under cluster version 0.5, and a leader that has heard of the new column.
 A first form had no version, and so let through a client that knew two forgotten columns while only one had been replaced.
+It also went by the catalog's list of added columns. An independent tester (a model) found that a column which the controllers have recalled is not in that list.
 
 **Taken back.** For a while such a table was recovered with the later column. Review found that this is just the case in which its cells may be either's, so it could show wrong values.
 

@@ -7,6 +7,7 @@ import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.rpc.ColumnMarks;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
@@ -130,17 +131,19 @@ public final class MinitableClient implements AutoCloseable {
     }
 
     private Table open(DescribeTableResponse response) {
-        writer.hear(ClusterVersion.stored(response.getClusterVersion()));
+        ClusterVersion version = ClusterVersion.stored(response.getClusterVersion());
+        writer.hear(version);
         TableDescriptor described = response.getTable();
         var table = new Catalog.Table(
                 described,
                 Messages.schema(described.getSchema()).withoutDropped().ofTable(described.getId()));
-        return new Table(table, session(table), true);
+        boolean isMarked = described.getAlteredVersion() != 0 && version.isAtLeast(ColumnMarks.SINCE);
+        return new Table(table, session(table), true, isMarked ? ColumnMarks.of(described) : null);
     }
 
     /** Opens a table from a catalog that the caller already has, which costs next to nothing. Its schema is the given one, and the bytes of its writes are trusted. */
     public Table table(Catalog.Table table) {
-        return new Table(table, session(table), false);
+        return new Table(table, session(table), false, null);
     }
 
     private TableSession session(Catalog.Table table) {

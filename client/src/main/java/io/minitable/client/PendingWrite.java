@@ -2,6 +2,7 @@ package io.minitable.client;
 
 import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.Mutation;
+import io.minitable.rpc.ColumnMarks;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** A write on its way, and the future that waits for it. */
 final class PendingWrite {
     private static final ClusterVersion NAMED_CELLS_SINCE = new ClusterVersion(5);
-    private static final ClusterVersion MARKS_SINCE = new ClusterVersion(5);
 
     final Write write;
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
@@ -72,7 +72,7 @@ final class PendingWrite {
         if (write.namedCells() != null && version.isAtLeast(NAMED_CELLS_SINCE)) {
             mutation.setNamedCells(write.namedCells().bits());
         }
-        if (write.columnsMark() != null && version.isAtLeast(MARKS_SINCE)) {
+        if (write.columnsMark() != null && version.isAtLeast(ColumnMarks.SINCE)) {
             mutation.setColumnsMark(write.columnsMark());
         }
         return mutation.build();

@@ -17,7 +17,6 @@ import io.minitable.protocol.SweepRequest;
 import io.minitable.protocol.SweptPage;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.WriteRequest;
-import io.minitable.rpc.ColumnMarks;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
@@ -52,7 +51,7 @@ public final class Table {
     /** Whether it is given writes whose bytes a program has made. */
     private final boolean checksShapes;
 
-    /** Only an added column can be forgotten, and those are listed only under cluster versions that know marks. */
+    /** Null for a gateway's table, and for one that was never altered, of which no column can be forgotten. */
     private final @Nullable ColumnsMark mark;
 
     private final @Nullable ColumnsMark markOfWrites;
@@ -68,14 +67,12 @@ public final class Table {
      */
     public record RowSizes(int leastValueBytes, int averageBytes) {}
 
-    Table(Catalog.Table table, TableSession session, boolean checksShapes) {
+    Table(Catalog.Table table, TableSession session, boolean checksShapes, @Nullable ColumnsMark mark) {
         this.checksShapes = checksShapes;
         this.table = table;
         this.session = session;
         this.giver = session.plainGiver();
-        this.mark = checksShapes && table.descriptor().getColumnsAddedVersionCount() > 0
-                ? ColumnMarks.of(table.descriptor())
-                : null;
+        this.mark = mark;
         this.markOfWrites = withDrops(mark, table);
     }
 

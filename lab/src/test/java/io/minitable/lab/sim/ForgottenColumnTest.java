@@ -83,6 +83,11 @@ class ForgottenColumnTest {
     }
 
     @Test
+    void norOneWhoseColumnTheControllersHadRecalled() {
+        assertRefused(openWithColumnsThatClicksReplace(controllers, SALARY));
+    }
+
+    @Test
     void aColumnThatIsMadeAgainAsItWasIsNoOther() {
         Table table = openWithColumnsThatClicksReplace(CLICKS);
         scene.world.await(addThroughWitness(SALARY));
@@ -113,12 +118,22 @@ class ForgottenColumnTest {
 
     /** Every node goes back to before they were added, and only the program runs on. */
     private Table openWithColumnsThatClicksReplace(Column... columns) {
+        return openWithColumnsThatClicksReplace(List.of(), columns);
+    }
+
+    /** @param forgetful nodes that also go back alone, before the table is opened */
+    private Table openWithColumnsThatClicksReplace(List<SimulatedNode> forgetful, Column... columns) {
         scene.network.isolate("operator");
         List<SimulatedNode> nodes = scene.cluster.nodes();
         List<SimulatedNode.Backup> backups =
                 nodes.stream().map(SimulatedNode::backUp).toList();
         for (Column column : columns) {
             scene.world.await(addThroughWitness(column));
+        }
+        if (!forgetful.isEmpty()) {
+            forgetful.forEach(SimulatedNode::crash);
+            forgetful.forEach(node -> node.restore(backups.get(nodes.indexOf(node))));
+            scene.runSeconds(20);
         }
         var program = scene.world.start("program", scene.cluster.settingsOf("program", Map.of()));
         Table table =
