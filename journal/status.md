@@ -69,7 +69,7 @@ The [README](../README.md#known-issues) lists the open bugs. These have no `@Kno
 - A schedule's backups that restored controllers have forgotten.
 - Needless refusals under `auto`.
 
-**Worse than 0.4.0:** a checkpoint can land before its block's deletes if it [passes for a copy, or is not the last of over 2,000 steps](bugs/checkpoint-overtook-its-block.md). A block that alternates deletes with other tables' writes takes a round trip for each.
+**Worse than 0.4.0:** a checkpoint can land before its block's deletes if it [may be a copy](bugs/checkpoint-overtook-its-block.md). A block that alternates deletes with other tables' writes takes a round trip for each.
 A reload writes each row twice, and its rows show earlier timestamps in between.
 
 **Untested or unexplained:** `SmallHeapTest`'s top list failed once on a crowded machine, when its sample server stopped responding.

@@ -14,6 +14,8 @@ at the insert's turn, with the update's values.
 - Offsets that were upserted after each message passed for copies if one message was a `DELETE`, and went ahead of some 3,000 rows.
 - `n = n + 1` and a compare-and-set passed for totals, and went ahead of the deletes.
 - The last statement was computed anew after a rival, in place of all the block's writes to its row. 303 confirmed commits left a counter at 166.
+- A total after `DELETE … RETURNING` was sent after the deletes, since its recipe kept it from missing. But a rival made the deletes miss in part, and two workers lost up to 93 of 1,500 rows.
+  Counting copies failed too, after a log line or a `ROLLBACK TO`.
 
 **Fix.** Deletes keep their place in the block. A write that follows a delete starts a round, unless its table is alone in it, and each round's deletes go last in it. So it no longer matters which writes are copies.
 A row that two rounds write is sent in both. A commit that erases takes no cancel after its checks.
@@ -21,19 +23,21 @@ A row that two rounds write is sent in both. A commit that erases takes no cance
 A write that is computed from its row keeps a recipe, by which the commit computes it anew if a rival comes after the checks. Only a row's sole write has one.
 Once the client has seen rows, the block keeps 8 MB of them, and before that only its last batch's.
 
-`DELETE … RETURNING` is the one exception, since its rows can be copied only afterwards. They wait for later new rows of other tables. If those are too few, a later update may be their only trace,
-and the commit is refused if a rival could make that miss: it has no recipe, or its condition tests more than the key.
+`DELETE … RETURNING` is the exception, since its rows can be copied only afterwards. From there on all erasures wait for all writes, and so do writes that replace returned rows.
+The last statement alone still follows, if its table is too small for their copy and other tables get enough new rows.
 
 **What lost.** The block's order without that exception loses the rows of `DELETE … RETURNING; INSERT` when the gateway dies between them. Refusing that block would stop the commonest way to move a row, which 0.4.0 ran.
 Putting deleted rows back needs a live gateway, and cannot undo a delete that is in doubt. A round for each statement would part a key's delete from its insert, and has no bound on its spools.
 
 **What is left.**
 
-- A `DELETE` that returns one row, and an `INSERT` of one, are the same bytes for a move, which must go first, and for a checkpoint, which must go last. It goes first, since an early checkpoint leaves every row in place. That holds even if another table has got a row, which a tester showed may be a log line.
+- `DELETE … RETURNING` and one write are the same bytes for a move or a total, which must go first, and for a checkpoint, which must go last. It goes first, since an early checkpoint leaves every row in place.
+  Two workers that claim the same rows may then both add them to a total, and one gets `40003`.
+- A new or truncated table gets all its rows at once. The first may be copies, so the last go ahead of the erasures in between, though they may be a checkpoint.
 - After 2,000 steps, each of which is one table's writes in one round, a delete no longer ends its round. Copies still go first and the last statement last, but an earlier checkpoint can pass deletes, and a row that is deleted and inserted again can pass its copy if that is in the last statement's table.
-- A total that is written after its deletes is lost if the commit stops between them, as in 0.4.0. A rival can cause that, by changing what the update's condition tests.
+- A total of rows that were read by `SELECT`, and that is written after their deletes, is lost if the commit stops between them, as in 0.4.0. A rival can cause that, by deleting some of the rows, or by changing what the update's condition tests.
 
 **Cost.** A round trip for each step, where there was one for each table. A block that repeats a key in several rounds folds its rows twice, and others can see the earlier value. Speed was not measured.
 
-**Tests.** `HalfwayCommitsTest` stops each commit at a tablet without a majority, and holds it there for a rival or a cancel. Its `@KnownBug` is the first of the cases that are left.
-`FailedCommitsTest` has the refusal, and the block of over 2,000 steps.
+**Tests.** `HalfwayCommitsTest` stops each commit at a tablet without a majority, and holds it there for a rival or a cancel. `FailedCommitsTest` has the last statements after `RETURNING`, and the block of over 2,000 steps.
+Those two and `CommitOrderTest` each have a `@KnownBug`, for the first three cases that are left.

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
+import io.minitable.testing.KnownBug;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -144,36 +145,47 @@ class FailedCommitsTest {
                 .isEqualTo("1|2");
     }
 
+    /** The reload gives the erasure a time. */
     @ParameterizedTest
     @CsvSource(delimiter = '/', textBlock = """
-            0A000 Z / 1|10 2|20 1|0 / DELETE FROM t@ RETURNING n; UPDATE u@ SET n = 30 WHERE n = 0
-            0A000 Z / 1|10 2|20 1|0 / DELETE FROM t@ RETURNING n; UPDATE u@ SET n = n + 30 RETURNING n; CREATE TABLE v@ (n int)
-            0A000 Z / 1|10 2|20 1|0 / DELETE FROM t@ RETURNING n; UPDATE fenced@ SET n = n + 30 WHERE id = 1 AND epoch = 0
-            C Z / 1|30 / DELETE FROM t@ RETURNING n; UPDATE u@ SET n = n + 30 WHERE id > 0
-            C Z / 1|30 / SELECT n FROM t@; DELETE FROM t@; UPDATE u@ SET n = 30 WHERE n = 0
-            C Z / 1|31 / UPDATE u@ SET n = 30 WHERE n = 0; DELETE FROM t@ RETURNING n; UPDATE u@ SET n = 31 WHERE id = 1
+            DELETE FROM t@ WHERE id = 1 RETURNING * / INSERT INTO log@ VALUES ('moved'); INSERT INTO u@ VALUES (1, 10)
+            DELETE FROM t@ RETURNING * / INSERT INTO u@ VALUES (1, 30)
+            DELETE FROM t@ RETURNING * / UPDATE u@ SET n = n + 30
+            DELETE FROM t@ RETURNING * / UPDATE u@ SET n = 30 WHERE n = 0
+            SAVEPOINT s; DELETE FROM t@ RETURNING *; ROLLBACK TO s; DELETE FROM t@ RETURNING * / INSERT INTO u@ VALUES (1, 10), (2, 20)
             """)
-    void aTotalOfReturnedRowsIsRefusedIfARivalCouldMakeItMiss(String answer, String left, String block)
-            throws Exception {
-        beside("INSERT INTO u@ VALUES (1, 0); CREATE TABLE fenced@ AS SELECT 1 id, 0 n, 0 epoch");
-        begin(loader, block);
-
-        assertThat(commit()).isEqualTo(answer);
-        assertThat((rows("t@") + " " + rows("u@")).strip()).isEqualTo(left);
-    }
-
-    /** The reload gives the erasure a time. */
-    @Test
-    void aReturnedRowWaitsForItsCopyThoughALogLineCameFirst() throws Exception {
-        beside("CREATE TABLE log@ (line text)");
-        begin(
-                loader,
-                "DELETE FROM t@ WHERE id = 1 RETURNING *; " + RELOAD
-                        + "; INSERT INTO log@ VALUES ('moved'); INSERT INTO u@ VALUES (1, 10)");
+    void returnedRowsWaitForALastStatementThatMayHoldThem(String delete, String rest) throws Exception {
+        beside("CREATE TABLE log@ (line text); INSERT INTO u@ VALUES (0, 0)");
+        begin(loader, delete + "; " + RELOAD + "; " + rest);
 
         assertThat(commit()).isEqualTo("C Z");
-        assertThat(other.rows(named("SELECT count(*) FROM u@, t@ WHERE u@._commit_ts < t@._commit_ts")))
-                .isEqualTo("2");
+        assertThat(countWrittenAfterReload()).isEqualTo("0");
+    }
+
+    @Test
+    @KnownBug(
+            value = "A table that its block has emptied gets all its rows ahead of the erasures between them.",
+            failsWith = "rows that follow the reload")
+    void aCheckpointInAnEmptiedTableFollowsTheReloadBeforeIt() throws Exception {
+        begin(loader, "TRUNCATE u@; INSERT INTO u@ VALUES (1, 0); " + RELOAD + "; INSERT INTO u@ VALUES (2, 0)");
+
+        assertThat(commit()).isEqualTo("C Z");
+        assertThat(countWrittenAfterReload()).as("rows that follow the reload").isNotEqualTo("0");
+    }
+
+    private String countWrittenAfterReload() throws SQLException {
+        return other.rows(named("SELECT count(*) FROM u@ WHERE _commit_ts > (SELECT min(_commit_ts) FROM t@)"));
+    }
+
+    @Test
+    void aTableThatIsDeletedFromAndRefilledGetsItsNewRowsFirst() throws Exception {
+        beside("INSERT INTO u@ VALUES (0, 0)");
+        begin(loader, "DELETE FROM u@; INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 50000) i");
+        loader.send(query("COMMIT"));
+        awaitRows("SELECT count(*) FROM u@ WHERE id = 0", "0");
+
+        assertThat(other.rows(named("SELECT count(*) FROM u@"))).isEqualTo("50000");
+        assertThat(loader.readThrough('Z')).isEqualTo("C Z");
     }
 
     @Test

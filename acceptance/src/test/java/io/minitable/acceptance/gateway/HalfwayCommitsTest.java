@@ -55,6 +55,9 @@ class HalfwayCommitsTest {
                     INSERT INTO u@ VALUES (2, 2)
             1 2 / 0 / UPDATE t@ SET n = 1 WHERE id = 1; STOP; DELETE FROM t@ WHERE id = 2; INSERT INTO t@ VALUES (2, 9); STOP
             1 2 / 0 1 / DELETE FROM t@ RETURNING *; INSERT INTO u@ VALUES (1, 1); STOP
+            1 2 / 3 / DELETE FROM t@ RETURNING *; UPDATE u@ SET n = 3 WHERE id = 0; STOP
+            1 2 / 0 1 / DELETE FROM t@ RETURNING *; INSERT INTO t@ VALUES (1, 8), (2, 9); INSERT INTO u@ VALUES (1, 1); STOP
+            1 2 8 / 0 / DELETE FROM t@ RETURNING *; INSERT INTO t@ VALUES (8, 8); STOP
             1 2 / 0 1 / DELETE FROM t@ RETURNING *; INSERT INTO u@ VALUES (1, 1); STOP; UPDATE total@ SET n = n + 2
             / 1 / SELECT * FROM t@; DELETE FROM t@; UPDATE u@ SET n = n + 1; STOP; UPDATE total@ SET n = n + 2
             9 / 1 / SELECT * FROM t@; TRUNCATE t@; INSERT INTO t@ VALUES (9, 9); UPDATE u@ SET n = n + 1; STOP; \
@@ -119,9 +122,7 @@ class HalfwayCommitsTest {
                 " RETURNING id; INSERT INTO archive VALUES (@), (-@); UPDATE progress SET n = 1 WHERE id = @ AND n = 0",
                 "; UPDATE progress SET n = 1 WHERE id = @ AND n = 0",
                 "; UPDATE progress SET n = n + 1 WHERE id = @; UPDATE progress SET n = n + 1 WHERE id = 100 + @",
-                "; UPDATE progress SET n = n + 1 WHERE id = @; INSERT INTO archive VALUES (@)",
-                " RETURNING id; UPDATE progress SET n = n + 1 WHERE id = @",
-                " RETURNING id; INSERT INTO progress VALUES (200 + @, 1)");
+                "; UPDATE progress SET n = n + 1 WHERE id = @; INSERT INTO archive VALUES (@)");
         List<Executable> checks = commitStuckDeletes("id IN (1, 2)", endings);
         return Streams.zip(endings.stream(), checks.stream(), DynamicTest::dynamicTest)
                 .toList();
@@ -129,7 +130,7 @@ class HalfwayCommitsTest {
 
     @Test
     @KnownBug(
-            value = "One row that is inserted after a DELETE has returned one passes for its copy.",
+            value = "A checkpoint after a DELETE with RETURNING may hold its rows, and goes first.",
             failsWith = "the checkpoint of a delete that was not made")
     void anInsertedCheckpointFollowsTheDeleteOfOneReturnedRow() throws Throwable {
         commitStuckDeletes(

@@ -163,7 +163,9 @@ public final class BlockCommit {
         carryOutAll(change -> !change.erases() && due.keySet().stream().noneMatch(change::makes));
         context.cancellation().check();
         if (changes.stream().anyMatch(TableChange::erases)
-                || due.values().stream().anyMatch(written -> written.rows().removesRows())) {
+                || due.values().stream()
+                        .anyMatch(written ->
+                                written.rows().removesRows() || written.rows().replacesRows())) {
             // No cancel or time limit may part an erasure from the writes that replace its rows, or vouch for it.
             context = new StatementContext(
                     context.services(), context.session(), context.namespace(), new Cancellation());

@@ -2,7 +2,6 @@ package io.minitable.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.core.SqlState;
 import io.minitable.gateway.statement.HeldBlock.Written;
 import io.minitable.gateway.statement.HeldDefinitions.Definition;
 import java.util.HashSet;
@@ -34,50 +33,28 @@ final class BlockFacts implements CommitOrder.Facts {
     }
 
     @Override
-    public boolean mayGetCopies(long tableId, String source) {
-        return handedOut.containsKey(source)
-                && !nameOf(tableId).equals(source)
-                && rowsOf(tableId).addsRows(context);
+    public boolean hasReturnedRows(String table) {
+        return handedOut.containsKey(table);
     }
 
-    /** It gets one for each row, or those that the other tables lack. */
     @Override
-    public boolean getsCopies(long tableId, String source) {
-        if (!mayGetCopies(tableId, source)) {
-            return false;
-        }
-        long rows = rowsOf(tableId).count();
-        long returned = requireNonNull(handedOut.get(source));
-        long spare = copiesOf(source) - returned;
-        return rows >= returned || (spare >= 0 && spare < rows);
+    public boolean replacesRows(long tableId) {
+        return rowsOf(tableId).replacesRows();
     }
 
-    /** Rows that a DELETE has returned, and that have no copies, may live on in a later write alone. No rival may make that miss. */
-    void requireSureTotals(List<CommitOrder.Action> actions) {
-        String uncopied = null;
-        for (CommitOrder.Action action : actions) {
-            if (action instanceof CommitOrder.Remove remove && lacksCopies(remove.tableId())) {
-                uncopied = nameOf(remove.tableId());
-            } else if (action instanceof CommitOrder.Send(long tableId, long round)
-                    && uncopied != null
-                    && rowsOf(tableId).yieldsToRivals(context, round)) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.error(
-                        "another session could make this block's update of \"" + nameOf(tableId)
-                                + "\" fail after the rows that DELETE returned from \"" + uncopied + "\" are gone",
-                        "Nothing was done. Read the rows with SELECT, and leave out RETURNING. If the update is a total"
-                                + " of them, put it before the DELETE.");
-            }
-        }
+    @Override
+    public boolean isNoCopy(long tableId) {
+        return handedOut.entrySet().stream()
+                .allMatch(returned -> rowsOf(tableId).count() < returned.getValue()
+                        && countCopies(returned.getKey(), tableId) >= returned.getValue());
     }
 
-    private boolean lacksCopies(long tableId) {
-        return rowsOf(tableId).removesRows() && copiesOf(nameOf(tableId)) < handedOut.getOrDefault(nameOf(tableId), 0L);
-    }
-
-    private long copiesOf(String source) {
+    private long countCopies(String source, long exceptId) {
         return due.keySet().stream()
-                .filter(tableId -> mayGetCopies(tableId, source))
-                .mapToLong(tableId -> rowsOf(tableId).count())
+                .filter(id -> id != exceptId
+                        && !nameOf(id).equals(source)
+                        && rowsOf(id).addsRows(context))
+                .mapToLong(id -> rowsOf(id).count())
                 .sum();
     }
 

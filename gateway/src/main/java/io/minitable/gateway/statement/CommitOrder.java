@@ -18,7 +18,8 @@ import java.util.Set;
  *       copied what it overwrites. A TRUNCATE or a DROP has a round to itself.
  *   <li>A table that the block has made or emptied gets all its rows at once, at the turn of the first. If it has the last statement, they
  *       wait for that one, and the erasures in between wait for them.
- *   <li>Rows that a DELETE has returned can be copied only afterwards, so they stay until their copies are stored.
+ *   <li>Rows that a DELETE has returned can be copied only afterwards, and any later write may hold them. So from there on, all
+ *       erasures wait for all writes. Only the last statements still follow, if their table is {@linkplain Facts#isNoCopy no copy}.
  * </ul>
  */
 public final class CommitOrder {
@@ -70,11 +71,14 @@ public final class CommitOrder {
         /** Whether it loses all its present rows. */
         boolean isEnded(String table);
 
-        /** Whether one gets new rows, and a DELETE has returned rows of the other. */
-        boolean mayGetCopies(long tableId, String source);
+        /** Whether a DELETE has returned some of its rows. */
+        boolean hasReturnedRows(String table);
 
-        /** Whether it also gets enough of them to be no checkpoint. */
-        boolean getsCopies(long tableId, String source);
+        /** Whether it gets a row under a key that the block has deleted. */
+        boolean replacesRows(long tableId);
+
+        /** Whether, for each table with returned rows, this one gets fewer writes than that many, and the rest get that many new rows. */
+        boolean isNoCopy(long tableId);
     }
 
     /** The state at a savepoint. */

@@ -11,14 +11,24 @@ import io.minitable.gateway.statement.CommitOrder.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Turns the steps of a whole block into actions, by the rules of {@link CommitOrder}. */
 final class CommitPlan {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** The order of the turns from the first erasure on whose rows a later write may hold. */
+    private enum Phase {
+        IN_ORDER,
+        RELOADS,
+        /** Of rows that a DELETE has returned. */
+        REPLACEMENTS,
+        ERASURES,
+        CHECKPOINT
+    }
+
     private record Turn(Step step, Action action) {}
 
     private final Facts facts;
@@ -33,7 +43,7 @@ final class CommitPlan {
     private final List<Turn> turns = new ArrayList<>();
 
     /** The first round that has rows for the table of the last step, if they all wait for that step. */
-    private long delayedSinceRound = Long.MAX_VALUE;
+    private long delayedSinceRound = NEVER;
 
     CommitPlan(List<Step> steps, boolean hasMixedRounds, Facts facts) {
         this.hasMixedRounds = hasMixedRounds;
@@ -51,22 +61,36 @@ final class CommitPlan {
                 .thenComparingLong(turn -> requireNonNull(tables.get(turn.step().table()))
                         .getLast()
                         .place()));
-        Map<String, Integer> lastCopies = new HashMap<>();
-        int lastTurn = turns.stream().map(Turn::step).toList().indexOf(last);
-        List<Action> actions = new ArrayList<>();
-        Map<Integer, List<Action>> waiting = new HashMap<>();
-        for (int i = 0; i < turns.size(); i++) {
-            Step step = turns.get(i).step();
-            int after = i;
-            if (turns.get(i).action() instanceof Remove || facts.isEnded(step.table())) {
-                after = Math.max(after, lastCopies.computeIfAbsent(step.table(), this::lastCopyOf));
-                after = Math.max(after, step.round() >= delayedSinceRound ? lastTurn : i);
-            }
-            (after == i ? actions : waiting.computeIfAbsent(after, _ -> new ArrayList<>()))
-                    .add(turns.get(i).action());
-            actions.addAll(waiting.getOrDefault(i, List.of()));
+        long sinceRound = turns.stream()
+                .map(Turn::step)
+                .filter(step -> facts.hasReturnedRows(step.table()) && (step.removes() || facts.isEnded(step.table())))
+                .mapToLong(Step::round)
+                .reduce(delayedSinceRound, Math::min);
+        boolean endsWithCheckpoint =
+                sinceRound != NEVER && delayedSinceRound == NEVER && last.hasRows() && facts.isNoCopy(last.tableId());
+        return turns.stream()
+                .sorted(Comparator.comparing(
+                        turn -> turn.step().round() < sinceRound ? Phase.IN_ORDER : phaseOf(turn, endsWithCheckpoint)))
+                .map(Turn::action)
+                .toList();
+    }
+
+    private Phase phaseOf(Turn turn, boolean endsWithCheckpoint) {
+        Step step = turn.step();
+        if (step.equals(last) && endsWithCheckpoint) {
+            return Phase.CHECKPOINT;
         }
-        return actions;
+        if (!(turn.action() instanceof Send)) {
+            return Phase.ERASURES;
+        }
+        if (step.equals(last) && delayedSinceRound != NEVER) {
+            return Phase.IN_ORDER;
+        }
+        boolean isReload = facts.isEnded(step.table());
+        if (facts.hasReturnedRows(step.table()) && (isReload || facts.replacesRows(step.tableId()))) {
+            return Phase.REPLACEMENTS;
+        }
+        return isReload ? Phase.RELOADS : Phase.IN_ORDER;
     }
 
     private void addTurns(List<Step> ofTable) {
@@ -98,16 +122,5 @@ final class CommitPlan {
 
     private boolean readsChangedTable(Step step) {
         return step.sources().stream().anyMatch(source -> !source.equals(step.table()) && tables.containsKey(source));
-    }
-
-    /** The last turn that may store copies of rows that a DELETE has returned from this table, or -1. */
-    private int lastCopyOf(String table) {
-        return IntStream.range(0, turns.size())
-                .filter(i -> turns.get(i).action() instanceof Send send
-                        && (turns.get(i).step().equals(last)
-                                ? facts.getsCopies(send.tableId(), table)
-                                : facts.mayGetCopies(send.tableId(), table)))
-                .max()
-                .orElse(-1);
     }
 }

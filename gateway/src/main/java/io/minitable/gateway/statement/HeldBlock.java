@@ -51,7 +51,7 @@ public final class HeldBlock implements AutoCloseable {
     private final HeldDefinitions definitions = new HeldDefinitions(this::noteDefinition);
     private final Map<Long, Written> byTableId = new LinkedHashMap<>();
 
-    /** A statement that has queried its own table. It has a round to itself, since the next may overwrite what it has copied. */
+    /** A statement that has queried its own table and written rows to it. It has a round to itself, since the next may overwrite what it has copied. */
     private @Nullable StatementContext selfCopier;
 
     private boolean hasShownRows;
@@ -94,13 +94,14 @@ public final class HeldBlock implements AutoCloseable {
             byTableId.put(table.id(), written);
         }
         long before = written.rows().count();
+        boolean onlyRemoves = writes.stream().allMatch(HeldBlock::removes);
         if (before == 0 || (selfCopier != null && !selfCopier.equals(statement))) {
             order.startRound();
-        } else if (!writes.stream().allMatch(HeldBlock::removes)) {
+        } else if (!onlyRemoves) {
             order.followRemovals(table.id(), writes.stream().anyMatch(HeldBlock::removes));
         }
         Set<String> sources = statement.queriedTables();
-        selfCopier = sources.contains(table.name()) ? statement : null;
+        selfCopier = !onlyRemoves && sources.contains(table.name()) ? statement : null;
         HeldRows rows = written.rows();
         Map<Key, HeldRows.Recipe> forUnwritten = new HashMap<>(Maps.filterKeys(offered, key -> !rows.has(key)));
         List<CompletableFuture<WriteResult>> results = written.rows().add(statement, order.roundOf(table.id()), writes);
@@ -177,13 +178,10 @@ public final class HeldBlock implements AutoCloseable {
                 .prepare(context, written.table(), recipes.of(written.table().id()));
     }
 
-    /** What the commit is to do in turn, once the {@link #due} writes are {@linkplain #prepare prepared}. Fails if no order is safe. */
+    /** What the commit is to do in turn, once the {@link #due} writes are {@linkplain #prepare prepared}. */
     public List<CommitOrder.Action> actions(StatementContext context) {
         Map<Long, Written> due = due();
-        var facts = new BlockFacts(context, due, definitions.net(), handedOut);
-        List<CommitOrder.Action> actions = order.actions(due.keySet(), facts);
-        facts.requireSureTotals(actions);
-        return actions;
+        return order.actions(due.keySet(), new BlockFacts(context, due, definitions.net(), handedOut));
     }
 
     /** Refuses a query of a table that the block has written to, made or emptied. */

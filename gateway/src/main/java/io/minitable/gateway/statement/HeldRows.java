@@ -16,9 +16,8 @@ public interface HeldRows extends AutoCloseable {
      * How to repeat the statement of a write that has missed.
      *
      * @param recompute makes a write anew from its row as it is now. Empty if its statement would no longer change that row.
-     * @param isSure whether it would as long as the row exists
      */
-    record Recipe(Function<StatementContext, Optional<Write>> recompute, boolean isSure, int heapBytes) {}
+    record Recipe(Function<StatementContext, Optional<Write>> recompute, int heapBytes) {}
 
     /** Keeps those of the writes that would be applied now, and gives each the result that it would have, with a made-up timestamp. */
     List<CompletableFuture<WriteResult>> add(StatementContext context, long round, List<Write> writes);
@@ -45,8 +44,8 @@ public interface HeldRows extends AutoCloseable {
     /** Whether the prepared writes may give a key its first row. */
     boolean addsRows(StatementContext context);
 
-    /** Whether a prepared write of this round rests on its row's old values and has no sure recipe, so that a rival's update can make it miss. */
-    boolean yieldsToRivals(StatementContext context, long round);
+    /** Whether a write gives a row to a key that an earlier one has deleted. */
+    boolean replacesRows();
 
     /** Whether {@link #sendRemovals} has anything to send. */
     boolean removesRows();

@@ -54,7 +54,7 @@ final class RowChanges implements Sender.Revision {
                     .revise(wanted, revised -> made.add(revised.write()));
             return made.stream().findFirst();
         };
-        return Optional.of(new HeldRows.Recipe(recompute, rule.testsOnlyKey(), change.heapBytes()));
+        return Optional.of(new HeldRows.Recipe(recompute, change.heapBytes()));
     }
 
     @Override

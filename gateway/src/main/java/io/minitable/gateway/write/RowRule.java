@@ -122,14 +122,6 @@ final class RowRule {
                         .noneMatch(scalar -> Scalars.contains(scalar, Scalar.Subquery.class::isInstance));
     }
 
-    /** Whether no rival's update can make the condition false. */
-    boolean testsOnlyKey() {
-        List<Scalar> others = new ArrayList<>(write.target().columns());
-        schema.keyColumns()
-                .forEach(column -> others.remove(write.target().columns().get(column)));
-        return !Scalars.contains(condition, others::contains);
-    }
-
     /** Scans the table for the rows that meet the condition. */
     void scan(StatementContext context, Consumer<Change> sink) {
         try (Rows rows = Expressions.select(context, write, write.target(), condition, outputs)) {

@@ -30,7 +30,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -68,6 +67,8 @@ final class SpooledRows implements HeldRows {
 
     /** Whether a change is to a row that an earlier one has written. */
     private boolean hasRewrites;
+
+    private boolean replacesRows;
 
     /** Whether the check has met a key with no row, or several whose rows it had no need to read. */
     private boolean addsRows;
@@ -162,6 +163,7 @@ final class SpooledRows implements HeldRows {
         Optional<Boolean> earlierLeftRow = keys.markOf(change.key());
         isPlain &= leavesRow && earlierLeftRow.isEmpty();
         hasRewrites |= earlierLeftRow.orElse(false);
+        replacesRows |= leavesRow && !earlierLeftRow.orElse(true);
         keys.put(change.key(), leavesRow);
     }
 
@@ -187,6 +189,7 @@ final class SpooledRows implements HeldRows {
         keys.close();
         keys = new SeenKeys(services.memory(), services.spools());
         hasRewrites = false;
+        replacesRows = false;
         count = 0;
         isPlain = true;
         respool(all -> {
@@ -252,25 +255,16 @@ final class SpooledRows implements HeldRows {
     private long checkAll(StatementContext context, Stored stored, Collection<Spool> rounds) {
         var bytes = new LongAdder();
         for (Spool round : rounds) {
-            peek(context, round, batch -> {
-                check(context, stored, batch);
-                batch.forEach(change -> bytes.add((long) change.key().bytes().length
-                        + change.write().value().size()));
-            });
+            try (Claim batches = services.memory().claim(Use.CHANGES)) {
+                context.cancellation().obtain(batches, round.heapBytes(1));
+                round.peekBatches(batch -> {
+                    check(context, stored, batch);
+                    batch.forEach(change -> bytes.add((long) change.key().bytes().length
+                            + change.write().value().size()));
+                });
+            }
         }
         return bytes.sum();
-    }
-
-    private void peek(StatementContext context, Spool round, Consumer<List<Change>> reader) {
-        try (Claim batches = services.memory().claim(Use.CHANGES)) {
-            context.cancellation().obtain(batches, round.heapBytes(1));
-            round.peekBatches(reader);
-        }
-    }
-
-    private static boolean restsOnRow(Change change) {
-        return change.write().ifCommitTimestamp() != 0
-                && !change.write().value().isEmpty();
     }
 
     private long turnOf(Change change) {
@@ -358,21 +352,8 @@ final class SpooledRows implements HeldRows {
     }
 
     @Override
-    public boolean yieldsToRivals(StatementContext context, long round) {
-        var yields = new AtomicBoolean();
-        if (byRound.containsKey(round)) {
-            peek(context, spoolOf(round), batch -> {
-                if (batch.stream().anyMatch(change -> restsOnRow(change) && !hasSureRecipe(change))) {
-                    yields.set(true);
-                }
-            });
-        }
-        return yields.get();
-    }
-
-    private boolean hasSureRecipe(Change change) {
-        Recipe recipe = recipes.get(change.key());
-        return recipe != null && recipe.isSure();
+    public boolean replacesRows() {
+        return replacesRows;
     }
 
     @Override
