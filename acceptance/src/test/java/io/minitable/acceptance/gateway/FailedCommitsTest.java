@@ -243,6 +243,19 @@ class FailedCommitsTest {
     }
 
     @Test
+    void moreRowsThanACommitKeepsTimestampsForAreWrittenTwice() throws Exception {
+        beside("CREATE TABLE v@ (id integer PRIMARY KEY, n integer); INSERT INTO v@ VALUES (0, 0)");
+        begin(
+                loader,
+                "INSERT INTO u@ SELECT i, 0 FROM generate_series(1, 100000) i; DELETE FROM v@;"
+                        + " INSERT INTO u@ SELECT i, 1 FROM generate_series(1, 100000) i ON CONFLICT (id) DO UPDATE SET n = excluded.n;"
+                        + " DELETE FROM u@ WHERE id IN (1, 50000, 100000)");
+
+        assertThat(commit()).isEqualTo("C Z");
+        assertThat(other.rows(named("SELECT count(*), sum(n) FROM u@"))).isEqualTo("99997|99997");
+    }
+
+    @Test
     void ofTwoReloadsThatCommitTogetherOneStays() throws Exception {
         try (Wire second = new Wire(TestCluster.shared(), 1)) {
             begin(loader, RELOAD);

@@ -70,23 +70,24 @@ class HalfwayCommitsTest {
             """;
 
     /**
-     * The commit's answer, the values that row 1 of {@code u@} is left with, what comes while the commit waits for {@code stuck}, and the
-     * rest of its block. A rival adds 5 to the first of those values.
+     * The commit's answer, the values that row 1 of {@code u@} is left with, what comes while the commit waits for {@code stuck}, and its
+     * block. A rival adds 5 to the first of those values.
      */
     private static final String RACES = """
-            C Z / 35 0 / rival / SELECT * FROM t@; DELETE FROM t@; UPDATE u@ SET n = n + 30
-            C Z / 35 0 / rival / SELECT * FROM t@; DELETE FROM t@; UPDATE u@ SET n = n + 0 WHERE id = 2; \
+            C Z / 35 0 / rival / WAIT; SELECT * FROM t@; DELETE FROM t@; UPDATE u@ SET n = n + 30
+            C Z / 35 0 / rival / WAIT; SELECT * FROM t@; DELETE FROM t@; UPDATE u@ SET n = n + 0 WHERE id = 2; \
                     UPDATE u@ SET n = n + 30 WHERE id = 1
-            C Z / 35 0 / rival / SELECT * FROM t@; DELETE FROM t@; \
+            C Z / 35 0 / rival / WAIT; SELECT * FROM t@; DELETE FROM t@; \
                     INSERT INTO u@ VALUES (1, 30, 0) ON CONFLICT (id) DO UPDATE SET n = u@.n + excluded.n
-            C Z / 35 0 / rival / DELETE FROM t@ RETURNING id; UPDATE u@ SET n = n + 30 WHERE id = 1; \
+            C Z / 35 0 / rival / WAIT; DELETE FROM t@ RETURNING id; UPDATE u@ SET n = n + 30 WHERE id = 1; \
                     UPDATE u@ SET n = n + 1 WHERE id = 2
-            C Z / 35 0 / rival / DELETE FROM t@ RETURNING id; UPDATE u@ SET n = n + 30 WHERE id = 1; SAVEPOINT s; \
+            C Z / 35 0 / rival / WAIT; DELETE FROM t@ RETURNING id; UPDATE u@ SET n = n + 30 WHERE id = 1; SAVEPOINT s; \
                     UPDATE u@ SET n = n + 1 WHERE id = 2; ROLLBACK TO s
-            40003 / 5 0 / rival / DELETE FROM t@; UPDATE u@ SET m = m + 1 WHERE id = 1; \
+            40003 / 5 0 / rival / WAIT; DELETE FROM t@; UPDATE u@ SET m = m + 1 WHERE id = 1; \
                     INSERT INTO u@ (id, n) VALUES (1, 30), (2, 30) UPSERT
-            (C|40003) Z / 7 0 / cancel / UPDATE u@ SET n = 7; DELETE FROM t@
-            (C|40003) Z / 7 0 / cancel / DELETE FROM t@ RETURNING id; INSERT INTO u@ (id, n) VALUES (1, 7), (3, 7) UPSERT
+            40003 / 5 1 / rival / DELETE FROM t@; UPDATE u@ SET m = m + 1 WHERE id = 1; WAIT; UPDATE u@ SET n = 1 WHERE id = 1
+            (C|40003) Z / 7 0 / cancel / WAIT; UPDATE u@ SET n = 7; DELETE FROM t@
+            (C|40003) Z / 7 0 / cancel / WAIT; DELETE FROM t@ RETURNING id; INSERT INTO u@ (id, n) VALUES (1, 7), (3, 7) UPSERT
             """;
 
     private record Case(String suffix, String left, String block, Wire session) {}
@@ -189,9 +190,8 @@ class HalfwayCommitsTest {
                 sessions.add(new Wire(cluster));
                 hold(
                         sessions.getLast(),
-                        ("SET minitable.transactions = buffered; BEGIN; INSERT INTO begun@ VALUES (1); STOP; "
-                                        + race.get(3))
-                                .replace("STOP", STOP)
+                        ("SET minitable.transactions = buffered; BEGIN; " + race.get(3))
+                                .replace("WAIT", "INSERT INTO begun@ VALUES (1); " + STOP)
                                 .replace("UPSERT", UPSERT)
                                 .replace("@", suffix));
             }

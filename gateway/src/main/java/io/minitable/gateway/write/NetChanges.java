@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * then goes from its old state to its new one at once, or stays as it is.
  *
  * <p>A row that one round writes and a later one changes is written in both. Either may have to keep its place among the changes to other
- * tables: the first as a copy, and the second as a checkpoint.
+ * tables: the first as a copy, and the second as a checkpoint. {@link RowStamps} keeps rivals from between them.
  */
 final class NetChanges {
     /** More than one key's change can take. Keys beyond it are divided among spools, each of which is folded by itself. */
@@ -36,9 +36,11 @@ final class NetChanges {
 
     private final StatementContext context;
     private final TableSchema schema;
+    private final RowStamps stamps;
     private final Consumer<Change> sink;
 
-    NetChanges(StatementContext context, TableSchema schema, Consumer<Change> sink) {
+    NetChanges(StatementContext context, TableSchema schema, RowStamps stamps, Consumer<Change> sink) {
+        this.stamps = stamps;
         this.context = context;
         this.schema = schema;
         this.sink = sink;
@@ -127,10 +129,15 @@ final class NetChanges {
             }
             Change earlier = folded.get(change.key());
             Change net = change;
-            if (earlier != null && earlier.timestamp() != change.timestamp() && leavesRow(earlier.write())) {
+            if (earlier != null
+                    && earlier.timestamp() != change.timestamp()
+                    && leavesRow(earlier.write())
+                    && stamps.tryFollow(earlier.write())) {
                 sink.accept(earlier);
             } else if (earlier != null) {
-                net = Change.of(join(earlier.write(), change.write(), schema)).committedAt(change.timestamp());
+                // A copy is never put off, and an erasure never brought forward.
+                Change turn = leavesRow(earlier.write()) && leavesRow(change.write()) ? earlier : change;
+                net = Change.of(join(earlier.write(), change.write(), schema)).committedAt(turn.timestamp());
             }
             folded.put(net.key(), net);
             heapBytes += net.heapBytes() - (earlier == null ? 0 : earlier.heapBytes());

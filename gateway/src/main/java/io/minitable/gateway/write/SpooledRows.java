@@ -59,6 +59,7 @@ final class SpooledRows implements HeldRows {
     private final Services services;
     private final Table table;
     private final ReadSize readSize = new ReadSize(64, Spool.BATCH_ROWS);
+    private final RowStamps stamps = new RowStamps();
     private NavigableMap<Long, Spool> byRound = new TreeMap<>();
     private long count;
 
@@ -238,7 +239,7 @@ final class SpooledRows implements HeldRows {
                 Spool net = Spool.of(context)) {
             byRound.values()
                     .forEach(round -> round.peekBatches(batch -> batch.forEach(each -> all.add(each.committedAt(0)))));
-            new NetChanges(context, stored.schema(), net::add).fold(List.of(all));
+            new NetChanges(context, stored.schema(), stamps, net::add).fold(List.of(all));
             foldRounds(context, stored);
             return checkAll(context, stored, List.of(net));
         }
@@ -247,7 +248,10 @@ final class SpooledRows implements HeldRows {
     private void foldRounds(StatementContext context, Stored stored) {
         if (!isPlain) {
             respool(new NetChanges(
-                    context, stored.schema(), change -> spoolOf(turnOf(change)).add(change))::fold);
+                    context,
+                    stored.schema(),
+                    stamps,
+                    change -> spoolOf(turnOf(change)).add(change))::fold);
         }
     }
 
@@ -301,7 +305,7 @@ final class SpooledRows implements HeldRows {
 
     @Override
     public void send(StatementContext context, Stored stored, long round) {
-        send(context, stored, round, _ -> {});
+        send(context, stored, round, stamps::note);
     }
 
     @Override
@@ -327,6 +331,9 @@ final class SpooledRows implements HeldRows {
         if (!byRound.containsKey(round)) {
             return;
         }
+        if (!stamps.isEmpty()) {
+            guard(round, stored);
+        }
         var firstMiss = new AtomicReference<@Nullable Change>();
         try (Spool changes = spoolOf(round)) {
             Sender.Revision revision =
@@ -339,6 +346,14 @@ final class SpooledRows implements HeldRows {
         Change missed = firstMiss.get();
         if (missed != null) {
             throw overtaken(context, stored, missed);
+        }
+    }
+
+    private void guard(long round, Stored stored) {
+        try (Spool unguarded = requireNonNull(byRound.remove(round))) {
+            while (!unguarded.isEmpty()) {
+                unguarded.takeBatch().forEach(change -> spoolOf(round).add(stamps.guard(change, stored.schema())));
+            }
         }
     }
 
