@@ -68,6 +68,7 @@ The [README](../README.md#known-issues) lists the open bugs. These have no `@Kno
 - The gaps before `finish_upgrade`, and those of 0.4's views.
 - A schedule's backups that restored controllers have forgotten.
 - Needless refusals under `auto`.
+- A large statement's trials that miss a recent split.
 
 **Worse than 0.4.0:** a checkpoint can land before its block's deletes if it [may be a copy](bugs/checkpoint-overtook-its-block.md). A block that alternates deletes with other tables' writes takes a round trip for each.
 A reload writes each row twice, and its rows show earlier timestamps in between.

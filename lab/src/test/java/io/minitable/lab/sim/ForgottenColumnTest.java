@@ -12,9 +12,11 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogResponse;
+import io.minitable.testing.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +86,18 @@ class ForgottenColumnTest {
 
     @Test
     void norOneWhoseColumnTheControllersHadRecalled() {
-        assertRefused(openWithColumnsThatClicksReplace(controllers, SALARY));
+        assertRefused(onceClicksAreAdded(openWithForgotten(controllers, SALARY)));
+    }
+
+    @Test
+    @KnownBug(
+            value = "a leader cannot tell a forgotten column from one that it has yet to hear of",
+            failsWith = "Expecting code to raise a throwable")
+    void aPutWithAForgottenColumnIsRefusedThoughNoneHasTakenItsPlace() {
+        Table table = openWithForgotten(List.of(), SALARY);
+
+        assertThatThrownBy(() -> scene.world.await(table.put(List.of(KEY, 1L, 7L))))
+                .isInstanceOf(MinitableException.class);
     }
 
     @Test
@@ -116,13 +129,22 @@ class ForgottenColumnTest {
                 .hasMessageContaining("has forgotten");
     }
 
-    /** Every node goes back to before they were added, and only the program runs on. */
     private Table openWithColumnsThatClicksReplace(Column... columns) {
-        return openWithColumnsThatClicksReplace(List.of(), columns);
+        return onceClicksAreAdded(openWithForgotten(List.of(), columns));
     }
 
-    /** @param forgetful nodes that also go back alone, before the table is opened */
-    private Table openWithColumnsThatClicksReplace(List<SimulatedNode> forgetful, Column... columns) {
+    private Table onceClicksAreAdded(Table table) {
+        scene.world.await(addThroughWitness(CLICKS));
+        scene.runSeconds(1);
+        return table;
+    }
+
+    /**
+     * Every node goes back to before they were added, and only the program runs on.
+     *
+     * @param forgetful nodes that also go back alone, before the table is opened
+     */
+    private Table openWithForgotten(List<SimulatedNode> forgetful, Column... columns) {
         scene.network.isolate("operator");
         List<SimulatedNode> nodes = scene.cluster.nodes();
         List<SimulatedNode.Backup> backups =
@@ -144,8 +166,6 @@ class ForgottenColumnTest {
         nodes.forEach(SimulatedNode::crash);
         nodes.forEach(node -> node.restore(backups.get(nodes.indexOf(node))));
         scene.runSeconds(10);
-        scene.world.await(addThroughWitness(CLICKS));
-        scene.runSeconds(1);
         return table;
     }
 
