@@ -3,8 +3,16 @@ package io.minitable.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.acceptance.TestCluster;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +63,50 @@ class EvolvingSinkTest {
             sql.run("BEGIN; ALTER TABLE evolving ADD note text");
 
             Sql.fails("0A000", () -> Sql.with(statement, 10).execute());
+        }
+    }
+
+    @Test
+    void norByWritesThatAreSentTogether() throws SQLException {
+        TestCluster.shared().execute("CREATE TABLE evolving (id integer PRIMARY KEY)");
+        try (Connection connection = TestCluster.shared().connect(0, "minitable?preferQueryMode=simple");
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET minitable.transactions = buffered");
+            statement.execute("BEGIN; ALTER TABLE evolving ADD note text");
+
+            Sql.fails(
+                    "0A000",
+                    () -> statement.execute("INSERT INTO evolving VALUES (1); INSERT INTO evolving VALUES (2)"));
+        }
+    }
+
+    @Test
+    void ofTwoThatCommitTogetherOneIsToldToTryAgain() throws Exception {
+        try (Sql first = loader();
+                Sql second = Sql.connect(1);
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            second.run("SET minitable.transactions = buffered");
+            for (int round = 0; round < 5; round++) {
+                List<Callable<String>> commits = new ArrayList<>();
+                for (Sql sql : List.of(first, second)) {
+                    sql.run("BEGIN; ALTER TABLE evolving ADD note_%d_%d text".formatted(round, commits.size()));
+                    commits.add(() -> outcomeOfCommit(sql));
+                }
+
+                assertThat(threads.invokeAll(commits))
+                        .extracting(Future::resultNow)
+                        .contains("40001")
+                        .isSubsetOf("40001", "done");
+            }
+        }
+    }
+
+    private static String outcomeOfCommit(Sql sql) {
+        try {
+            sql.run("COMMIT");
+            return "done";
+        } catch (SQLException failure) {
+            return failure.getSQLState();
         }
     }
 

@@ -1,6 +1,7 @@
 package io.minitable.gateway.admin;
 
 import io.minitable.control.ControlClient;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.gateway.catalog.SessionNamespace;
@@ -61,8 +62,14 @@ final class BlockCommands {
                 throw TableChange.changedMeanwhile(table.name());
             }
             var rights = new Rights(commit);
-            new OldKeys(commit, now.requireTable(rights.requireOwned(table.name())), after)
-                    .checkAndAlter(rights.controllers(), List.of());
+            try {
+                new OldKeys(commit, now.requireTable(rights.requireOwned(table.name())), after)
+                        .checkAndAlter(rights.controllers(), List.of());
+            } catch (MinitableException refusal) {
+                boolean hasLostRace = refusal.is(SqlState.NOT_IN_PREREQUISITE_STATE)
+                        && TableChange.idByName(commit.newestCatalog(), table.name(), table.schema()) != table.id();
+                throw hasLostRace ? TableChange.changedMeanwhile(table.name()) : refusal;
+            }
         });
     }
 

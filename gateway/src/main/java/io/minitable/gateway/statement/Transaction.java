@@ -221,8 +221,12 @@ public final class Transaction {
         alteration = atCommit;
     }
 
+    public boolean holdsAlteration() {
+        return alteration != null;
+    }
+
     public void requireNoAlteration() {
-        if (alteration != null) {
+        if (holdsAlteration()) {
             throw alterationIsNotAlone();
         }
     }
