@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.minitable.acceptance.TestCluster;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
+import io.minitable.testing.KnownBug;
 import java.sql.SQLException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -222,6 +223,42 @@ class AbsentFiguresTest {
             })
     void neitherAFalseFloorNorADifferenceOfIntervalsPasses(String sql) throws SQLException {
         assertThat(noticeOf(sql)).contains("sample=off");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kind DESC", "avg(id)"})
+    void anOffsetWithoutALimitMaySkipAnAbsentGroup(String order) throws SQLException {
+        String sql = "SELECT kind, count(*) FROM freight WHERE # GROUP BY 1 $ ORDER BY " + order + " OFFSET 1";
+        assertThat(noticeOf(sql.replace("$", ""))).contains("sample=off");
+        assertThat(noticeOf(sql.replace("$", "HAVING count(*) >= 1000"))).contains("sample=30%");
+    }
+
+    @Test
+    @KnownBug(value = "a join's left floor passes for the right side's", failsWith = "the least of the finer groups")
+    void aFloorCountsOnlyForItsOwnSideOfAJoin() throws SQLException {
+        assertThat(
+                        noticeOf(
+                                "SELECT kind, m FROM (SELECT id % 2 half FROM freight GROUP BY 1 HAVING count(*) > 1000) big JOIN (SELECT id % 2 half, kind, avg(id) m FROM freight WHERE # GROUP BY 1, 2) g USING (half) ORDER BY m LIMIT 1"))
+                .as("the least of the finer groups")
+                .contains("sample=off");
+    }
+
+    @Test
+    @KnownBug(value = "a calendar hides that groups may be absent", failsWith = "the last key with rows")
+    void theLastKeyWithRowsMayBeAbsentBesideACalendar() throws SQLException {
+        assertThat(
+                        noticeOf(
+                                "SELECT k, n FROM generate_series(0, 2) k LEFT JOIN (SELECT kind, count(*) n FROM freight WHERE # GROUP BY 1) g ON kind = k WHERE n > 0 ORDER BY k DESC LIMIT 1"))
+                .as("the last key with rows")
+                .contains("sample=off");
+    }
+
+    @Test
+    @KnownBug(value = "the smallest of named groups is refused", failsWith = "the smallest named group")
+    void theSmallestOfNamedGroupsNeedsNoFloor() throws SQLException {
+        assertThat(noticeOf("SELECT kind, count(*) FROM freight WHERE kind IN (0, 1) GROUP BY 1 ORDER BY 2 LIMIT 1"))
+                .as("the smallest named group")
+                .contains("sample=30%");
     }
 
     private static String noticeOf(String sql) throws SQLException {

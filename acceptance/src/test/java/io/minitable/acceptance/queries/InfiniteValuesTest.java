@@ -48,7 +48,6 @@ class InfiniteValuesTest {
             SELECT avg($) FROM spiked                                             | down | -Infinity
             SELECT sum(-$) FROM spiked                                            | nan  | NaN
             SELECT stddev($) FROM spiked                                          | up   | NaN
-            SELECT sum($) FROM spiked GROUP BY kind ORDER BY 1 DESC LIMIT 1       | nan  | NaN
             SELECT avg(ln($)) FROM spiked                                         | nan  | NaN
             SELECT avg(w) FROM (SELECT sum($) w FROM spiked GROUP BY crate) t     | up   | Infinity
             SELECT avg(ln(w)) FROM (SELECT sum($) w FROM spiked GROUP BY crate) t | up   | Infinity
@@ -58,6 +57,14 @@ class InfiniteValuesTest {
             assertThat(analyst.run(sql.replace("$", column))).containsExactly(List.of(figure));
             analyst.run(sql.replace("$", "plain"));
             assertThat(analyst.notices().getFirst()).contains("sample=30%");
+        }
+    }
+
+    @Test
+    void aGroupOfNothingElseLeadsATopList() throws SQLException {
+        try (Analyst analyst = analyst()) {
+            assertThat(analyst.run("SELECT sum(nan) FROM spiked GROUP BY kind ORDER BY 1 DESC LIMIT 1"))
+                    .containsExactly(List.of("NaN"));
         }
     }
 

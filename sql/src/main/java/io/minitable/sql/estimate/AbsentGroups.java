@@ -181,7 +181,9 @@ final class AbsentGroups {
     Lineage limited(Limit limit, ScalarReader reader) {
         Lineage input = reader.input();
         var limits = new CheckLimits(scaling);
-        if (!mayBeAmong(input) || !(limit.input() instanceof Sort sort) || limit.count() >= TopLists.MOST_PLACES) {
+        if (!mayBeAmong(input)
+                || !(limit.input() instanceof Sort sort)
+                || (limit.count() >= TopLists.MOST_PLACES && limit.offset() == 0)) {
             return limits.apply(limit, input);
         }
         boolean mayCut = limit.count() > 0 && (limit.offset() > 0 || limit.count() < namedAmong(input.relation()));
