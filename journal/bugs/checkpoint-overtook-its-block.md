@@ -36,8 +36,9 @@ Putting deleted rows back needs a live gateway, and cannot undo a delete that is
 - A new or truncated table gets all its rows at once. The first may be copies, so the last go ahead of the erasures in between, though they may be a checkpoint.
 - After 2,000 steps, each of which is one table's writes in one round, a delete no longer ends its round. Copies still go first and the last statement last, but an earlier checkpoint can pass deletes, and a row that is deleted and inserted again can pass its copy if that is in the last statement's table.
 - A total of rows that were read by `SELECT`, and that is written after their deletes, is lost if the commit stops between them, as in 0.4.0. A rival can cause that, by deleting some of the rows, or by changing what the update's condition tests.
+- A checkpoint in its rows' own table is sent with them. The manual now asks for a table of its own, though no fix was shown to be impossible.
 
-**Cost.** A round trip for each step, where there was one for each table. A block that repeats a key in several rounds folds its rows twice, and others can see the earlier value. Speed was not measured.
+**Cost.** A round trip for each step, where there was one for each table. A block that repeats a key in several rounds folds its rows twice, and others can see the earlier value. A block that moves rows one by one takes [2.5 times as long](../cost-of-the-fixes.md#after-the-fourth-release).
 
 **Tests.** `HalfwayCommitsTest` stops each commit at a tablet without a majority, and holds it there for a rival or a cancel. `FailedCommitsTest` has the last statements after `RETURNING`, and the block of over 2,000 steps.
 Those two and `CommitOrderTest` each have a `@KnownBug`, for the first three cases that are left.
