@@ -11,6 +11,7 @@ import io.minitable.gateway.statement.CommitOrder.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -22,9 +23,10 @@ final class CommitPlan {
     /** The order of the turns from the first erasure on whose rows a later write may hold. */
     private enum Phase {
         IN_ORDER,
-        RELOADS,
-        /** Of rows that a DELETE has returned. */
+        /** Writes that take the place of erased rows. */
         REPLACEMENTS,
+        /** Those, from the first on that replaces returned rows. Each may be a copy of what the next erases, so none overtakes it. */
+        LATE_REPLACEMENTS,
         ERASURES,
         CHECKPOINT
     }
@@ -68,14 +70,17 @@ final class CommitPlan {
                 .reduce(delayedSinceRound, Math::min);
         boolean endsWithCheckpoint =
                 sinceRound != NEVER && delayedSinceRound == NEVER && last.hasRows() && facts.isNoCopy(last.tableId());
-        return turns.stream()
-                .sorted(Comparator.comparing(
-                        turn -> turn.step().round() < sinceRound ? Phase.IN_ORDER : phaseOf(turn, endsWithCheckpoint)))
-                .map(Turn::action)
-                .toList();
+        Map<Phase, List<Action>> phases = new EnumMap<>(Phase.class);
+        for (Turn turn : turns) {
+            Phase phase = turn.step().round() < sinceRound
+                    ? Phase.IN_ORDER
+                    : phaseOf(turn, endsWithCheckpoint, phases.containsKey(Phase.LATE_REPLACEMENTS));
+            phases.computeIfAbsent(phase, _ -> new ArrayList<>()).add(turn.action());
+        }
+        return phases.values().stream().flatMap(List::stream).toList();
     }
 
-    private Phase phaseOf(Turn turn, boolean endsWithCheckpoint) {
+    private Phase phaseOf(Turn turn, boolean endsWithCheckpoint, boolean isLate) {
         Step step = turn.step();
         if (step.equals(last) && endsWithCheckpoint) {
             return Phase.CHECKPOINT;
@@ -86,11 +91,10 @@ final class CommitPlan {
         if (step.equals(last) && delayedSinceRound != NEVER) {
             return Phase.IN_ORDER;
         }
-        boolean isReload = facts.isEnded(step.table());
-        if (facts.hasReturnedRows(step.table()) && (isReload || facts.replacesRows(step.tableId()))) {
-            return Phase.REPLACEMENTS;
+        if (!facts.isEnded(step.table()) && !facts.replacesRows(step.tableId())) {
+            return Phase.IN_ORDER;
         }
-        return isReload ? Phase.RELOADS : Phase.IN_ORDER;
+        return isLate || facts.hasReturnedRows(step.table()) ? Phase.LATE_REPLACEMENTS : Phase.REPLACEMENTS;
     }
 
     private void addTurns(List<Step> ofTable) {

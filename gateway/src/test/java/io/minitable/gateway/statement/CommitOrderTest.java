@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.gateway.statement.CommitOrder.Action;
 import io.minitable.gateway.statement.CommitOrder.Remove;
+import io.minitable.gateway.statement.CommitOrder.Send;
 import io.minitable.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The order for a loader that moves its checkpoint after each delete. */
+/** The orders of blocks that have checkpoints and copies. */
 class CommitOrderTest {
     private static final long ROWS = 1;
     private static final long CHECKPOINT = 2;
 
-    private record PlainTables() implements CommitOrder.Facts {
+    private static final long COPIES = 3;
+    private static final long NEW_COPIES = -1;
+
+    private record Tables(Set<String> returned, Set<Long> replaced) implements CommitOrder.Facts {
         @Override
         public boolean isEnded(String table) {
             return false;
@@ -22,12 +26,12 @@ class CommitOrderTest {
 
         @Override
         public boolean hasReturnedRows(String table) {
-            return false;
+            return returned.contains(table);
         }
 
         @Override
         public boolean replacesRows(long tableId) {
-            return false;
+            return replaced.contains(tableId);
         }
 
         @Override
@@ -49,6 +53,41 @@ class CommitOrderTest {
         requireTurnForEach(3_000);
     }
 
+    @Test
+    void rowsAreReplacedOnlyAfterACopyThatHasHadToWait() {
+        var order = new CommitOrder();
+        replaceAll(order, "copies", COPIES);
+        replaceAll(order, "rows", ROWS);
+
+        assertThat(sentTables(order, COPIES, new Tables(Set.of("copies"), Set.of(COPIES, ROWS))))
+                .containsExactly(COPIES, ROWS);
+    }
+
+    @Test
+    void andAfterACopyInANewTableThatHasTheLastStatement() {
+        var order = new CommitOrder();
+        order.addWrites("copies", NEW_COPIES, false, Set.of());
+        replaceAll(order, "rows", ROWS);
+        order.startRound();
+        order.addWrites("copies", NEW_COPIES, false, Set.of());
+
+        assertThat(sentTables(order, NEW_COPIES, new Tables(Set.of(), Set.of(ROWS))))
+                .containsExactly(NEW_COPIES, ROWS);
+    }
+
+    private static void replaceAll(CommitOrder order, String table, long tableId) {
+        order.startRound();
+        order.addWrites(table, tableId, true, Set.of());
+        order.addWrites(table, tableId, false, Set.of());
+    }
+
+    private static List<Long> sentTables(CommitOrder order, long copiesId, Tables tables) {
+        return order.actions(Set.of(ROWS, copiesId), tables).stream()
+                .filter(Send.class::isInstance)
+                .map(action -> ((Send) action).tableId())
+                .toList();
+    }
+
     private static void requireTurnForEach(int deletes) {
         var order = new CommitOrder();
         for (int i = 0; i < deletes; i++) {
@@ -57,7 +96,7 @@ class CommitOrderTest {
             order.addWrites("checkpoint", CHECKPOINT, false, Set.of());
         }
 
-        List<Action> actions = order.actions(Set.of(ROWS, CHECKPOINT), new PlainTables());
+        List<Action> actions = order.actions(Set.of(ROWS, CHECKPOINT), new Tables(Set.of(), Set.of()));
 
         assertThat(actions.stream().filter(Remove.class::isInstance).count())
                 .as("deletes with a turn")
