@@ -60,6 +60,16 @@ class InfiniteValuesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"NaN", "Infinity"})
+    void oneThatIsSampledIsTheMean(String value) throws SQLException {
+        try (Analyst analyst = analyst()) {
+            assertThat(analyst.run("SELECT avg(CASE WHEN id %% 100 = 0 THEN '%s' ELSE plain END) FROM spiked"
+                            .formatted(value)))
+                    .containsExactly(List.of(value));
+        }
+    }
+
     @Test
     void aGroupOfNothingElseLeadsATopList() throws SQLException {
         try (Analyst analyst = analyst()) {

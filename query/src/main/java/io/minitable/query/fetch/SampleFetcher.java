@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -325,7 +326,8 @@ public final class SampleFetcher {
                     throw SqlState.UNAVAILABLE.error("a replica answered for other keys or another time");
                 }
                 long sinceNanos = System.nanoTime();
-                Spools.Spool rows = answered.collect(spools, Long.MAX_VALUE, cancellation);
+                Supplier<Spools.Spool> pages = () -> answered.collect(spools, Long.MAX_VALUE, cancellation);
+                Spools.Spool rows = first.getMore() ? view.work().readOn(pages) : pages.get();
                 view.work().add(part.shard().getId(), first.getWorkNanos(), first.getBuilt());
                 if (first.getMore()) {
                     view.work().add(part.shard().getId(), System.nanoTime() - sinceNanos, false);
@@ -350,9 +352,24 @@ public final class SampleFetcher {
                     return null;
                 }
                 failovers.increment();
-                note(failure);
+                if (failure.is(SqlState.OVERLOADED)
+                        && running.isEmpty()
+                        && untried.isEmpty()
+                        && view.work().hasOpenResults()) {
+                    startOverAfterOpenResults(cancellation);
+                } else {
+                    note(failure);
+                }
                 return null;
             }
+        }
+
+        /** The query's own results may have filled the servers, and would again in another attempt. */
+        private void startOverAfterOpenResults(Cancellation cancellation) {
+            while (view.work().hasOpenResults()) {
+                cancellation.pause(CHECK_INTERVAL);
+            }
+            untried.addAll(part.shard().getReplicasList());
         }
 
         /** The replicas' common complaint if they have one, such as that the watermark is too old. */

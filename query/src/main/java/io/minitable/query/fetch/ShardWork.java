@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public final class ShardWork {
     private final long startWorkNanos = WorkClock.nanos();
     private final Map<Long, Long> workNanosByShard = new HashMap<>();
     private final Map<Long, Long> repeatNanosByShard = new HashMap<>();
+    private final AtomicInteger openResults = new AtomicInteger();
     private boolean hasBuilt;
 
     /**
@@ -52,6 +54,20 @@ public final class ShardWork {
 
     AtomicBoolean isSuspect() {
         return isSuspect;
+    }
+
+    /** Reads the later pages of a result, which takes room on its server meanwhile. */
+    <T> T readOn(Supplier<T> pages) {
+        openResults.incrementAndGet();
+        try {
+            return pages.get();
+        } finally {
+            openResults.decrementAndGet();
+        }
+    }
+
+    boolean hasOpenResults() {
+        return openResults.get() > 0;
     }
 
     public long elapsedNanos() {

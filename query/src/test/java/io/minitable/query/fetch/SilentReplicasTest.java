@@ -12,10 +12,12 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Rate;
 import io.minitable.core.Settings;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.engine.query.Requester;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.Empty;
+import io.minitable.protocol.FetchPageRequest;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.SampleQueryRequest;
@@ -44,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -64,6 +67,9 @@ class SilentReplicasTest {
     private final Semaphore probes = new Semaphore(0);
     private volatile Predicate<Asked> isHeld = _ -> false;
     private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+    private volatile Predicate<Asked> hasTwoPages = _ -> false;
+    private final CompletableFuture<Void> isFetching = new CompletableFuture<>();
+    private final CompletableFuture<Void> lastPage = new CompletableFuture<>();
     private SampleFetcher fetcher;
 
     private record Asked(int server, SampleQueryRequest request, CompletableFuture<Void> turn) {}
@@ -74,6 +80,10 @@ class SilentReplicasTest {
         public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
                 String address, Method<Q, R> method, Q request, Duration timeout) {
             int server = Integer.parseInt(address);
+            if (request instanceof FetchPageRequest) {
+                isFetching.complete(null);
+                return lastPage.thenApply(_ -> (R) QueryPage.getDefaultInstance());
+            }
             if (!(request instanceof SampleQueryRequest query)) {
                 probes.release(server / 2 == LATE_SHARD ? 1 : 0);
                 return silent.contains(server)
@@ -86,7 +96,8 @@ class SilentReplicasTest {
                 one.turn.complete(null);
             }
             var page = QueryPage.newBuilder().setKeys(query.getKeys()).setReadAt(query.getWatermark());
-            return one.turn.thenApply(_ -> (R) page.build());
+            return one.turn.thenApply(
+                    _ -> (R) page.setMore(hasTwoPages.test(one)).build());
         }
 
         @Override
@@ -161,6 +172,23 @@ class SilentReplicasTest {
         Stopwatch wait = Stopwatch.createStarted();
         assertThatThrownBy(() -> ask(view)).hasMessageContaining("it has stopped responding");
         assertThat(wait.elapsed()).isGreaterThan(RemoteQuery.SILENCE_LIMIT);
+    }
+
+    @Test
+    void aShardThatFindsNoRoomIsAskedAgainOnceTheQuerysOtherResultsAreRead() {
+        hasTwoPages = one -> one.server / 2 == 0;
+        isHeld = one -> {
+            boolean isRefused = one.server / 2 == LATE_SHARD && !lastPage.isDone();
+            if (isRefused) {
+                var _ = isFetching.thenRun(() -> one.turn.completeExceptionally(SqlState.OVERLOADED.error("no room")));
+            }
+            return isRefused;
+        };
+        CompletableFuture<Integer> answers = CompletableFuture.supplyAsync(this::ask, Thread::startVirtualThread);
+        isFetching.join();
+        var _ = lastPage.completeOnTimeout(null, 1, TimeUnit.SECONDS);
+
+        assertThat(answers.join()).isEqualTo(SHARDS);
     }
 
     private List<Asked> ofLateShard() {

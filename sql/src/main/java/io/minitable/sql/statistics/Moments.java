@@ -45,10 +45,12 @@ public record Moments(
         return squaredDeviations() == 0 ? 0 : squaredDeviations() * count / (count - 1);
     }
 
-    /** The third moment about the mean over the second: a distance, which is positive if the tail lies above. */
+    /** The third moment about the mean over the second: a distance, which is positive if the tail lies above. It is NaN unless all values are finite. */
     double centralSkew() {
         double cubedDeviations = cubes - 3 * mean() * squares + 2 * mean() * mean() * sum;
-        return squaredDeviations() == 0 ? 0 : Math.clamp(cubedDeviations / squaredDeviations(), -below(), above());
+        return squaredDeviations() == 0
+                ? 0
+                : Math.min(Math.max(cubedDeviations / squaredDeviations(), -below()), above());
     }
 
     /** Rounding spoils central moments where the values lie far from zero, but the extremes still bound them. */
