@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Turns the steps of a whole block into actions, by the rules of {@link CommitOrder}. */
@@ -43,6 +45,9 @@ final class CommitPlan {
 
     private final Step last;
     private final List<Turn> turns = new ArrayList<>();
+
+    /** The tables that were read for writes that have been put off. Their own writes may overwrite what those have copied. */
+    private final Set<String> copiedLate = new HashSet<>();
 
     /** The first round that has rows for the table of the last step, if they all wait for that step. */
     private long delayedSinceRound = NEVER;
@@ -91,9 +96,10 @@ final class CommitPlan {
         if (step.equals(last) && delayedSinceRound != NEVER) {
             return Phase.IN_ORDER;
         }
-        if (!facts.isEnded(step.table()) && !facts.replacesRows(step.tableId())) {
+        if (!facts.isEnded(step.table()) && !facts.replacesRows(step.tableId()) && !copiedLate.contains(step.table())) {
             return Phase.IN_ORDER;
         }
+        requireNonNull(tables.get(step.table())).forEach(each -> copiedLate.addAll(each.sources()));
         return isLate || facts.hasReturnedRows(step.table()) ? Phase.LATE_REPLACEMENTS : Phase.REPLACEMENTS;
     }
 

@@ -75,6 +75,18 @@ class CommitOrderTest {
                 .containsExactly(NEW_COPIES, ROWS);
     }
 
+    @Test
+    void norAreTheyUpdatedAheadOfSuchACopy() {
+        var order = new CommitOrder();
+        order.addWrites("copies", COPIES, true, Set.of());
+        order.addWrites("copies", COPIES, false, Set.of("rows"));
+        order.startRound();
+        order.addWrites("rows", ROWS, false, Set.of());
+
+        assertThat(sentTables(order, COPIES, new Tables(Set.of("copies"), Set.of(COPIES))))
+                .containsExactly(COPIES, ROWS);
+    }
+
     private static void replaceAll(CommitOrder order, String table, long tableId) {
         order.startRound();
         order.addWrites(table, tableId, true, Set.of());
