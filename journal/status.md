@@ -5,7 +5,7 @@ Each target, its latest figure, and the commit that it was measured on. † mark
 ## Reads
 
 **The latest unseen set,** `seventh-corpus`, ran at half size on 723f1b40: [the manual](../docs/performance.md#dashboards) has it. Its very first run, on the code of 22d3cdf4, had 75 misses, an age p99 of 184 ms, a dashboard p99 of 209 ms and 9.6% refused.
-`sixth-corpus` first ran at a quarter of the size on 8ddfd5cc: no miss, 111 ms, 223 ms and 6.2%. PostgreSQL later confirmed 32 of its 32 answers on 400,000 rows, but none of the seventh's was checked.
+`sixth-corpus` first ran at a quarter of the size on 8ddfd5cc: no miss, 111 ms, 223 ms and 6.2%. PostgreSQL later confirmed 32 of its 32 answers on 400,000 rows, and 22 of the seventh's on 200,000.
 
 The rest is at full size, in [three runs each](dashboards-on-kept-results.md). "Fourth" is `bench/fourth-corpus` at 9f814c8f, by when the code had been tuned to it. "Fifth" is `fifth-corpus` at 03d3a524, also tuned to. In brackets is its first, unseen run, at e1e024f7.
 Answers were not checked at this size. On 400,000 changing rows, PostgreSQL confirmed 31 of 31 of both `third-corpus` and `fifth-corpus` (90f0b00f).
@@ -63,34 +63,36 @@ Three quiet runs of 22d3cdf4, with the rows checked. 8ddfd5cc ran between them: 
 
 ## Open
 
-The [README](../README.md#known-issues) lists the open bugs. These have no `@KnownBug` test:
+The [README](../README.md#known-issues) lists the open bugs. Each independent tester (a model) of the latest code found new ones, so there are surely more, above all in a buffered commit that stops halfway. These have no `@KnownBug` test:
 
-- The gaps before `finish_upgrade`, and those of 0.4's views.
-- A schedule's backups that restored controllers have forgotten.
-- Needless refusals under `auto`.
-- A large statement's trials that miss a recent split.
+- In a buffered commit: rows that are lost ahead of their copies, a total after `SELECT` and `DELETE`, and a checkpoint in its rows' own table.
+- Under `auto`: a `NaN` in a divisor or exponent, a top list by a running total, and most needless refusals.
+- A collated view's whole row, a saved catalog name, and a `ROLLUP` with one key in two spellings.
+- Most gaps before `finish_upgrade`, and those of 0.4's views.
+- A schedule's backups that restored controllers have forgotten, a large statement's trials that miss a recent split, and the two waits for the controllers.
 
-**Worse than 0.4.0:** a checkpoint can land before its block's deletes if it [may be a copy](bugs/checkpoint-overtook-its-block.md). A block that alternates deletes with other tables' writes takes a round trip for each.
-A reload writes each row twice, and its rows show earlier timestamps in between.
+No fix was tried for the second and third groups, nor for the forgotten backups.
 
-**Untested or unexplained:** `SmallHeapTest`'s top list failed once on a crowded machine, when its sample server stopped responding.
-
-**Weaker than at 62c02bd4,** by a reviewer (a model): `AgreementTest` needs no majority, `PgDumpTest` asserts the refusal, `SuspectQueryTest` stages its scene again after a hedge, `KeptMemoryTest` waits, and `BadMachineTest` demands no raised age.
-Queries of `AbsentFiguresTest` and `AutomaticAccuracyTest` gained floors, `AutomaticRateTest` allows an hour's staleness, and `TwoClocksTest` excuses reads after a halt.
-
-**`.ci/run` has not run on the code of 96aa897e.** The roll from 0.4.0 passed on it. Of 197 scripts of earlier bugs, 64 ran on 62c02bd4. Nine failed, eight of them on a crowded machine, and were not run again.
-
-**Leads, by reading:** joins now log entries, which is untried on full disks.
-A backup's check of silent servers' disks needs `finish_upgrade`.
+**Worse than 0.4.0:** a checkpoint can land before its block's deletes, and a few copies after their sources' new rows, [where a write may be a copy](bugs/checkpoint-overtook-its-block.md). A reload's rows show earlier timestamps until it ends.
+Reloads, blocks that move rows one by one, and repeats under `auto` take [2.5 to 3.3 times as long](cost-of-the-fixes.md#after-the-fourth-release). [A review](promises-and-tests-since-0.4.md) lists the weaker promises and tests.
+Since that review, the manual has also come to ask for a checkpoint's own table, and to admit that a death and a restart block a tablet while the controllers are down. Neither was shown to have no fix.
 
 **Right answers that are now refused:** under `auto`, [counts by a stored array's elements](bugs/unsampled-row-repeats-an-element.md). At a fixed rate, of 100 totals across sites, 51 are answered where 94 were, while those over 50% off fell from 29 to 10. `import` asks about more valid files.
 
 **Limits in the manual that stand in for a fix,** and so are open: fences without controllers, restored former servers, a large `DELETE` that stops halfway, the servers' quorum, a lossy link's delays, and undated answers under `auto`.
 
-**No independent tester (a model) has tried** e3483ee3, 53c6a8dc, 96db3320, 6a0232ec, 4b5a2a4a, 5e440a57, 3196c0da, 5e3664ae, 240ab48b, fb02d2ba, abc0e330, e1b600b0, d52233ea, 1b3f475a, most of b6acfd43, or the forces of b006f699.
-e30860e5, 960ec91c, 36dce776 and 7331616e ran only under general loads. It is not known whether the tests of 96db3320, 6a0232ec, 4b5a2a4a and abc0e330 were seen to fail. Those of d52233ea were not.
-The scripts that showed the bugs of 240ab48b, fb02d2ba, e1b600b0 and d52233ea were not run again. Most new tests of 3ec4cb08, 856e6362 and 31ca0ec0 were not seen to fail without their code, nor were those of the starting worker and of `import`'s notes.
-The simulator passed 5,000 of 5,000 new seeds on 5e3664ae. Only [plain writes and one panel](cost-of-the-fixes.md#after-the-fourth-release) have been timed.
+**Leads, by reading:** a recall does not carry over `columns_added_version`, which `RivalColumns` and `ColumnPlaces` read. A large reader that lets go of its pins may starve. A correlated `IN` of several columns looks quadratic.
+A backup's check of silent servers' disks needs `finish_upgrade`.
+
+**No independent tester (a model) has tried** 24b6f5b8 and its parent, 321117d8, 240ab48b, 1b3f475a, 6a0232ec, 5e440a57 or abc0e330, nor columns' marks beside nodes of 0.4. Nobody else has checked the changed cases of `HalfwayCommitsTest`.
+The new tests of these were not seen to fail without their fixes: 6a823edc, 743ce882, de2104eb, 861b2b44, fccbbd31, 3470aace, 1fcc2e9d, fada5e1f and d52233ea, and most of those of 3ec4cb08, 856e6362 and 31ca0ec0. It is not known for 96db3320, 6a0232ec, 4b5a2a4a and abc0e330.
+
+**Checks.**
+
+- `.ci/run` passed on c7a45753. On 113d1c36 [one test failed](bugs/query-filled-its-own-server.md). It has not ended on 24b6f5b8.
+- On 113d1c36, the demo, the README's example and the release archive worked from a fresh clone. A checked `workload` passed through three kills and a pause, and PostgreSQL confirmed 22 of 22 answers of `seventh-corpus` on 200,000 rows.
+- The simulator passed 5,000 of 5,000 new seeds on 5e3664ae, and 300 of 300 on 2c7a1626.
+- Of 197 scripts of earlier bugs, 66 passed on 113d1c36 or later.
 
 Dashboards:
 

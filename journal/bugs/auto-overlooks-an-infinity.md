@@ -13,6 +13,7 @@ With that alone, `avg(ln(w))` was still finite, since a logarithm was taken to n
 If the column has such a value, a sum of its logarithm or of its cast to an exact type has no bound, even where a condition on another column leaves the row out.
 
 **Limits.** A tail keeps about 1,000 such rows. Beyond that they are drawn by chance, as equal finite outliers are. At a fixed rate, the bounds of a logarithm's sum still assume finite values.
+A second tester found that `sum(c / y)` and `sum(exp(-y))` still overlook a `NaN` in `y` under `auto`, since `GrowthReader` follows no tail of a divisor or exponent. That is open, and no fix was tried.
 No field is new: by reading, a gateway of 0.4 leaves these rows out of its lists, and a tablet server of 0.4 sends none.
 
 **Tests.** `InfiniteValuesTest`, `TabletTailTest` and `SurveyorTest`. Two of the latter's cases had asserted the fault: that the tail leaves out `NaN`, and that a mean which is `NaN` has a finite bound.

@@ -16,7 +16,7 @@ at the insert's turn, with the update's values.
 - The last statement was computed anew after a rival, in place of all the block's writes to its row. 303 confirmed commits left a counter at 166.
 - A total after `DELETE … RETURNING` was sent after the deletes, since its recipe kept it from missing. But a rival made the deletes miss in part, and two workers lost up to 93 of 1,500 rows.
   Counting copies failed too, after a log line or a `ROLLBACK TO`.
-- Reloads, and writes that replace returned rows, were put off, but other replacements were not. So a copy in such a table followed the replacement of its source, and up to 2,484 of 3,000 rows were lost.
+- Reloads, and writes that replace returned rows, were put off, but other replacements were not. So a copy in such a table followed the replacement of its source, and up to 2,484 of 3,000 rows were lost. Then an `UPDATE` of the source overtook it, and a rival's write cost 19,964 of 20,000 old versions.
 
 **Fix.** Deletes keep their place in the block. A write that follows a delete starts a round, unless its table is alone in it, and each round's deletes go last in it. So it no longer matters which writes are copies.
 A row that two rounds write is sent in both. A commit that erases takes no cancel after its checks.
@@ -24,7 +24,7 @@ A row that two rounds write is sent in both. A commit that erases takes no cance
 A write that is computed from its row keeps a recipe, by which the commit computes it anew if a rival comes after the checks. Only a row's sole write has one.
 Once the client has seen rows, the block keeps 8 MB of them, and before that only its last batch's.
 
-`DELETE … RETURNING` is the exception, since its rows can be copied only afterwards. From there on all erasures wait for all writes, and so do reloads and writes that replace deleted rows. None of those overtakes another, unless it comes before the first that replaces returned rows.
+`DELETE … RETURNING` is the exception, since its rows can be copied only afterwards. From there on all erasures wait for all writes, and so do reloads, writes that replace deleted rows, and writes to a table that one of those has read. None of those overtakes another, unless it comes before the first that replaces returned rows.
 The last statement alone still follows, if its table is too small for their copy and other tables get enough new rows.
 
 **What lost.** The block's order without that exception loses the rows of `DELETE … RETURNING; INSERT` when the gateway dies between them. Refusing that block would stop the commonest way to move a row, which 0.4.0 ran.
@@ -38,6 +38,7 @@ Putting deleted rows back needs a live gateway, and cannot undo a delete that is
 - After 2,000 steps, each of which is one table's writes in one round, a delete no longer ends its round. Copies still go first and the last statement last, but an earlier checkpoint can pass deletes, and a row that is deleted and inserted again can pass its copy if that is in the last statement's table.
 - A total of rows that were read by `SELECT`, and that is written after their deletes, is lost if the commit stops between them, as in 0.4.0. A rival can cause that, by deleting some of the rows, or by changing what the update's condition tests.
 - Returned rows that are replaced are lost at a stop if their copy is in the same table, or comes later and is in a table that is reloaded or has replaced rows too. The latter's statements may equally be the copy of the other.
+- By reading, an `UPDATE` still overtakes such a copy if the client made that from rows that it had read, since it then looks like a total of the returned rows.
 - Beyond 8 MB of keys that one table has written in two rounds, about 80,000, the two writes are folded. A tester lost 41,000 of 120,000 rows by killing the gateway. No fix was tried.
 - A checkpoint in its rows' own table is sent with them. The manual now asks for a table of its own, though no fix was shown to be impossible.
 

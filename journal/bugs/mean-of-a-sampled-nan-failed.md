@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `InfiniteValuesTest.oneThatIsSampledIsTheMean`.
+**Test.** `InfiniteValuesTest.oneThatIsSampledIsTheMean`, which was not run without the fix. The tester's script failed before it, and passes.

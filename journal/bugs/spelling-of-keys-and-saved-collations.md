@@ -31,4 +31,5 @@ The tester saw these once each, and they have no test:
 
 - `DISTINCT ON` a subquery that `ORDER BY` repeats gives `42P10`, and `grouping` of an uncorrelated subquery `42803`.
 - A computed `'9.9999e2'::numeric(4,1)` gives 999.9 in place of `22003`.
+- `ROLLUP (g IN (SELECT …), t.g IN (SELECT …))` has two keys, where PostgreSQL has one.
 - `lower(convert_from(…))` has the wrong collation.
