@@ -89,10 +89,11 @@ The new tests of these were not seen to fail without their fixes: 6a823edc, 743c
 
 **Checks.**
 
-- `.ci/run` passed on c7a45753. On 113d1c36 [one test failed](bugs/query-filled-its-own-server.md). It has not ended on 24b6f5b8.
+- `.ci/run` passed on c7a45753. On 113d1c36 [one test failed](bugs/query-filled-its-own-server.md). It passed once on 24b6f5b8, the final code, with 7,317 tests and none skipped.
 - On 113d1c36, the demo, the README's example and the release archive worked from a fresh clone. A checked `workload` passed through three kills and a pause, and PostgreSQL confirmed 22 of 22 answers of `seventh-corpus` on 200,000 rows.
-- The simulator passed 5,000 of 5,000 new seeds on 5e3664ae, and 300 of 300 on 2c7a1626.
-- Of 197 scripts of earlier bugs, 66 passed on 113d1c36 or later.
+- The simulator passed 5,000 of 5,000 new seeds on 5e3664ae, and 300 of 300 on 2c7a1626. Of the 10,000 that are wanted, the rest were not run, nor any on the final code beyond those of CI. The seeded tests were not run on new seeds there.
+- Of 197 scripts of earlier bugs, 178 passed: 112 on 24b6f5b8, and 66 on 113d1c36 or a61e6c1d. 17 were not run. Two stop in their set-up: `tour-of-forgotten-history` was given no argument, and the force of `known-a1-b2-old-replicas-answer-after-a-force` is refused.
+  Three of the 178 also failed once on a crowded machine: one in its set-up, one at a time limit, and `old-restore-job-drops-the-live-table` in a read whose result was not logged. Its next read had every row.
 
 Dashboards:
 
