@@ -67,9 +67,9 @@ The [README](../README.md#known-issues) lists the open bugs. Each independent te
 
 - In a buffered commit: rows that are lost ahead of their copies, a total after `SELECT` and `DELETE`, and a checkpoint in its rows' own table.
 - Under `auto`: a `NaN` in a divisor or exponent, a top list by a running total, and most needless refusals.
-- A collated view's whole row, a saved catalog name, and a `ROLLUP` with one key in two spellings.
-- Most gaps before `finish_upgrade`, and those of 0.4's views.
-- A schedule's backups that restored controllers have forgotten, a large statement's trials that miss a recent split, and the two waits for the controllers.
+- A collated view's whole row, a saved catalog name, a `ROLLUP` with one key in two spellings, and [four small differences](bugs/spelling-of-keys-and-saved-collations.md#other-leads).
+- Most gaps before `finish_upgrade`, and those of 0.4's views and Java clients.
+- A schedule's backups that restored controllers have forgotten, a large statement's trials that miss a recent split, the two waits for the controllers, an alteration after a rolled-back write, and `salvage`'s repeated rows.
 
 No fix was tried for the second and third groups, nor for the forgotten backups.
 
@@ -77,14 +77,16 @@ No fix was tried for the second and third groups, nor for the forgotten backups.
 Reloads, blocks that move rows one by one, and repeats under `auto` take [2.5 to 3.3 times as long](cost-of-the-fixes.md#after-the-fourth-release). [A review](promises-and-tests-since-0.4.md) lists the weaker promises and tests.
 Since that review, the manual has also come to ask for a checkpoint's own table, and to admit that a death and a restart block a tablet while the controllers are down. Neither was shown to have no fix.
 
-**Right answers that are now refused:** under `auto`, [counts by a stored array's elements](bugs/unsampled-row-repeats-an-element.md). At a fixed rate, of 100 totals across sites, 51 are answered where 94 were, while those over 50% off fell from 29 to 10. `import` asks about more valid files.
+**Right answers that are now refused:** under `auto`, [counts by a stored array's elements](bugs/unsampled-row-repeats-an-element.md), a limit by key that cuts, `max(day) OVER ()` even with a floor, and sums of a logarithm of a column with a `NaN` anywhere. Those read the source if they can. A subquery that `ROLLUP` spells differently, and `CREATE TABLE AS` with `COLLATE`, are refused. At a fixed rate, of 100 totals across sites, 51 are answered where 94 were, while those over 50% off fell from 29 to 10. `import` asks about more valid files.
 
-**Limits in the manual that stand in for a fix,** and so are open: fences without controllers, restored former servers, a large `DELETE` that stops halfway, the servers' quorum, a lossy link's delays, and undated answers under `auto`.
+**Limits in the manual that stand in for a fix,** and so are open: fences without controllers, restored former servers, a large `DELETE` that stops halfway, the servers' quorum, a lossy link's delays, undated answers under `auto` and those too large to judge, a death and a restart without controllers, and a checkpoint's own table.
+For paused clocks, a falling watermark and the exceptions of `read_at` and `'mark'`, the review found no proof that a fix is impossible, or did not look for one.
 
 **Leads, by reading:** a recall does not carry over `columns_added_version`, which `RivalColumns` and `ColumnPlaces` read. A large reader that lets go of its pins may starve. A correlated `IN` of several columns looks quadratic.
 A backup's check of silent servers' disks needs `finish_upgrade`.
 
-**No independent tester (a model) has tried** 24b6f5b8 and its parent, 321117d8, 240ab48b, 1b3f475a, 6a0232ec, 5e440a57 or abc0e330, nor columns' marks beside nodes of 0.4. Nobody else has checked the changed cases of `HalfwayCommitsTest`.
+**No independent tester (a model) has tried** 24b6f5b8 and its parent, c7a45753, 113d1c36, 321117d8, 6a275f6d, 9427d61d, a07f3af3, 626d4fd2, fada5e1f, 240ab48b, 1b3f475a, 6a0232ec, 5e440a57 or abc0e330, nor columns' marks beside nodes of 0.4. The gate of 113d1c36 has no test.
+Nobody else has checked the changed cases of `HalfwayCommitsTest`, or the last changes to `LocalTables` and `ForgottenRestoreTest`. The review covers `SpoolsTest`, `PlantedBug`, `BackupRunsTest`, `FearedFailuresTest`, `BiasTest`, `Analyst` and `EndlessSourcesTest` only by a general verdict.
 The new tests of these were not seen to fail without their fixes: 6a823edc, 743ce882, de2104eb, 861b2b44, fccbbd31, 3470aace, 1fcc2e9d, fada5e1f and d52233ea, and most of those of 3ec4cb08, 856e6362 and 31ca0ec0. It is not known for 96db3320, 6a0232ec, 4b5a2a4a and abc0e330.
 
 **Checks.**
@@ -92,7 +94,7 @@ The new tests of these were not seen to fail without their fixes: 6a823edc, 743c
 - `.ci/run` passed on c7a45753. On 113d1c36 [one test failed](bugs/query-filled-its-own-server.md). It passed once on 24b6f5b8, the final code, with 7,317 tests and none skipped.
 - On 113d1c36, the demo, the README's example and the release archive worked from a fresh clone. A checked `workload` passed through three kills and a pause, and PostgreSQL confirmed 22 of 22 answers of `seventh-corpus` on 200,000 rows.
 - The simulator passed 5,000 of 5,000 new seeds on 5e3664ae, and 300 of 300 on 2c7a1626. Of the 10,000 that are wanted, the rest were not run, nor any on the final code beyond those of CI. The seeded tests were not run on new seeds there.
-- Of 197 scripts of earlier bugs, 178 passed: 112 on 24b6f5b8, and 66 on 113d1c36 or a61e6c1d. 17 were not run. Two stop in their set-up: `tour-of-forgotten-history` was given no argument, and the force of `known-a1-b2-old-replicas-answer-after-a-force` is refused.
+- Of 197 scripts of earlier bugs, 178 passed: 112 on 24b6f5b8, and 66 on 113d1c36 or a61e6c1d. 17 were not run. The roll from 0.4.0, back and forward again passed on 24b6f5b8, with 6,693 writes. Tails' rows of infinite size add no field, and have no gate. Two stop in their set-up: `tour-of-forgotten-history` was given no argument, and the force of `known-a1-b2-old-replicas-answer-after-a-force` is refused.
   Three of the 178 also failed once on a crowded machine: one in its set-up, one at a time limit, and `old-restore-job-drops-the-live-table` in a read whose result was not logged. Its next read had every row.
 
 Dashboards:
