@@ -1,0 +1,24 @@
+package io.minitable.core;
+
+/**
+ * Something that the previous release would refuse or read differently, and so is used only from a cluster version on. A gate can be
+ * deleted once {@link Build#oldest} has reached its version.
+ */
+public enum Gate {
+    /** Commits that stage their rows on tablets, and take effect at one timestamp. */
+    ATOMIC_COMMITS(6);
+
+    private final int since;
+
+    Gate(int since) {
+        this.since = since;
+    }
+
+    public ClusterVersion since() {
+        return new ClusterVersion(since);
+    }
+
+    public boolean isOpenAt(ClusterVersion active) {
+        return active.number() >= since;
+    }
+}
