@@ -1,5 +1,7 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.protocol.CommitRequest;
+import io.minitable.protocol.CommitResponse;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
@@ -33,6 +35,10 @@ public final class TabletMethods {
 
     public static final Method<SweepRequest, SweepResponse> SWEEP = Method.bulk(
                     "tablet.sweep", SweepRequest.parser(), SweepResponse.parser())
+            .forClients();
+
+    public static final Method<CommitRequest, CommitResponse> COMMIT = Method.live(
+                    "tablet.commit", CommitRequest.parser(), CommitResponse.parser())
             .forClients();
 
     public static final Method<PinRequest, PinResponse> PIN =
