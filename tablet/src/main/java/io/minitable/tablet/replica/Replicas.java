@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -78,6 +79,7 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     private @Nullable List<Replica> leading;
     private int rewinds;
     private final List<Runnable> changeListeners = new ArrayList<>();
+    private final List<Consumer<Replica>> commitListeners = new ArrayList<>();
     private RowGuard guard = new RowGuard() {};
     private Function<List<DroppedEntries>, CompletableFuture<Void>> keeperOfWrites = _ -> Futures.done();
 
@@ -104,6 +106,18 @@ public final class Replicas implements StateStore<List<WriteResult>> {
     /** The listener hears of every new leader, member, split, merge and seal. It must not call back into a group. */
     public void onChange(Runnable listener) {
         changeListeners.add(listener);
+    }
+
+    /**
+     * The listener hears of each entry that has changed a replica's parts or outcomes, on leaders and followers, right after it is
+     * applied. It must not call back into a group. Those that a new leader or a new replica starts with show only to {@link #onChange}.
+     */
+    public void onCommitsChange(Consumer<Replica> listener) {
+        commitListeners.add(listener);
+    }
+
+    void commitsChanged(Replica replica) {
+        commitListeners.forEach(listener -> listener.accept(replica));
     }
 
     /** Call it before any group has had a turn. */

@@ -39,6 +39,8 @@ public final class Tablet {
     private final Store store;
     private final RetryRecords retries;
     private final ChangeTail tail;
+    private final Parts parts = new Parts();
+    private final Outcomes outcomes = new Outcomes();
     private TabletRecord record;
     private KeyRange range;
 
@@ -472,6 +474,19 @@ public final class Tablet {
     /** Every write at or below this time has been applied. */
     public long last() {
         return Math.max(Math.max(last, closed), sharedClosed == null ? 0 : sharedClosed.getAsLong());
+    }
+
+    /** Every captured change at or below this time is in the change log. It is {@link #last}, unless a commit holds it back. */
+    public long settled() {
+        return parts.isEmpty() ? last() : Math.min(last(), parts.capturedFrom() - 1);
+    }
+
+    public Parts parts() {
+        return parts;
+    }
+
+    public Outcomes outcomes() {
+        return outcomes;
     }
 
     /** No row has changed after this timestamp. */

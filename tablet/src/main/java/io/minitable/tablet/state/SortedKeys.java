@@ -1,0 +1,196 @@
+package io.minitable.tablet.state;
+
+import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sorted set of keys that takes little more memory than their bytes, since a commit may lock millions. A {@code TreeSet} takes
+ * about 90 bytes for a key of 9, and this about 20.
+ *
+ * <p>The keys lie back to back in leaves. No leaf is empty, and each is filed under a key that is at most its first, and above all
+ * those of the leaves before it.
+ */
+final class SortedKeys implements Iterable<Key> {
+    private static final int LEAF_KEYS = 64;
+
+    private final TreeMap<Key, Leaf> leaves = new TreeMap<>();
+    private int size;
+
+    int size() {
+        return size;
+    }
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    boolean contains(Key key) {
+        Map.Entry<Key, Leaf> filed = leaves.floorEntry(key);
+        return filed != null && filed.getValue().search(key) >= 0;
+    }
+
+    boolean overlaps(KeyRange range) {
+        Key first = ceiling(range.start());
+        return first != null && range.contains(first);
+    }
+
+    private @Nullable Key ceiling(Key key) {
+        Map.Entry<Key, Leaf> filed = leaves.floorEntry(key);
+        if (filed != null) {
+            int found = filed.getValue().search(key);
+            int index = found < 0 ? -found - 1 : found;
+            if (index < filed.getValue().count) {
+                return filed.getValue().key(index);
+            }
+        }
+        Map.Entry<Key, Leaf> next = leaves.higherEntry(key);
+        return next == null ? null : next.getValue().key(0);
+    }
+
+    /** Says whether the key is new. */
+    boolean add(Key key) {
+        Map.Entry<Key, Leaf> filed = leaves.floorEntry(key);
+        Leaf leaf = filed != null ? filed.getValue() : leaves.isEmpty() ? new Leaf() : takeFirstLeaf();
+        if (filed == null) {
+            leaves.put(Key.EMPTY, leaf);
+        }
+        int found = leaf.search(key);
+        if (found >= 0) {
+            return false;
+        }
+        leaf.insert(-found - 1, key);
+        size++;
+        if (leaf.count > LEAF_KEYS) {
+            // Keys often come in order, and then leave full leaves behind.
+            Leaf upper = leaf.cutAt(-found - 1 == LEAF_KEYS ? LEAF_KEYS : LEAF_KEYS / 2);
+            leaves.put(upper.key(0), upper);
+        }
+        return true;
+    }
+
+    private Leaf takeFirstLeaf() {
+        return leaves.pollFirstEntry().getValue();
+    }
+
+    /** Removes the keys from this one on, and returns them. */
+    SortedKeys cutAt(Key key) {
+        SortedKeys upper = new SortedKeys();
+        Map<Key, Leaf> whole = leaves.tailMap(key);
+        upper.leaves.putAll(whole);
+        whole.clear();
+        Map.Entry<Key, Leaf> last = leaves.lastEntry();
+        if (last != null) {
+            int found = last.getValue().search(key);
+            Leaf rest = last.getValue().cutAt(found < 0 ? -found - 1 : found);
+            if (rest.count > 0) {
+                upper.leaves.put(key, rest);
+            }
+            if (last.getValue().count == 0) {
+                leaves.pollLastEntry();
+            }
+        }
+        upper.leaves.values().forEach(leaf -> upper.size += leaf.count);
+        size -= upper.size;
+        return upper;
+    }
+
+    /** Removes so many of the lowest keys. */
+    void removeFirst(int count) {
+        size -= count;
+        for (int left = count; left > 0; ) {
+            Leaf leaf = takeFirstLeaf();
+            if (leaf.count > left) {
+                leaves.put(Key.EMPTY, leaf.cutAt(left));
+            }
+            left -= leaf.count;
+        }
+    }
+
+    @Override
+    public Iterator<Key> iterator() {
+        Iterator<Leaf> rest = leaves.values().iterator();
+        return new Iterator<>() {
+            private Leaf leaf = new Leaf();
+            private int index;
+
+            @Override
+            public boolean hasNext() {
+                return index < leaf.count || rest.hasNext();
+            }
+
+            @Override
+            public Key next() {
+                if (!hasNext()) {
+                    throw new NoSuchElementException();
+                }
+                if (index == leaf.count) {
+                    leaf = rest.next();
+                    index = 0;
+                }
+                return leaf.key(index++);
+            }
+        };
+    }
+
+    /** Key {@code i} is the bytes from {@code starts[i]} up to {@code starts[i + 1]}. */
+    private static final class Leaf {
+        private byte[] bytes = {};
+        private int[] starts = {0};
+        private int count;
+
+        Key key(int index) {
+            return Key.wrap(Arrays.copyOfRange(bytes, starts[index], starts[index + 1]));
+        }
+
+        /** As {@link Arrays#binarySearch}. */
+        int search(Key key) {
+            int low = 0;
+            int high = count - 1;
+            while (low <= high) {
+                int middle = (low + high) >>> 1;
+                int order = Arrays.compareUnsigned(
+                        bytes, starts[middle], starts[middle + 1], key.bytes(), 0, key.bytes().length);
+                if (order == 0) {
+                    return middle;
+                }
+                low = order < 0 ? middle + 1 : low;
+                high = order < 0 ? high : middle - 1;
+            }
+            return -low - 1;
+        }
+
+        void insert(int index, Key key) {
+            int length = key.bytes().length;
+            int used = starts[count];
+            if (used + length > bytes.length) {
+                bytes = Arrays.copyOf(bytes, (used + length) * 3 / 2);
+            }
+            if (count + 2 > starts.length) {
+                starts = Arrays.copyOf(starts, Math.min(2 * count, LEAF_KEYS) + 2);
+            }
+            System.arraycopy(bytes, starts[index], bytes, starts[index] + length, used - starts[index]);
+            System.arraycopy(key.bytes(), 0, bytes, starts[index], length);
+            for (int i = ++count; i > index; i--) {
+                starts[i] = starts[i - 1] + length;
+            }
+        }
+
+        /** Removes the keys from this index on, and returns them. */
+        Leaf cutAt(int index) {
+            Leaf upper = new Leaf();
+            upper.count = count - index;
+            upper.bytes = Arrays.copyOfRange(bytes, starts[index], starts[count]);
+            upper.starts = new int[upper.count + 1];
+            Arrays.setAll(upper.starts, i -> starts[index + i] - starts[index]);
+            count = index;
+            bytes = Arrays.copyOf(bytes, starts[index]);
+            return upper;
+        }
+    }
+}
