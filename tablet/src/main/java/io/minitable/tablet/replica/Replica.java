@@ -157,12 +157,10 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         if (!replicas.mayServe(this)) {
             throw mayBeOutdated();
         }
-        if (isSealed()) {
-            throw Tablet.sealedError();
-        }
-        if (isFrozen()) {
+        if (isFrozen() && !isSealed()) {
             throw new NotLeaderException(null);
         }
+        TableFences.requireOpenToReads(tablet.record());
     }
 
     /** Starts to load rows for {@link Tablet#get}. */

@@ -172,11 +172,13 @@ public final class AdminService {
     /** A frozen tablet's keys may be another's by now, which would not have the fence. */
     private CompletableFuture<TabletAdminResponse> fence(FenceTabletRequest request) {
         Replica leader = leader(request.getTabletId());
-        return answer(
-                leader.id(),
-                leader.proposer()
-                        .command(TabletCommand.newBuilder().addRaisedFences(request.getFenceId()))
-                        .thenRun(() -> requireUnfrozen(leader)));
+        TabletCommand.Builder raise = TabletCommand.newBuilder()
+                .addRaisedFences(request.getFenceId())
+                .setFencesReads(request.getStopsReads());
+        return answer(leader.id(), leader.proposer().command(raise).thenRun(() -> requireUnfrozen(leader)))
+                .thenApply(answer -> answer.toBuilder()
+                        .setFencedAt(request.getStopsReads() ? leader.last() : 0)
+                        .build());
     }
 
     private static void requireUnfrozen(Replica leader) {

@@ -16,7 +16,7 @@ import io.minitable.tablet.pin.Pin;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.Overrun;
-import io.minitable.tablet.state.Tablet;
+import io.minitable.tablet.state.TableFences;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -75,13 +75,11 @@ public final class PinService {
     }
 
     private PinResponse answer(PinRequest request, Replica replica) {
-        if (replica.isSealed()) {
-            throw Tablet.sealedError();
-        }
-        Pin pin = replicas.pins().find(request.getStep().getPinId(), replica.id());
-        if (replica.isFrozen()) {
+        if (replica.isFrozen() && !replica.isSealed()) {
             return redirect(request);
         }
+        TableFences.requireOpenToReads(replica.tablet().record());
+        Pin pin = replicas.pins().find(request.getStep().getPinId(), replica.id());
         if (pin == null) {
             // Others may have taken the room while its entry was in the log.
             requireRoom(request.getStep());

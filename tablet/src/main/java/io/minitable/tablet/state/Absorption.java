@@ -125,6 +125,8 @@ public final class Absorption {
                 .setMostCells(Math.max(left.getMostCells(), right.getMostCells()))
                 .clearFences()
                 .addAllFences(TableFences.union(left.getFencesList(), right.getFencesList()))
+                .clearReadFences()
+                .addAllReadFences(TableFences.union(left.getReadFencesList(), right.getReadFencesList()))
                 .clearLastChildId()
                 .clearHistories();
         histories.parts().stream()
