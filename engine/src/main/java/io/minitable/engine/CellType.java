@@ -5,22 +5,16 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.sql.Blob;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
-import org.duckdb.DuckDBAppender;
-import org.jspecify.annotations.Nullable;
 
 /**
- * How values of a DuckDB type are taken from a result, written in a batch and appended to a table.
+ * How values of a DuckDB type are written in a batch.
  *
- * <p>In between they are <em>raw</em>: dates and times are DuckDB's own numbers. The driver's
+ * <p>Outside it they are <em>raw</em>: dates and times are DuckDB's own numbers. The driver's
  * conversions go through the machine's time zone, and lose an hour each year.
  */
-enum CellType {
+public enum CellType {
     BOOLEAN,
     SMALLINT,
     INTEGER,
@@ -42,11 +36,11 @@ enum CellType {
     SMALL_INTEGER,
     OTHER;
 
-    static CellType[] of(List<String> types) {
+    public static CellType[] of(List<String> types) {
         return types.stream().map(CellType::of).toArray(CellType[]::new);
     }
 
-    static CellType of(String type) {
+    public static CellType of(String type) {
         if (type.endsWith("]")) {
             return LIST;
         }
@@ -72,25 +66,8 @@ enum CellType {
         };
     }
 
-    boolean travelsAsText() {
+    public boolean travelsAsText() {
         return compareTo(INTERVAL) >= 0;
-    }
-
-    @Nullable
-    Object read(ResultSet results, int column) throws SQLException {
-        Object raw = switch (this) {
-            case BOOLEAN -> results.getBoolean(column);
-            case SMALLINT -> results.getShort(column);
-            case INTEGER -> results.getInt(column);
-            case BIGINT, TIMESTAMP, TIMESTAMPTZ -> results.getLong(column);
-            case FLOAT -> results.getFloat(column);
-            case DOUBLE -> results.getDouble(column);
-            case BLOB -> results.getObject(column) instanceof Blob blob ? blob.getBytes(1, (int) blob.length()) : null;
-            case DATE -> results.getObject(column) instanceof LocalDate date ? (int) date.toEpochDay() : null;
-            case HUGEINT, DECIMAL, UUID -> results.getObject(column);
-            case VARCHAR, INTERVAL, TIME, LIST, SMALL_INTEGER, OTHER -> results.getString(column);
-        };
-        return results.wasNull() ? null : raw;
     }
 
     void encode(CodedOutputStream out, Object raw) throws IOException {
@@ -114,7 +91,7 @@ enum CellType {
         }
     }
 
-    Object decode(CodedInputStream in) throws IOException {
+    public Object decode(CodedInputStream in) throws IOException {
         return switch (this) {
             case BOOLEAN -> in.readBool();
             case SMALLINT -> (short) in.readSInt64();
@@ -141,29 +118,5 @@ enum CellType {
             unscaled = unscaled << Byte.SIZE | Byte.toUnsignedLong(in.readRawByte());
         }
         return BigDecimal.valueOf(unscaled, scale);
-    }
-
-    /** Text may also be given as its UTF-8 bytes. */
-    void append(DuckDBAppender appender, Object raw) throws SQLException {
-        switch (this) {
-            case BOOLEAN -> appender.append((boolean) raw);
-            case SMALLINT -> appender.append((short) raw);
-            case INTEGER -> appender.append((int) raw);
-            case BIGINT -> appender.append((long) raw);
-            case DATE -> appender.appendEpochDays((int) raw);
-            case TIMESTAMP, TIMESTAMPTZ -> appender.appendEpochMicros((long) raw);
-            case FLOAT -> appender.append((float) raw);
-            case DOUBLE -> appender.append((double) raw);
-            case HUGEINT -> appender.append((BigInteger) raw);
-            case DECIMAL -> appender.append((BigDecimal) raw);
-            case UUID -> appender.append((UUID) raw);
-            case BLOB, VARCHAR, INTERVAL, TIME, LIST, SMALL_INTEGER, OTHER -> {
-                if (raw instanceof byte[] bytes) {
-                    appender.append(bytes);
-                } else {
-                    appender.append((String) raw);
-                }
-            }
-        }
     }
 }

@@ -1,7 +1,5 @@
 package io.minitable.engine;
 
-import io.minitable.engine.function.JavaFunction;
-import io.minitable.engine.function.ZoneFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -64,8 +62,7 @@ public final class Engine implements AutoCloseable {
             var connection = new DuckDBDriver().connect("jdbc:duckdb:", options(spill, memoryBytes, threads));
             var engine = new Engine((DuckDBConnection) connection, home);
             engine.lockDown(files);
-            JavaFunction.defineAll(connection);
-            ZoneFunction.defineAll(connection);
+            Callbacks.defineAll(connection);
             unlinkUnpackedLibrary();
             return engine;
         } catch (IOException e) {

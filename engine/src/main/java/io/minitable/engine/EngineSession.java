@@ -175,7 +175,7 @@ public final class EngineSession implements QuerySession {
      * p0, p1 and so on. All the batches of a relation must have the same types.
      */
     public void load(String relation, RowBatch batch) {
-        load(relation, batch.getTypesList(), writer -> RowBatches.appendTo(writer, batch));
+        load(relation, batch.getTypesList(), writer -> writer.addAll(batch));
     }
 
     /** As {@link #load(String, RowBatch)}, but the batch takes the place of any earlier ones. */

@@ -3,57 +3,31 @@ package io.minitable.engine;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
-import java.sql.Array;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
-import org.jspecify.annotations.Nullable;
 
 /** Converts between the raw values of {@link CellType} and the Java values that callers use. */
-final class JavaValues {
+public final class JavaValues {
     /** DuckDB's infinite timestamps and dates are these numbers and their negations. */
     private static final long INFINITE_MICROS = Long.MAX_VALUE;
 
     private static final int INFINITE_DAYS = Integer.MAX_VALUE;
-    private static final int ELEMENT_COLUMN = 2;
+    private static final HexFormat BYTE_ESCAPES = HexFormat.of().withPrefix("\\x");
 
     private JavaValues() {}
 
-    static @Nullable Object read(ResultSet results, int column, String type, CellType cell) throws SQLException {
-        if (cell == CellType.LIST) {
-            return results.getObject(column) instanceof Array array ? list(array, elementOf(type)) : null;
-        }
-        Object raw = cell.read(results, column);
-        return raw == null ? null : fromRaw(cell, raw);
-    }
-
-    private static List<@Nullable Object> list(Array array, String elementType) throws SQLException {
-        List<@Nullable Object> elements = new ArrayList<>();
-        CellType cell = CellType.of(elementType);
-        ResultSet results = array.getResultSet();
-        while (results.next()) {
-            // The driver fails to give a time inside a list as text.
-            elements.add(
-                    cell == CellType.TIME
-                            ? results.getObject(ELEMENT_COLUMN)
-                            : read(results, ELEMENT_COLUMN, elementType, cell));
-        }
-        return elements;
-    }
-
-    static String elementOf(String listType) {
+    public static String elementOf(String listType) {
         return listType.substring(0, listType.lastIndexOf('['));
     }
 
-    static Object fromRaw(CellType cell, Object raw) {
+    public static Object fromRaw(CellType cell, Object raw) {
         return switch (cell) {
             case DATE -> date((int) raw);
             case TIMESTAMP -> timestamp((long) raw);
@@ -66,7 +40,7 @@ final class JavaValues {
         };
     }
 
-    static boolean isInfinite(CellType cell, Object raw) {
+    public static boolean isInfinite(CellType cell, Object raw) {
         return switch (cell) {
             case DATE -> Math.abs((int) raw) == INFINITE_DAYS;
             case TIMESTAMP, TIMESTAMPTZ -> Math.abs((long) raw) == INFINITE_MICROS;
@@ -96,7 +70,7 @@ final class JavaValues {
         return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
     }
 
-    static Object toRaw(String type, CellType cell, Object value) {
+    public static Object toRaw(String type, CellType cell, Object value) {
         return switch (cell) {
             case SMALLINT -> ((Number) value).shortValue();
             case INTEGER -> ((Number) value).intValue();
@@ -111,11 +85,11 @@ final class JavaValues {
         };
     }
 
-    static int precisionOf(String decimalType) {
+    public static int precisionOf(String decimalType) {
         return Integer.parseInt(decimalType.substring(decimalType.indexOf('(') + 1, decimalType.indexOf(',')));
     }
 
-    static int scaleOf(String decimalType) {
+    public static int scaleOf(String decimalType) {
         return Integer.parseInt(decimalType
                 .substring(decimalType.indexOf(',') + 1, decimalType.length() - 1)
                 .strip());
@@ -145,6 +119,10 @@ final class JavaValues {
         return text.toString();
     }
 
+    public static String escapeBytes(byte[] value) {
+        return BYTE_ESCAPES.formatHex(value);
+    }
+
     private static String elementText(String type, Object element) {
         if (element instanceof LocalDate || element instanceof LocalDateTime || element instanceof Instant) {
             CellType cell = element instanceof LocalDate ? CellType.DATE : CellType.TIMESTAMP;
@@ -155,6 +133,6 @@ final class JavaValues {
             // ISO 8601 puts a plus before a year of five digits, as in +12000-01-01, and DuckDB refuses that.
             return element.toString().replace("+", "");
         }
-        return element instanceof byte[] bytes ? Sql.escapeBytes(bytes) : element.toString();
+        return element instanceof byte[] bytes ? escapeBytes(bytes) : element.toString();
     }
 }

@@ -60,7 +60,7 @@ public final class ResultCursor implements AutoCloseable {
     private @Nullable Object[] currentRow() throws SQLException {
         @Nullable Object[] row = new Object[cells.length];
         for (int i = 0; i < row.length; i++) {
-            row[i] = JavaValues.read(results, i + 1, types.get(i), cells[i]);
+            row[i] = JdbcCells.read(results, i + 1, types.get(i), cells[i]);
         }
         return row;
     }
@@ -81,9 +81,9 @@ public final class ResultCursor implements AutoCloseable {
             while (batch.sizeBytes() < maxBytes && advance()) {
                 for (int i = 0; i < cells.length; i++) {
                     if (asValues && cells[i] == CellType.LIST) {
-                        batch.addList(i, JavaValues.read(results, i + 1, types.get(i), cells[i]));
+                        batch.addList(i, JdbcCells.read(results, i + 1, types.get(i), cells[i]));
                     } else {
-                        batch.add(i, cells[i].read(results, i + 1));
+                        batch.add(i, JdbcCells.readRaw(cells[i], results, i + 1));
                     }
                 }
             }

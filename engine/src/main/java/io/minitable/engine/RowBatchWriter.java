@@ -60,7 +60,7 @@ public final class RowBatchWriter {
     }
 
     /** Adds a list of Java values as its length and then a cell for each. */
-    void addList(int column, @Nullable Object list) {
+    public void addList(int column, @Nullable Object list) {
         try {
             writeValue(types.get(column), cells[column], list);
         } catch (IOException e) {

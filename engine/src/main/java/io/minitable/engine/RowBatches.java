@@ -4,16 +4,20 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.minitable.protocol.RowBatch;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Converts between batches and the Java values of {@link ResultCursor#next}, without an engine. */
+/** Converts between batches and {@linkplain JavaValues Java values}, without an engine. */
 public final class RowBatches {
     private RowBatches() {}
+
+    /** What a table's column is called among an engine's rows. */
+    public static String columnName(int position) {
+        return "c" + position;
+    }
 
     /** The rows of a batch. A list is a {@link ListText}. */
     public static List<@Nullable Object[]> rows(RowBatch batch) {
@@ -69,7 +73,7 @@ public final class RowBatches {
         return pieces;
     }
 
-    /** The rows of a batch from {@link ResultCursor#nextValues}. */
+    /** The rows of a batch whose lists have a cell for each element. */
     public static List<@Nullable Object[]> values(RowBatch batch) {
         return rows(batch, true);
     }
@@ -93,27 +97,13 @@ public final class RowBatches {
         return batch.finish();
     }
 
-    static void copyRow(CodedInputStream in, CellType[] cells, CellSink sink) throws IOException {
+    public static void copyRow(CodedInputStream in, CellType[] cells, CellSink sink) throws IOException {
         for (CellType cell : cells) {
             if (!in.readBool()) {
                 sink.addRaw(cell, null);
             } else {
                 sink.addRaw(cell, cell == CellType.VARCHAR ? in.readByteArray() : cell.decode(in));
             }
-        }
-    }
-
-    static void appendTo(TableWriter writer, RowBatch batch) {
-        CellType[] cells = CellType.of(batch.getTypesList());
-        CodedInputStream in = batch.getCells().newCodedInput();
-        try {
-            for (int row = 0; row < batch.getRowCount(); row++) {
-                writer.beginRow();
-                copyRow(in, cells, writer);
-                writer.endRow();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

@@ -75,13 +75,14 @@ public final class RowLayout {
                     Column column = schema.columns().get(position);
                     String type = typeOf(column.type());
                     return new Field(
-                            position, columnName(position), column, type, CellType.of(type), kept.test(position));
+                            position,
+                            RowBatches.columnName(position),
+                            column,
+                            type,
+                            CellType.of(type),
+                            kept.test(position));
                 })
                 .toArray(Field[]::new);
-    }
-
-    public static String columnName(int position) {
-        return "c" + position;
     }
 
     /** The DuckDB type that stores a column. A timestamptz is a plain TIMESTAMP, in UTC, and an array is the text of its cell. */

@@ -4,13 +4,10 @@ import io.minitable.core.Micros;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.HexFormat;
 import java.util.List;
 
 /** Quotes names and constants for DuckDB. */
 public final class Sql {
-    private static final HexFormat BYTE_ESCAPES = HexFormat.of().withPrefix("\\x");
-
     private Sql() {}
 
     /** A quoted name. */
@@ -25,7 +22,7 @@ public final class Sql {
 
     /** A BLOB constant. */
     public static String bytes(byte[] value) {
-        return "'" + escapeBytes(value) + "'::BLOB";
+        return "'" + JavaValues.escapeBytes(value) + "'::BLOB";
     }
 
     /** A constant of a list type, as one text, which is planned far faster than one constant for each element. */
@@ -39,10 +36,6 @@ public final class Sql {
         return time.getYear() >= 1 && time.getYear() <= 9999
                 ? "TIMESTAMP '" + DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time) + "'"
                 : "make_timestamp(CAST(" + micros + " AS BIGINT))";
-    }
-
-    static String escapeBytes(byte[] value) {
-        return BYTE_ESCAPES.formatHex(value);
     }
 
     /** The characters of a statement that are outside text constants. What it costs to plan grows with them. */

@@ -1,5 +1,9 @@
 package io.minitable.engine;
 
+import com.google.protobuf.CodedInputStream;
+import io.minitable.protocol.RowBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import org.duckdb.DuckDBAppender;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +14,21 @@ public final class TableWriter implements CellSink {
 
     TableWriter(DuckDBAppender appender) {
         this.appender = appender;
+    }
+
+    /** Adds all the rows of a batch. */
+    void addAll(RowBatch batch) {
+        CellType[] cells = CellType.of(batch.getTypesList());
+        CodedInputStream in = batch.getCells().newCodedInput();
+        try {
+            for (int row = 0; row < batch.getRowCount(); row++) {
+                beginRow();
+                RowBatches.copyRow(in, cells, this);
+                endRow();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Starts a row. */
@@ -37,7 +56,7 @@ public final class TableWriter implements CellSink {
             if (raw == null) {
                 appender.appendNull();
             } else {
-                type.append(appender, raw);
+                JdbcCells.append(type, appender, raw);
             }
         } catch (SQLException e) {
             throw EngineErrors.translate(e);

@@ -4,13 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import io.minitable.core.ArrayText;
 import io.minitable.core.Micros;
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
 import io.minitable.core.json.Json;
 import io.minitable.core.json.Json.Flavor;
 import io.minitable.core.json.JsonbWriter;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Locale;
@@ -18,15 +14,9 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.duckdb.DuckDBColumnType;
-import org.duckdb.DuckDBDataChunkReader;
-import org.duckdb.DuckDBFunctions;
-import org.duckdb.DuckDBLogicalType;
-import org.duckdb.DuckDBReadableVector;
-import org.duckdb.DuckDBWritableVector;
 import org.jspecify.annotations.Nullable;
 
-/** The functions. Each takes and gives text, and gives NULL if an argument is NULL. */
+/** The functions in Java that DuckDB calls. Each takes and gives text, and gives NULL if an argument is NULL. */
 @SuppressWarnings("ImmutableEnumChecker") // The bodies have no state.
 public enum JavaFunction {
     /** Microseconds since 1970 on this server's clock. */
@@ -90,7 +80,7 @@ public enum JavaFunction {
     private static final AtomicLong TICKS = new AtomicLong();
 
     /** As long as the largest row. */
-    private static final int MAX_ARGUMENT_CHARACTERS = 1 << 20;
+    public static final int MAX_ARGUMENT_CHARACTERS = 1 << 20;
 
     private interface Body {
         @Nullable
@@ -124,60 +114,16 @@ public enum JavaFunction {
         return Long.toString(TICKS.incrementAndGet());
     }
 
-    private String sqlName() {
-        return "java_" + name().toLowerCase(Locale.ROOT);
+    /** Whether two calls with the same arguments may differ. */
+    public boolean isVolatile() {
+        return this == CLOCK || this == TICK;
     }
 
-    public static void defineAll(Connection engine) throws SQLException {
-        for (JavaFunction function : values()) {
-            try (var builder = DuckDBFunctions.scalarFunction();
-                    var text = DuckDBLogicalType.of(DuckDBColumnType.VARCHAR)) {
-                builder.withName(function.sqlName())
-                        .withVarArgs(text)
-                        .withReturnType(text)
-                        .withVectorizedFunction(function::applyToRows);
-                (function == CLOCK || function == TICK ? builder.withVolatile() : builder).register(engine);
-            }
-        }
-    }
-
-    private void applyToRows(DuckDBDataChunkReader rows, DuckDBWritableVector results) {
-        DuckDBReadableVector[] columns = new DuckDBReadableVector[(int) rows.columnCount()];
-        Arrays.setAll(columns, rows::vector);
-        try {
-            for (long row = 0, count = rows.rowCount(); row < count; row++) {
-                results.setString(row, applyTo(columns, row));
-            }
-        } catch (MinitableException failure) {
-            throw new Raised(failure);
-        }
-    }
-
-    private @Nullable String applyTo(DuckDBReadableVector[] columns, long row) {
-        String[] given = new String[columns.length];
-        for (int column = 0; column < columns.length; column++) {
-            if (columns[column].isNull(row)) {
-                return null;
-            }
-            given[column] = columns[column].getString(row);
-            if (given[column].length() > MAX_ARGUMENT_CHARACTERS) {
-                throw SqlState.LIMIT_EXCEEDED.error(
-                        "a text, a JSON value or a numeric is longer than " + MAX_ARGUMENT_CHARACTERS + " characters");
-            }
-        }
+    public @Nullable String apply(String[] given) {
         return body.apply(given);
     }
 
-    /** The driver reports an exception by printing it. This one prints as the errors that SQL raises do. */
-    @SuppressWarnings({"OverrideThrowableToString", "serial"})
-    private static final class Raised extends RuntimeException {
-        Raised(MinitableException failure) {
-            super(failure.state().code() + ": " + failure.getMessage(), null, false, false);
-        }
-
-        @Override
-        public String toString() {
-            return String.valueOf(getMessage());
-        }
+    public String sqlName() {
+        return "java_" + name().toLowerCase(Locale.ROOT);
     }
 }

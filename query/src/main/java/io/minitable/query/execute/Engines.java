@@ -30,7 +30,7 @@ final class Engines implements AutoCloseable {
     public static final class Setup implements EngineSetup {
         @Override
         public void defineIn(Engine engine) {
-            Formula.defineIn(engine);
+            Formula.forEachFunction(engine::defineFunction);
         }
     }
 

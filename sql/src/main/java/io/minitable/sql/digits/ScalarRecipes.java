@@ -1,8 +1,8 @@
 package io.minitable.sql.digits;
 
-import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.function.VariantMarkers;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
@@ -45,7 +45,8 @@ record ScalarRecipes(Function<Scalar, Optional<Scalar>> elsewhere) {
                 Optional.of(new Constant(Recipe.spelled(numbers), SqlType.TEXT.array()));
             case Cast cast -> cast.type().kind().isArray() ? arrayCast(cast) : cast(cast);
             case Call outer when OuterDigits.recipeOf(outer).isPresent() -> OuterDigits.recipeOf(outer);
-            case Call call when Variant.isMarker(call) -> of(call.arguments().getFirst());
+            case Call call
+            when VariantMarkers.isMarker(call) -> of(call.arguments().getFirst());
             case Call call when call.type().isNumeric() && Recipe.behind(call).isEmpty() -> call(call);
             case Scalar.Variable _, Scalar.Subquery _ -> elsewhere.apply(value);
             default -> Recipe.behind(value).filter(_ -> value.type().isFloating());

@@ -2,7 +2,6 @@ package io.minitable.sql.estimate;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.engine.Engine;
 import io.minitable.sql.function.Builtin;
 import io.minitable.sql.statistics.Amounts;
 import io.minitable.sql.statistics.Bounds;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -82,9 +82,9 @@ public enum Formula {
         this.high = high;
     }
 
-    /** Gives an engine all the formulas. */
-    public static void defineIn(Engine engine) {
-        BY_NAME.forEach(engine::defineFunction);
+    /** Gives the name and the body of each function that a plan may call. */
+    public static void forEachFunction(BiConsumer<String, ToDoubleFunction<double[]>> definer) {
+        BY_NAME.forEach(definer);
     }
 
     /** Whether the expression is a call of a formula. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.function.VariantMarkers;
 import io.minitable.sql.rewrite.Aggregates;
 import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Numbers;
@@ -88,7 +89,8 @@ final class Noise {
                 Optional.ofNullable(definitions.byColumn().get(column)).flatMap(this::rankBehind);
             case Scalar.Cast cast -> rankBehind(cast.value());
             case Call marker
-            when Variant.isMarker(marker) -> rankBehind(marker.arguments().getFirst());
+            when VariantMarkers.isMarker(marker) ->
+                rankBehind(marker.arguments().getFirst());
             default -> Optional.empty();
         };
     }

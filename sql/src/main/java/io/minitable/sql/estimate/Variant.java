@@ -2,6 +2,7 @@ package io.minitable.sql.estimate;
 
 import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.Scalars;
+import io.minitable.sql.function.VariantMarkers;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Reals;
 import io.minitable.sql.rewrite.Trees;
@@ -41,7 +42,7 @@ public enum Variant {
     /** How many parts the hashes of a sample are split into. */
     static final int PARTS = 4;
 
-    private static final String PREFIX = "minitable_variant ";
+    private static final String PREFIX = VariantMarkers.PREFIX;
     private static final String WEIGHTED = PREFIX + "weighted";
     private static final String SHARE = PREFIX + "share";
     private static final String INCLUDES = PREFIX + "includes";
@@ -144,11 +145,6 @@ public enum Variant {
         return new Call(name, List.of(arguments), arguments[0].type());
     }
 
-    /** In the query's answer, a marker stands for its first argument. */
-    public static boolean isMarker(Scalar scalar) {
-        return scalar instanceof Call call && call.name().startsWith(PREFIX);
-    }
-
     static boolean isDoubt(Scalar scalar) {
         return isSuspect(scalar)
                 || (scalar instanceof Call call
@@ -176,7 +172,7 @@ public enum Variant {
     }
 
     private Scalar fill(Scalar scalar) {
-        if (!(scalar instanceof Call call && isMarker(call))) {
+        if (!(scalar instanceof Call call && VariantMarkers.isMarker(call))) {
             return scalar;
         }
         List<Scalar> arguments = call.arguments();

@@ -1,7 +1,7 @@
 package io.minitable.sql.fragment;
 
 import io.minitable.core.TableSchema;
-import io.minitable.engine.RowLayout;
+import io.minitable.engine.RowBatches;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -63,7 +63,7 @@ public final class Columns {
     /** What a column is called in an engine's relation of rows. */
     public static String name(Variable column) {
         if (isStored(column)) {
-            return RowLayout.columnName(column.id());
+            return RowBatches.columnName(column.id());
         }
         if (column.id() >= FIRST_ADDED) {
             return "added" + (column.id() - FIRST_ADDED);

@@ -1,7 +1,7 @@
 package io.minitable.sql.plan;
 
-import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fragment.Step;
+import io.minitable.sql.function.Literals;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
@@ -70,9 +70,9 @@ record JoinKeys(List<Step.Join.Key> keys, List<Scalar> partners, List<Scalar> re
     /** Whether they are equal just when their stored forms are. */
     private static boolean areComparable(Scalar one, Scalar other) {
         SqlType type = one.type();
-        String stored = DuckDbSql.type(type);
+        String stored = Literals.type(type);
         return GroupKeys.canIdentify(type)
-                && stored.equals(DuckDbSql.type(other.type()))
+                && stored.equals(Literals.type(other.type()))
                 && !Set.of("FLOAT", "REAL", "DOUBLE").contains(stored);
     }
 }

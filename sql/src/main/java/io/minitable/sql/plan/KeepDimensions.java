@@ -1,6 +1,6 @@
 package io.minitable.sql.plan;
 
-import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.sql.emit.Lowering;
 import io.minitable.sql.estimate.Formula;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
@@ -64,7 +64,7 @@ final class KeepDimensions {
         if (!dimensions.containsAll(leaves)
                 || relation.columns().isEmpty()
                 || !SideDrafts.canComeFirst(relation)
-                || DuckDbSql.hasOrder(relation)
+                || Lowering.hasOrder(relation)
                 || Trees.containsScalar(
                         relation, scalar -> Scalars.isVolatile(scalar) || Formula.needsGateway(scalar))) {
             return Trees.mapChildren(relation, child -> extract(child, reads, dimensions, sides));
