@@ -18,8 +18,12 @@
     <module>simulation</module>
     <module>replication</module>
     <module>client</module>
-    <module>engine</module>
+    <module>types</module>
     <module>sql</module>
+    <module>estimate</module>
+    <module>planner</module>
+    <module>scheduling</module>
+    <module>duckdb</module>
     <module>vector</module>
     <module>query</module>
     <module>tablet</module>
@@ -101,11 +105,6 @@
       </dependency>
       <dependency>
         <groupId>io.minitable</groupId>
-        <artifactId>minitable-engine</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.minitable</groupId>
         <artifactId>minitable-tablet</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -121,7 +120,32 @@
       </dependency>
       <dependency>
         <groupId>io.minitable</groupId>
+        <artifactId>minitable-types</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.minitable</groupId>
         <artifactId>minitable-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.minitable</groupId>
+        <artifactId>minitable-estimate</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.minitable</groupId>
+        <artifactId>minitable-planner</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.minitable</groupId>
+        <artifactId>minitable-scheduling</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.minitable</groupId>
+        <artifactId>minitable-duckdb</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

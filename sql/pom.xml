@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>minitable-sql</artifactId>
-  <description>Parses SQL, and plans its estimates and fragments</description>
+  <description>Parses, binds and rewrites SQL</description>
 
   <dependencies>
     <dependency>
@@ -19,11 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.minitable</groupId>
-      <artifactId>minitable-engine</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-math3</artifactId>
+      <artifactId>minitable-types</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.lucene</groupId>

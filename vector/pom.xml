@@ -15,7 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>io.minitable</groupId>
-      <artifactId>minitable-sql</artifactId>
+      <artifactId>minitable-planner</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-duckdb</artifactId>
     </dependency>
     <dependency>
       <groupId>com.github.luben</groupId>

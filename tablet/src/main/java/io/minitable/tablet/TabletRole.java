@@ -3,7 +3,7 @@ package io.minitable.tablet;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.minitable.core.Locality;
-import io.minitable.engine.worker.EngineWorkers;
+import io.minitable.duckdb.worker.EngineWorkers;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.replication.ReplicationHost;

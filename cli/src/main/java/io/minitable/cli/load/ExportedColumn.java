@@ -1,9 +1,9 @@
 package io.minitable.cli.load;
 
-import io.minitable.sql.emit.DuckDbSql;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
-import io.minitable.sql.value.TextValues;
+import io.minitable.duckdb.emit.DuckDbSql;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
+import io.minitable.types.value.TextValues;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

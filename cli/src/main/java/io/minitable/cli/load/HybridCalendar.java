@@ -3,9 +3,9 @@ package io.minitable.cli.load;
 import static java.time.ZoneOffset.UTC;
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.engine.EngineSession;
-import io.minitable.sql.value.PgType;
-import io.minitable.sql.value.TextValues;
+import io.minitable.duckdb.EngineSession;
+import io.minitable.types.value.PgType;
+import io.minitable.types.value.TextValues;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

@@ -3,7 +3,7 @@ package io.minitable.cli.load;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.CountingInputStream;
-import io.minitable.engine.EngineSession;
+import io.minitable.duckdb.EngineSession;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;

@@ -3,8 +3,8 @@ package io.minitable.cli.load;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
-import io.minitable.engine.EngineSession;
-import io.minitable.engine.Sql;
+import io.minitable.duckdb.EngineSession;
+import io.minitable.sql.function.Sql;
 import java.io.IOException;
 import java.sql.Types;
 import java.util.ArrayList;

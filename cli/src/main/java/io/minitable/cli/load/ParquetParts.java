@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import io.minitable.core.SqlState;
-import io.minitable.engine.Engine;
-import io.minitable.engine.EngineSession;
-import io.minitable.engine.Sql;
+import io.minitable.duckdb.Engine;
+import io.minitable.duckdb.EngineSession;
+import io.minitable.sql.function.Sql;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;

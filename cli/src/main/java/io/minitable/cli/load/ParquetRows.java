@@ -3,12 +3,12 @@ package io.minitable.cli.load;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import io.minitable.core.Folders;
 import io.minitable.core.MinitableException;
-import io.minitable.engine.Engine;
-import io.minitable.engine.EngineSession;
-import io.minitable.engine.Folders;
-import io.minitable.engine.ResultCursor;
-import io.minitable.engine.Sql;
+import io.minitable.duckdb.Engine;
+import io.minitable.duckdb.EngineSession;
+import io.minitable.duckdb.ResultCursor;
+import io.minitable.sql.function.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.minitable.cli.load;
 
 import com.google.common.primitives.Doubles;
 import io.minitable.core.MinitableException;
-import io.minitable.sql.value.PgType;
-import io.minitable.sql.value.TextValues;
+import io.minitable.types.value.PgType;
+import io.minitable.types.value.TextValues;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;

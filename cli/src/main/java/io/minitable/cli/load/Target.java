@@ -3,8 +3,8 @@ package io.minitable.cli.load;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import io.minitable.engine.Sql;
-import io.minitable.sql.value.TimeZones;
+import io.minitable.sql.function.Sql;
+import io.minitable.types.value.TimeZones;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

@@ -11,7 +11,7 @@ import io.minitable.protocol.BackupJob;
 import io.minitable.protocol.BackupSchedule;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -9,7 +9,7 @@ import io.minitable.gateway.statement.Privilege;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.protocol.BackupJob;
-import io.minitable.sql.value.Interval;
+import io.minitable.types.value.Interval;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -25,7 +25,7 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Routine;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

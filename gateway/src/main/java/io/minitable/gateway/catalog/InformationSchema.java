@@ -5,7 +5,7 @@ import static io.minitable.gateway.statement.Rows.row;
 import io.minitable.core.ColumnType;
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.Schema;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

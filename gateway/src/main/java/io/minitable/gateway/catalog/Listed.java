@@ -19,7 +19,7 @@ import io.minitable.sql.bind.Defaults;
 import io.minitable.sql.parse.Keywords;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -4,7 +4,7 @@ import static io.minitable.gateway.statement.Rows.row;
 
 import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.Schema;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

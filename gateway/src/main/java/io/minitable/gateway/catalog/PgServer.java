@@ -3,7 +3,6 @@ package io.minitable.gateway.catalog;
 import static io.minitable.gateway.catalog.PgRelations.table;
 import static io.minitable.gateway.statement.Rows.row;
 
-import io.minitable.engine.function.Regions;
 import io.minitable.gateway.login.Users;
 import io.minitable.gateway.settings.KnownSettings;
 import io.minitable.gateway.settings.Setting;
@@ -12,7 +11,8 @@ import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.protocol.SqlRole;
 import io.minitable.rpc.cluster.Catalog;
-import io.minitable.sql.value.Interval;
+import io.minitable.types.time.Regions;
+import io.minitable.types.value.Interval;
 import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;

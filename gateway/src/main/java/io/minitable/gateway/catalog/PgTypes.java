@@ -7,7 +7,7 @@ import io.minitable.gateway.statement.Rows;
 import io.minitable.gateway.statement.Schema;
 import io.minitable.gateway.statement.TableOids;
 import io.minitable.protocol.ViewDescriptor;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

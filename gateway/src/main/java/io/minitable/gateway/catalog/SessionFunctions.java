@@ -8,7 +8,7 @@ import io.minitable.gateway.statement.SessionState;
 import io.minitable.gateway.statement.Signals;
 import io.minitable.sql.bind.Routine;
 import io.minitable.sql.syntax.Errors;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.minitable.gateway.copy;
 
 import io.minitable.core.SqlState;
 import io.minitable.gateway.settings.Encodings;
-import io.minitable.sql.value.TextValues;
+import io.minitable.types.value.TextValues;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;

@@ -16,7 +16,7 @@ import io.minitable.sql.syntax.FromItem;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.value.TextValues;
+import io.minitable.types.value.TextValues;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HexFormat;

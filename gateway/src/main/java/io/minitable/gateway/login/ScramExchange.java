@@ -8,7 +8,7 @@ import io.minitable.gateway.wire.Connection;
 import io.minitable.gateway.wire.Fields;
 import io.minitable.gateway.wire.Frame;
 import io.minitable.gateway.wire.Output;
-import io.minitable.sql.value.Utf8;
+import io.minitable.types.value.Utf8;
 import java.security.SecureRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

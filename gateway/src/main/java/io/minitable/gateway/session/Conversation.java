@@ -17,7 +17,7 @@ import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.util.ArrayList;

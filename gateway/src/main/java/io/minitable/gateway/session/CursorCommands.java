@@ -13,7 +13,7 @@ import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;

@@ -24,7 +24,7 @@ import io.minitable.rpc.cluster.Catalog;
 import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;

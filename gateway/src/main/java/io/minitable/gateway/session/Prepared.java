@@ -5,7 +5,7 @@ import io.minitable.sql.bind.Parameters;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.lang.ref.SoftReference;
 import java.time.Clock;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.minitable.gateway.settings;
 
 import io.minitable.core.Rate;
-import io.minitable.sql.value.TimeZones;
+import io.minitable.types.value.TimeZones;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

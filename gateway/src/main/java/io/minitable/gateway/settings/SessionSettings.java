@@ -7,7 +7,7 @@ import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.SqlRole;
 import io.minitable.query.execute.ReadSettings;
-import io.minitable.sql.value.TimeZones;
+import io.minitable.types.value.TimeZones;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.HashMap;

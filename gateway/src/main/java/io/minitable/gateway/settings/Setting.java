@@ -2,7 +2,7 @@ package io.minitable.gateway.settings;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.sql.value.TextValues;
+import io.minitable.types.value.TextValues;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;

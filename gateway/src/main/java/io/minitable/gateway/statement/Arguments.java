@@ -5,7 +5,7 @@ import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -8,7 +8,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.value.TextValues;
+import io.minitable.types.value.TextValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -6,7 +6,7 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -11,7 +11,7 @@ import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Query.Item;
 import io.minitable.sql.syntax.TypeName;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -2,7 +2,7 @@ package io.minitable.gateway.wire;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.sql.value.Utf8;
+import io.minitable.types.value.Utf8;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

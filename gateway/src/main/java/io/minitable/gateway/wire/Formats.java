@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.minitable.core.SqlState;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.value.BinaryValues;
-import io.minitable.sql.value.PgType;
-import io.minitable.sql.value.TextValues;
-import io.minitable.sql.value.Utf8;
+import io.minitable.types.value.BinaryValues;
+import io.minitable.types.value.PgType;
+import io.minitable.types.value.TextValues;
+import io.minitable.types.value.Utf8;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.minitable.lab.features;
 
-import io.minitable.engine.Engine;
-import io.minitable.engine.EngineSession;
-import io.minitable.engine.Sql;
+import io.minitable.duckdb.Engine;
+import io.minitable.duckdb.EngineSession;
+import io.minitable.sql.function.Sql;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;

@@ -1,13 +1,13 @@
 package io.minitable.query.execute;
 
+import io.minitable.estimate.Caveat;
+import io.minitable.estimate.Estimates;
+import io.minitable.estimate.KeySurvey.Verdict;
+import io.minitable.estimate.LoneGroups;
+import io.minitable.estimate.Refusal;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Rows;
-import io.minitable.sql.emit.EngineValues;
-import io.minitable.sql.estimate.Caveat;
-import io.minitable.sql.estimate.Estimates;
-import io.minitable.sql.estimate.KeySurvey.Verdict;
-import io.minitable.sql.estimate.LoneGroups;
-import io.minitable.sql.estimate.Refusal;
+import io.minitable.sql.compute.EngineValues;
 import io.minitable.sql.tree.Relation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.minitable.query.execute;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
-import io.minitable.engine.WorkClock;
+import io.minitable.scheduling.WorkClock;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;

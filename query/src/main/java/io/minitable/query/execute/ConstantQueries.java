@@ -1,12 +1,12 @@
 package io.minitable.query.execute;
 
-import io.minitable.engine.worker.WorkerSession;
+import io.minitable.duckdb.worker.WorkerSession;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Rows;
 import io.minitable.query.fetch.Spools;
 import io.minitable.sql.bind.BoundQuery;
+import io.minitable.sql.compute.EngineValues;
 import io.minitable.sql.digits.ExactDigits;
-import io.minitable.sql.emit.EngineValues;
 import io.minitable.sql.tree.Relation;
 import java.util.ArrayList;
 import java.util.List;

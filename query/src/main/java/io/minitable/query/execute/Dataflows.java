@@ -11,7 +11,7 @@ import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.tree.Relation;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.heap.Claimant;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.relational.Dataflow;

@@ -4,7 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.sql.estimate.Estimates;
+import io.minitable.estimate.Estimates;
 import io.minitable.sql.rewrite.CommonUse;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;

@@ -3,7 +3,7 @@ package io.minitable.query.execute;
 import com.google.common.base.Preconditions;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.engine.worker.WorkerSession;
+import io.minitable.duckdb.worker.WorkerSession;
 import io.minitable.protocol.WorkerPage;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;

@@ -1,17 +1,17 @@
 package io.minitable.query.execute;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.core.Folders;
 import io.minitable.core.Settings;
-import io.minitable.engine.Engine;
-import io.minitable.engine.Folders;
-import io.minitable.engine.worker.EngineSetup;
-import io.minitable.engine.worker.EngineWorkers;
-import io.minitable.engine.worker.WorkerOptions;
-import io.minitable.engine.worker.WorkerSession;
+import io.minitable.duckdb.Engine;
+import io.minitable.duckdb.worker.EngineSetup;
+import io.minitable.duckdb.worker.EngineWorkers;
+import io.minitable.duckdb.worker.WorkerOptions;
+import io.minitable.duckdb.worker.WorkerSession;
+import io.minitable.estimate.Formula;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Spools;
 import io.minitable.rpc.memory.MemoryAccount;
-import io.minitable.sql.estimate.Formula;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

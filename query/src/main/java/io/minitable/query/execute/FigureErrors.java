@@ -36,7 +36,7 @@ final class FigureErrors {
         this.areTotals = areTotals;
     }
 
-    /** Takes the two cells of a {@link io.minitable.sql.estimate.GaugedQuery.Gauge}. */
+    /** Takes the two cells of a {@link io.minitable.estimate.GaugedQuery.Gauge}. */
     void add(@Nullable Object value, @Nullable Object margin) {
         double reach = margin instanceof Number known ? known.doubleValue() : Double.NaN;
         switch (value) {

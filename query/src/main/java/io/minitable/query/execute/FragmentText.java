@@ -2,20 +2,20 @@ package io.minitable.query.execute;
 
 import static java.util.stream.Collectors.joining;
 
-import io.minitable.engine.Sql;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragment.Top;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.Step;
+import io.minitable.sql.function.Sql;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.TextValues;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.TextValues;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;

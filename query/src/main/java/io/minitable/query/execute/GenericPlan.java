@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.sql.estimate.Findings;
-import io.minitable.sql.plan.JoinedPlan;
+import io.minitable.estimate.Findings;
+import io.minitable.planner.JoinedPlan;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -2,7 +2,7 @@ package io.minitable.query.execute;
 
 import com.google.common.collect.Lists;
 import io.minitable.query.fetch.Rows;
-import io.minitable.sql.emit.EngineValues;
+import io.minitable.sql.compute.EngineValues;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Limit;
 import io.minitable.sql.tree.Relation.Project;

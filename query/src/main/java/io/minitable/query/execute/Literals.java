@@ -1,9 +1,9 @@
 package io.minitable.query.execute;
 
-import io.minitable.sql.plan.JoinedPlan;
-import io.minitable.sql.plan.Plan;
-import io.minitable.sql.plan.Read;
-import io.minitable.sql.plan.Side;
+import io.minitable.planner.JoinedPlan;
+import io.minitable.planner.Plan;
+import io.minitable.planner.Read;
+import io.minitable.planner.Side;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;

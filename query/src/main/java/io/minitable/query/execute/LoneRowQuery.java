@@ -1,7 +1,7 @@
 package io.minitable.query.execute;
 
-import io.minitable.engine.LoneRow;
-import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.duckdb.LoneRow;
+import io.minitable.duckdb.emit.DuckDbSql;
 import io.minitable.sql.function.LargeValues;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Merge;

@@ -1,10 +1,10 @@
 package io.minitable.query.execute;
 
-import io.minitable.sql.estimate.Caveat;
-import io.minitable.sql.estimate.Estimates;
-import io.minitable.sql.estimate.GaugedQuery;
-import io.minitable.sql.estimate.LoneGroups;
-import io.minitable.sql.estimate.Refusal;
+import io.minitable.estimate.Caveat;
+import io.minitable.estimate.Estimates;
+import io.minitable.estimate.GaugedQuery;
+import io.minitable.estimate.LoneGroups;
+import io.minitable.estimate.Refusal;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Conditions;
 import io.minitable.sql.rewrite.Trees;

@@ -1,10 +1,10 @@
 package io.minitable.query.execute;
 
 import io.minitable.core.Rate;
-import io.minitable.engine.query.Requester;
 import io.minitable.query.fetch.BlockSnapshot;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Trace;
+import io.minitable.scheduling.Requester;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 

@@ -19,7 +19,7 @@ public interface QueryResult extends AutoCloseable {
     /** The watermark, if the query read a sample. */
     OptionalLong watermark();
 
-    /** The next row, in the Java forms of {@code io.minitable.sql.value}, or null after the last. */
+    /** The next row, in the Java forms of {@code io.minitable.types.value}, or null after the last. */
     @Nullable
     Object @Nullable [] next();
 

@@ -10,7 +10,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;

@@ -1,11 +1,11 @@
 package io.minitable.query.execute;
 
 import io.minitable.core.MinitableException;
+import io.minitable.planner.Gathering;
+import io.minitable.planner.JoinedPlan;
+import io.minitable.planner.Read;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Feed;
-import io.minitable.sql.plan.Gathering;
-import io.minitable.sql.plan.JoinedPlan;
-import io.minitable.sql.plan.Read;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.Queue;

@@ -3,7 +3,7 @@ package io.minitable.query.execute;
 import com.google.common.hash.Hashing;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.engine.worker.WorkerSession;
+import io.minitable.duckdb.worker.WorkerSession;
 import io.minitable.protocol.WorkerPage;
 
 /** The pages of a query in a worker. A query that reads nothing can leave its worker, and be run again up to where it was. */

@@ -1,8 +1,8 @@
 package io.minitable.query.execute;
 
 import io.minitable.core.MinitableException;
+import io.minitable.sql.compute.EngineValues;
 import io.minitable.sql.digits.ExactDigits;
-import io.minitable.sql.emit.EngineValues;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Filter;
@@ -12,7 +12,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.ColumnAppender;

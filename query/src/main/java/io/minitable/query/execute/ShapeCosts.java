@@ -2,9 +2,9 @@ package io.minitable.query.execute;
 
 import com.google.common.cache.CacheBuilder;
 import io.minitable.core.Rate;
-import io.minitable.engine.query.Lane;
-import io.minitable.engine.query.MeasuredCost;
 import io.minitable.query.fetch.ShardWork;
+import io.minitable.scheduling.Lane;
+import io.minitable.scheduling.MeasuredCost;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;

@@ -1,7 +1,7 @@
 package io.minitable.query.execute;
 
-import io.minitable.sql.emit.OrderedRounds;
-import io.minitable.sql.emit.UnionGroups;
+import io.minitable.sql.lower.OrderedRounds;
+import io.minitable.sql.lower.UnionGroups;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Frame;
 import io.minitable.sql.syntax.Query.SetOperator;

@@ -2,9 +2,9 @@ package io.minitable.query.fetch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.KeyRange;
+import io.minitable.planner.Read;
 import io.minitable.protocol.Subscription;
 import io.minitable.rpc.methods.QueryMethods;
-import io.minitable.sql.plan.Read;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;

@@ -2,12 +2,12 @@ package io.minitable.query.fetch;
 
 import com.google.common.collect.Lists;
 import io.minitable.core.MinitableException;
-import io.minitable.engine.RowBatches;
+import io.minitable.duckdb.emit.DuckDbSql;
+import io.minitable.planner.Read;
 import io.minitable.protocol.RowBatch;
-import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.fragment.Broadcast;
-import io.minitable.sql.plan.Read;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
+import io.minitable.types.batch.RowBatches;
 import io.minitable.vector.page.Page;
 import java.util.ArrayDeque;
 import java.util.Iterator;

@@ -1,7 +1,7 @@
 package io.minitable.query.fetch;
 
-import io.minitable.engine.RowBatches;
 import io.minitable.protocol.RowBatch;
+import io.minitable.types.batch.RowBatches;
 import java.util.Collections;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;

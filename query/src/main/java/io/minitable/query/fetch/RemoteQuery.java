@@ -1,10 +1,10 @@
 package io.minitable.query.fetch;
 
 import io.minitable.core.MinitableException;
+import io.minitable.planner.Read;
 import io.minitable.protocol.QueryPage;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.NoAnswerException;
-import io.minitable.sql.plan.Read;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

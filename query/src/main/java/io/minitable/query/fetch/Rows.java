@@ -1,6 +1,6 @@
 package io.minitable.query.fetch;
 
-import io.minitable.engine.ListText;
+import io.minitable.types.batch.ListText;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;

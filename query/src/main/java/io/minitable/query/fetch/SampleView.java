@@ -2,12 +2,12 @@ package io.minitable.query.fetch;
 
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
-import io.minitable.engine.query.Requester;
+import io.minitable.planner.Read;
 import io.minitable.protocol.ShardDescriptor;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.WatermarkReading;
-import io.minitable.sql.plan.Read;
+import io.minitable.scheduling.Requester;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;

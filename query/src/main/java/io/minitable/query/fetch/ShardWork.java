@@ -1,7 +1,7 @@
 package io.minitable.query.fetch;
 
-import io.minitable.engine.WorkClock;
-import io.minitable.engine.query.Turns;
+import io.minitable.scheduling.Turns;
+import io.minitable.scheduling.WorkClock;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;

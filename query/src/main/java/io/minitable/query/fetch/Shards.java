@@ -1,8 +1,8 @@
 package io.minitable.query.fetch;
 
 import io.minitable.core.KeyRange;
+import io.minitable.planner.Read;
 import io.minitable.protocol.Subscription;
-import io.minitable.sql.plan.Read;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -2,6 +2,7 @@ package io.minitable.query.fetch;
 
 import io.minitable.core.KeyRange;
 import io.minitable.core.TableSchema;
+import io.minitable.estimate.StoredColumn;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.TailsReply;
@@ -9,7 +10,6 @@ import io.minitable.protocol.TailsRequest;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.TailRows;
-import io.minitable.sql.estimate.StoredColumn;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

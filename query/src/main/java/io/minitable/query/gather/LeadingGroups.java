@@ -1,14 +1,14 @@
 package io.minitable.query.gather;
 
 import com.google.common.collect.Maps;
+import io.minitable.planner.Gathering;
+import io.minitable.planner.Gathering.Rank;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.gather.Round.Group;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragment.Top;
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.plan.Gathering;
-import io.minitable.sql.plan.Gathering.Rank;
 import io.minitable.sql.rewrite.Merge;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;

@@ -2,10 +2,10 @@ package io.minitable.query.gather;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.planner.Read;
 import io.minitable.protocol.Subscription;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
-import io.minitable.sql.plan.Read;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;

@@ -1,19 +1,19 @@
 package io.minitable.query.gather;
 
+import io.minitable.planner.Gathering;
+import io.minitable.planner.GroupKeys;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Rows;
-import io.minitable.sql.emit.EngineValues;
+import io.minitable.sql.compute.EngineValues;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragment.Top;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.plan.Gathering;
-import io.minitable.sql.plan.GroupKeys;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.heap.Claimant;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,14 +2,14 @@ package io.minitable.query.gather;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.minitable.planner.Gathering;
+import io.minitable.planner.GroupKeys;
+import io.minitable.planner.Read;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Rows;
 import io.minitable.query.fetch.Shards;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.plan.Gathering;
-import io.minitable.sql.plan.GroupKeys;
-import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;

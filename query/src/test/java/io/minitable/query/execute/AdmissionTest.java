@@ -6,11 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.Settings;
-import io.minitable.engine.WorkClock;
-import io.minitable.engine.query.Lane;
-import io.minitable.engine.query.Requester;
-import io.minitable.engine.query.Turns;
 import io.minitable.query.fetch.Cancellation;
+import io.minitable.scheduling.Lane;
+import io.minitable.scheduling.Requester;
+import io.minitable.scheduling.Turns;
+import io.minitable.scheduling.WorkClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

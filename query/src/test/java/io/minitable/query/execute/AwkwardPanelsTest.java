@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.minitable.sql.estimate.SitePlanner.Extent;
-import io.minitable.sql.estimate.Unsettled;
+import io.minitable.estimate.SitePlanner.Extent;
+import io.minitable.estimate.Unsettled;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;

@@ -2,9 +2,9 @@ package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.sql.estimate.Probe;
-import io.minitable.sql.estimate.Variant;
-import io.minitable.sql.plan.Plan;
+import io.minitable.estimate.Probe;
+import io.minitable.estimate.Variant;
+import io.minitable.planner.Plan;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Relation.Project;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.minitable.query.execute;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.Rate;
-import io.minitable.engine.query.Requester;
 import io.minitable.query.fetch.Cancellation;
+import io.minitable.scheduling.Requester;
 import io.minitable.sql.bind.BoundQuery;
 import java.time.Duration;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.planner.Plan;
+import io.minitable.planner.Read;
 import io.minitable.sql.fragment.ConstantFolder;
 import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.plan.Plan;
-import io.minitable.sql.plan.Read;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.sql.estimate.Caveat;
+import io.minitable.estimate.Caveat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package io.minitable.query.execute;
 
+import io.minitable.estimate.Probe;
+import io.minitable.estimate.Unsettled;
+import io.minitable.planner.Plan;
+import io.minitable.planner.Read;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Rows;
-import io.minitable.sql.estimate.Probe;
-import io.minitable.sql.estimate.Unsettled;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
-import io.minitable.sql.plan.Plan;
-import io.minitable.sql.plan.Read;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.ColumnAppender;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.base.Splitter;
-import io.minitable.sql.estimate.ProvenSlopes;
+import io.minitable.estimate.ProvenSlopes;
 import io.minitable.sql.function.Monotonicity;
 import io.minitable.sql.rewrite.Nulls;
 import io.minitable.sql.rewrite.Trees;

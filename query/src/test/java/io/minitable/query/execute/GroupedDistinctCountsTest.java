@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.minitable.sql.estimate.Refusal;
-import io.minitable.sql.estimate.Unsettled;
+import io.minitable.estimate.Refusal;
+import io.minitable.estimate.Unsettled;
 import io.minitable.testing.KnownBug;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

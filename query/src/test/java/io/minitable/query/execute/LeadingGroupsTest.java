@@ -3,12 +3,12 @@ package io.minitable.query.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.MinitableException;
-import io.minitable.sql.estimate.Probe;
-import io.minitable.sql.estimate.Refusal;
-import io.minitable.sql.estimate.Unsettled;
-import io.minitable.sql.plan.Gathering;
-import io.minitable.sql.plan.Plan;
-import io.minitable.sql.plan.Read;
+import io.minitable.estimate.Probe;
+import io.minitable.estimate.Refusal;
+import io.minitable.estimate.Unsettled;
+import io.minitable.planner.Gathering;
+import io.minitable.planner.Plan;
+import io.minitable.planner.Read;
 import io.minitable.sql.tree.Relation;
 import io.minitable.vector.heap.Claimant;
 import java.util.LinkedHashSet;

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.estimate.Variant;
+import io.minitable.planner.Gathering;
+import io.minitable.planner.Plan;
+import io.minitable.planner.Read;
 import io.minitable.query.gather.Rounds;
 import io.minitable.rpc.memory.MemoryAccount;
-import io.minitable.sql.estimate.Variant;
 import io.minitable.sql.fragment.ValueCounts;
-import io.minitable.sql.plan.Gathering;
-import io.minitable.sql.plan.Plan;
-import io.minitable.sql.plan.Read;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;

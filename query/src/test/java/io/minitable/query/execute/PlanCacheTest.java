@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.sql.plan.JoinedPlan;
+import io.minitable.planner.JoinedPlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

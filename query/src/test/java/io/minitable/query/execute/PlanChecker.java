@@ -2,14 +2,14 @@ package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.minitable.planner.Plan;
+import io.minitable.planner.Read;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Fragment.Top;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.ValueCounts;
-import io.minitable.sql.plan.Plan;
-import io.minitable.sql.plan.Read;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
@@ -17,8 +17,8 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -9,7 +9,7 @@ import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.TableSchema;
-import io.minitable.sql.estimate.Unsettled;
+import io.minitable.estimate.Unsettled;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.LocalDateTime;

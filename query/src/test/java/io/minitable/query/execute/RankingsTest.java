@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.TableSchema;
-import io.minitable.sql.estimate.Unsettled;
+import io.minitable.estimate.Unsettled;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;

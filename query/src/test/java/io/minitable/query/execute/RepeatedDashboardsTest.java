@@ -3,12 +3,12 @@ package io.minitable.query.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.estimate.Unsettled;
+import io.minitable.planner.Read;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.gather.Rounds;
 import io.minitable.query.gather.StandingResults;
 import io.minitable.rpc.memory.MemoryAccount;
-import io.minitable.sql.estimate.Unsettled;
-import io.minitable.sql.plan.Read;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

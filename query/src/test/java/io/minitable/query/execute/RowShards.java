@@ -2,13 +2,13 @@ package io.minitable.query.execute;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.minitable.core.KeyRange;
+import io.minitable.planner.Read;
 import io.minitable.protocol.Subscription;
 import io.minitable.query.fetch.Feed;
 import io.minitable.query.fetch.Shards;
 import io.minitable.query.gather.Rounds;
 import io.minitable.query.gather.StandingResults;
 import io.minitable.rpc.memory.MemoryAccount;
-import io.minitable.sql.plan.Read;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;

@@ -3,12 +3,12 @@ package io.minitable.query.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.core.Rate;
-import io.minitable.engine.query.Lane;
 import io.minitable.query.fetch.ShardWork;
+import io.minitable.scheduling.Lane;
 import io.minitable.sql.tree.Relation.Values;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -11,7 +11,7 @@ import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;
 import java.util.List;

@@ -10,7 +10,7 @@ import io.minitable.core.Key;
 import io.minitable.core.Rate;
 import io.minitable.core.Sampling;
 import io.minitable.core.TableSchema;
-import io.minitable.sql.estimate.Unsettled;
+import io.minitable.estimate.Unsettled;
 import io.minitable.sql.sampling.SamplingHash;
 import io.minitable.testing.KnownBug;
 import java.nio.file.Path;

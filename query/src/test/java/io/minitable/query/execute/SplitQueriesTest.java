@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.sql.plan.Read;
+import io.minitable.planner.Read;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

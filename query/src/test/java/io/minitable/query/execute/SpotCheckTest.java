@@ -3,13 +3,13 @@ package io.minitable.query.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.minitable.estimate.Refusal;
+import io.minitable.estimate.ThinLimit;
+import io.minitable.estimate.Unsettled;
+import io.minitable.planner.Read;
 import io.minitable.query.gather.Rounds;
 import io.minitable.query.gather.StandingResults;
 import io.minitable.rpc.memory.MemoryAccount;
-import io.minitable.sql.estimate.Refusal;
-import io.minitable.sql.estimate.ThinLimit;
-import io.minitable.sql.estimate.Unsettled;
-import io.minitable.sql.plan.Read;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

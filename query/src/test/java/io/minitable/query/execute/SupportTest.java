@@ -2,7 +2,7 @@ package io.minitable.query.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.sql.estimate.Unsettled;
+import io.minitable.estimate.Unsettled;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -9,7 +9,7 @@ import io.minitable.core.ColumnType;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
-import io.minitable.sql.estimate.Caveat;
+import io.minitable.estimate.Caveat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.sql.estimate.Refusal;
-import io.minitable.sql.estimate.Unsettled;
+import io.minitable.estimate.Refusal;
+import io.minitable.estimate.Unsettled;
 import org.junit.jupiter.api.Test;
 
 /** What a caller that would try another rate learns from a refusal. */

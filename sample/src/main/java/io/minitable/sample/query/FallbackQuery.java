@@ -2,13 +2,13 @@ package io.minitable.sample.query;
 
 import io.minitable.core.ColumnType;
 import io.minitable.core.SqlState;
-import io.minitable.engine.Sql;
-import io.minitable.engine.query.PageSource;
-import io.minitable.engine.worker.WorkerSession;
+import io.minitable.duckdb.emit.FragmentSql;
+import io.minitable.duckdb.worker.WorkerSession;
 import io.minitable.protocol.WorkerPage;
+import io.minitable.scheduling.PageSource;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.fragment.FragmentSql;
+import io.minitable.sql.function.Sql;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockRows;

@@ -3,10 +3,10 @@ package io.minitable.sample.query;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import io.minitable.engine.query.Lane;
-import io.minitable.engine.query.MeasuredCost;
 import io.minitable.protocol.SampleQueryRequest;
 import io.minitable.protocol.SamplingDescriptor;
+import io.minitable.scheduling.Lane;
+import io.minitable.scheduling.MeasuredCost;
 import io.minitable.sql.fragment.FragmentHashes;
 
 /**

@@ -1,8 +1,8 @@
 package io.minitable.sample.query;
 
 import io.minitable.core.MinitableException;
-import io.minitable.engine.QuerySession;
-import io.minitable.engine.worker.WorkerSession;
+import io.minitable.duckdb.worker.WorkerSession;
+import io.minitable.scheduling.QuerySession;
 import io.minitable.vector.derive.QueryDeriver;
 import org.jspecify.annotations.Nullable;
 

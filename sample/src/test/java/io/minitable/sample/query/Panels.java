@@ -4,9 +4,9 @@ import static io.minitable.sample.query.SourceModel.SECOND;
 
 import io.minitable.core.Micros;
 import io.minitable.core.TableSchema;
+import io.minitable.planner.FirstRead;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.sql.fragment.Fragments;
-import io.minitable.sql.plan.FirstRead;
 import java.util.List;
 import java.util.Random;
 

@@ -5,10 +5,10 @@ import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.syntax.TypeName;
+import io.minitable.sql.syntax.TypeNames;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.type.TypeNames;
+import io.minitable.types.SqlType;
 
 /** The entry to the binder. */
 public final class Binder {

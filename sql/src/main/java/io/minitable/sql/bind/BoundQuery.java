@@ -2,7 +2,7 @@ package io.minitable.sql.bind;
 
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Variables;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.List;
 
 /** A typed query. The relation's variables have the names and types of the result's columns. */

@@ -7,7 +7,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
 import io.minitable.sql.tree.Variables;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

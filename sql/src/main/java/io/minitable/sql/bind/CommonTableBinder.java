@@ -12,7 +12,7 @@ import io.minitable.sql.syntax.Query.SetOperator;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.List;
 
 /** Binds one entry of {@code WITH} anew wherever it is used, and marks the uses that could disagree. */

@@ -12,7 +12,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.List;
 
 /**

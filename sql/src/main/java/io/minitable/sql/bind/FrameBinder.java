@@ -9,9 +9,9 @@ import io.minitable.sql.syntax.Frame;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.SortKey;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Interval;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.Interval;
+import io.minitable.types.value.PgType;
 import java.util.List;
 
 /** Binds the frame of a window that has this order. */

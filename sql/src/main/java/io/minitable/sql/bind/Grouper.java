@@ -14,7 +14,7 @@ import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.SortKey;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

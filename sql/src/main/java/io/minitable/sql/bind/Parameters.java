@@ -1,6 +1,6 @@
 package io.minitable.sql.bind;
 
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.time.Clock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.minitable.sql.bind;
 
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,6 @@ package io.minitable.sql.bind;
 
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
-import io.minitable.engine.function.Regions;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Errors;
@@ -10,6 +9,7 @@ import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Scalar;
+import io.minitable.types.time.Regions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

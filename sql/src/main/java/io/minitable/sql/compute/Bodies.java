@@ -1,13 +1,13 @@
 package io.minitable.sql.compute;
 
-import io.minitable.engine.EngineInterval;
 import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Interval;
+import io.minitable.types.SqlType;
+import io.minitable.types.batch.EngineInterval;
+import io.minitable.types.value.Interval;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;

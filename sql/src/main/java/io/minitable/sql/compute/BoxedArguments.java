@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.core.Micros;
 import io.minitable.sql.function.Arguments;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.value.ValueOrder;
+import io.minitable.types.value.ValueOrder;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -5,7 +5,7 @@ import io.minitable.sql.function.Arguments;
 import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.value.Interval;
+import io.minitable.types.value.Interval;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;

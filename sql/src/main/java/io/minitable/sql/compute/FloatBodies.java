@@ -3,10 +3,10 @@ package io.minitable.sql.compute;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.SqlState;
-import io.minitable.engine.function.Arithmetic;
 import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.numeric.Arithmetic;
+import io.minitable.types.value.PgType;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;

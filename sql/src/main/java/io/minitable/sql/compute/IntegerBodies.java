@@ -1,9 +1,9 @@
 package io.minitable.sql.compute;
 
-import io.minitable.engine.function.Arithmetic;
 import io.minitable.sql.function.Arguments;
 import io.minitable.sql.function.JavaBody;
 import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.types.numeric.Arithmetic;
 import java.math.BigInteger;
 
 /** Arithmetic on integers. */

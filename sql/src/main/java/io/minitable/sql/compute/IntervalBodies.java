@@ -3,8 +3,8 @@ package io.minitable.sql.compute;
 import io.minitable.core.Micros;
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.JavaBody;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Interval;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.Interval;
 import java.time.LocalDate;
 import java.util.function.DoubleUnaryOperator;
 

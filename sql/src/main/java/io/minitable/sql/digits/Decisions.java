@@ -10,9 +10,9 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.Coercions;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.Coercions;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.util.List;
 import java.util.Optional;
 

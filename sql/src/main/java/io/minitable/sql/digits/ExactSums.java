@@ -1,6 +1,5 @@
 package io.minitable.sql.digits;
 
-import io.minitable.engine.function.Limbs;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Trees;
@@ -9,7 +8,8 @@ import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Variables;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
+import io.minitable.types.numeric.Limbs;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

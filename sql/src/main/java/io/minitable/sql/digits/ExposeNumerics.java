@@ -22,7 +22,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.minitable.sql.digits;
 
-import io.minitable.engine.function.Recipes;
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
@@ -9,7 +8,8 @@ import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
+import io.minitable.types.numeric.Recipes;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.minitable.sql.digits;
 
-import io.minitable.engine.function.Recipes;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
@@ -8,8 +7,9 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.numeric.Recipes;
+import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

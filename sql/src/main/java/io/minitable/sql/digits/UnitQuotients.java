@@ -1,6 +1,5 @@
 package io.minitable.sql.digits;
 
-import io.minitable.engine.function.Arithmetic;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.rewrite.Trees;
@@ -8,9 +7,10 @@ import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.Coercions;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.Coercions;
+import io.minitable.types.SqlType;
+import io.minitable.types.numeric.Arithmetic;
+import io.minitable.types.value.PgType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayDeque;

@@ -1,11 +1,11 @@
 package io.minitable.sql.fragment;
 
 import io.minitable.core.TableSchema;
-import io.minitable.engine.RowBatches;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
+import io.minitable.types.batch.RowBatches;
 
 /**
  * The variables of a fragment. They are numbered by what they stand for, so the same expression in two queries is an

@@ -4,7 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.sql.emit.EngineValues;
+import io.minitable.sql.compute.EngineValues;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Relation;

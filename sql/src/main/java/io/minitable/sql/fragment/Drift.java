@@ -1,11 +1,11 @@
 package io.minitable.sql.fragment;
 
-import io.minitable.sql.emit.EngineValues;
+import io.minitable.sql.compute.EngineValues;
 import io.minitable.sql.rewrite.Affine;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;

@@ -8,9 +8,9 @@ import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.BinaryValues;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.BinaryValues;
+import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -5,7 +5,7 @@ import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.PartialStep;
 import io.minitable.protocol.TypedExpression;
 import io.minitable.protocol.TypedTerm;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package io.minitable.sql.fragment;
 
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

@@ -11,7 +11,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.LocalDateTime;

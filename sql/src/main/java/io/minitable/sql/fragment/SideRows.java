@@ -1,6 +1,6 @@
 package io.minitable.sql.fragment;
 
-import io.minitable.engine.RowBatches;
+import io.minitable.types.batch.RowBatches;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

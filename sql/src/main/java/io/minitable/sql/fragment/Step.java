@@ -1,7 +1,7 @@
 package io.minitable.sql.fragment;
 
 import com.google.common.collect.Streams;
-import io.minitable.sql.emit.EngineValues;
+import io.minitable.sql.compute.EngineValues;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Binding;
@@ -10,7 +10,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;

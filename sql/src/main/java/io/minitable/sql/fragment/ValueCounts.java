@@ -5,8 +5,8 @@ import io.minitable.core.SqlState;
 import io.minitable.rpc.Rpc;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Template;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -200,7 +200,7 @@ public final class ValueCounts {
     }
 
     /** The SQL of the state, given that of a map from the values to their counts. */
-    static String sql(String histogram, SqlType type) {
+    public static String sql(String histogram, SqlType type) {
         return ("unhex(list_aggr(list_transform(map_entries(%s), lambda entry: %s || CASE WHEN"
                         + " entry.value < 255 THEN printf('%%02x', entry.value) ELSE printf('ff%%016x', entry.value) END),"
                         + " 'string_agg', ''))")

@@ -1,7 +1,7 @@
 package io.minitable.sql.function;
 
 import io.minitable.sql.function.Builtin.Folded;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;

@@ -1,6 +1,6 @@
 package io.minitable.sql.function;
 
-import io.minitable.sql.value.Interval;
+import io.minitable.types.value.Interval;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ public interface Arguments {
 
     /**
      * Any value. Every integer is a {@code Long}, a floating numeric a {@code Double}, and either kind of timestamp a {@code
-     * LocalDateTime} in UTC. The other types are as {@link io.minitable.sql.value.PgType} says, but read a text with {@link #text}.
+     * LocalDateTime} in UTC. The other types are as {@link io.minitable.types.value.PgType} says, but read a text with {@link #text}.
      */
     Object value(int index);
 

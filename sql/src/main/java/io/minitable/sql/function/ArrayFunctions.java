@@ -1,12 +1,11 @@
 package io.minitable.sql.function;
 
-import io.minitable.engine.function.JavaFunction;
-import io.minitable.engine.function.Regions;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.Coercions;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.Coercions;
+import io.minitable.types.SqlType;
+import io.minitable.types.time.Regions;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;

@@ -10,7 +10,7 @@ import static io.minitable.sql.function.Role.UNLISTED;
 import com.google.common.base.Splitter;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

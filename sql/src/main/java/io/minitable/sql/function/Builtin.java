@@ -2,7 +2,7 @@ package io.minitable.sql.function;
 
 import io.minitable.core.ClusterVersion;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;

@@ -9,7 +9,7 @@ import io.minitable.sql.function.Builtin.Emitted;
 import io.minitable.sql.function.Builtin.Folded;
 import io.minitable.sql.syntax.Expression;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

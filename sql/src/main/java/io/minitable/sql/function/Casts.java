@@ -1,12 +1,11 @@
 package io.minitable.sql.function;
 
 import io.minitable.core.MinitableException;
-import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.syntax.Errors;
-import io.minitable.sql.type.Coercions;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Names;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.Coercions;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.Names;
+import io.minitable.types.value.PgType;
 import java.util.UUID;
 import java.util.stream.Stream;
 

@@ -1,9 +1,8 @@
 package io.minitable.sql.function;
 
-import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

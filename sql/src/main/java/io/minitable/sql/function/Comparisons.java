@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.Coercions;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.Coercions;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;

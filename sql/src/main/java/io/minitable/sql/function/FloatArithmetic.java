@@ -2,7 +2,7 @@ package io.minitable.sql.function;
 
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.List;
 
 /** Arithmetic on floats, which fails where DuckDB would give infinity for a huge result or zero for a tiny one. */

@@ -1,7 +1,7 @@
 package io.minitable.sql.function;
 
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 
 /**
  * The text of a float. PostgreSQL prints the fewest digits that lie strictly nearer to it than to its neighbours, and

@@ -1,11 +1,9 @@
 package io.minitable.sql.function;
 
 import com.google.common.collect.ObjectArrays;
-import io.minitable.engine.function.JavaFunction;
-import io.minitable.engine.function.ProvidedFunctions;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.value.ComputedTimes;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.ComputedTimes;
+import io.minitable.types.value.PgType;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;

@@ -3,7 +3,7 @@ package io.minitable.sql.function;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.List;
 import java.util.function.Function;
 

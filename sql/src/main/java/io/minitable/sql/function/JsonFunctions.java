@@ -1,12 +1,11 @@
 package io.minitable.sql.function;
 
 import io.minitable.core.SqlState;
-import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;

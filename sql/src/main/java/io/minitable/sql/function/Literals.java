@@ -3,11 +3,10 @@ package io.minitable.sql.function;
 import static java.util.stream.Collectors.joining;
 
 import io.minitable.core.Micros;
-import io.minitable.engine.Sql;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Interval;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.Interval;
+import io.minitable.types.value.PgType;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;

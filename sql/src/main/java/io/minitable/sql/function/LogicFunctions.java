@@ -7,8 +7,8 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.util.List;
 import java.util.stream.IntStream;
 

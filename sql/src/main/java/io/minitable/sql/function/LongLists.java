@@ -1,11 +1,10 @@
 package io.minitable.sql.function;
 
 import io.minitable.core.Micros;
-import io.minitable.engine.Sql;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

@@ -4,8 +4,8 @@ import static io.minitable.sql.function.FloatArithmetic.OVERFLOW;
 import static io.minitable.sql.function.FloatArithmetic.UNDERFLOW;
 
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.math.BigInteger;
 import java.util.List;
 

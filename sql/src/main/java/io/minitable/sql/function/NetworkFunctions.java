@@ -2,9 +2,9 @@ package io.minitable.sql.function;
 
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Network;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.Network;
+import io.minitable.types.value.PgType;
 import java.util.List;
 
 /** The functions, operators and casts of {@code inet} and {@code cidr}. */

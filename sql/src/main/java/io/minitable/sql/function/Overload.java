@@ -1,8 +1,8 @@
 package io.minitable.sql.function;
 
-import io.minitable.sql.type.Coercions;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.Coercions;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;

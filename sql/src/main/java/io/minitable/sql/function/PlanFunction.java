@@ -2,13 +2,12 @@ package io.minitable.sql.function;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Maps;
-import io.minitable.engine.function.JavaFunction;
-import io.minitable.engine.function.Limbs;
-import io.minitable.engine.function.Recipes;
 import io.minitable.sql.compute.PlanBodies;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
+import io.minitable.types.numeric.Limbs;
+import io.minitable.types.numeric.Recipes;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -1,9 +1,8 @@
 package io.minitable.sql.function;
 
-import io.minitable.engine.function.Arithmetic;
-import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
+import io.minitable.types.numeric.Arithmetic;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;

@@ -3,8 +3,8 @@ package io.minitable.sql.function;
 import io.minitable.sql.parse.Keywords;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.util.List;
 
 /** Functions on text, and {@code gen_random_uuid}. */

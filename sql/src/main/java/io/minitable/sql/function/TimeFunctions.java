@@ -2,14 +2,13 @@ package io.minitable.sql.function;
 
 import io.minitable.core.Micros;
 import io.minitable.core.SqlState;
-import io.minitable.engine.function.JavaFunction;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Interval;
-import io.minitable.sql.value.PgType;
-import io.minitable.sql.value.TextValues;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.Interval;
+import io.minitable.types.value.PgType;
+import io.minitable.types.value.TextValues;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;

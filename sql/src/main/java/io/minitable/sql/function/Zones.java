@@ -1,15 +1,14 @@
 package io.minitable.sql.function;
 
-import io.minitable.engine.function.JavaFunction;
-import io.minitable.engine.function.Regions;
-import io.minitable.engine.function.ZoneFunction;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Interval;
-import io.minitable.sql.value.PgType;
-import io.minitable.sql.value.TimeZones;
+import io.minitable.types.SqlType;
+import io.minitable.types.time.Regions;
+import io.minitable.types.time.ZoneFunction;
+import io.minitable.types.value.Interval;
+import io.minitable.types.value.PgType;
+import io.minitable.types.value.TimeZones;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;

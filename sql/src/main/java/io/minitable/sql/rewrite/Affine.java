@@ -1,14 +1,14 @@
 package io.minitable.sql.rewrite;
 
-import io.minitable.engine.function.Regions;
 import io.minitable.sql.function.TimeFields;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Interval;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.time.Regions;
+import io.minitable.types.value.Interval;
+import io.minitable.types.value.PgType;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;

@@ -10,7 +10,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Side;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Variables;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -23,7 +23,7 @@ import io.minitable.sql.tree.Scalar.Cast;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.Set;
 import java.util.function.Predicate;
 

@@ -7,8 +7,8 @@ import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.math.BigDecimal;
 
 /** The arithmetic that merges and scales partial results. */

@@ -12,7 +12,7 @@ import io.minitable.sql.tree.Relation.Sort;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -15,7 +15,7 @@ import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

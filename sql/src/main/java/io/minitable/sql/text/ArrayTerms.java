@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.math.LongMath;
 import io.minitable.sql.function.JavaBody.Declined;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.time.Month;

@@ -4,7 +4,7 @@ import io.minitable.sql.function.JavaBody.Declined;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

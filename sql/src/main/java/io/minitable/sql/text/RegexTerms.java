@@ -10,7 +10,7 @@ import io.minitable.sql.pattern.Regular;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package io.minitable.sql.tree;
 import io.minitable.sql.function.Builtin;
 import io.minitable.sql.function.Builtins;
 import io.minitable.sql.syntax.Frame;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -30,7 +30,7 @@ public sealed interface Scalar {
     /** A column of some relation. The name is only for people. */
     record Variable(int id, String name, SqlType type) implements Scalar {}
 
-    /** A value in the Java form that {@code io.minitable.sql.value} gives its type. */
+    /** A value in the Java form that {@code io.minitable.types.value} gives its type. */
     record Constant(@Nullable Object value, SqlType type) implements Scalar {
         public static final Constant TRUE = new Constant(true, SqlType.BOOLEAN);
 

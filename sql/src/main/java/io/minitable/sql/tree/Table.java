@@ -2,7 +2,7 @@ package io.minitable.sql.tree;
 
 import io.minitable.core.Sampling;
 import io.minitable.core.TableSchema;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

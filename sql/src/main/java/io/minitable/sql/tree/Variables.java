@@ -1,7 +1,7 @@
 package io.minitable.sql.tree;
 
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 
 /** Hands out the variables of one statement, to the binder and then to whoever rewrites its tree. */
 public final class Variables {

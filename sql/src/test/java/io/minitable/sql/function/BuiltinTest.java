@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import org.junit.jupiter.api.Test;
 
 class BuiltinTest {

@@ -2,7 +2,7 @@ package io.minitable.tablet.query;
 
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
-import io.minitable.engine.RowLayout;
+import io.minitable.duckdb.RowLayout;
 import io.minitable.protocol.RowBatch;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;

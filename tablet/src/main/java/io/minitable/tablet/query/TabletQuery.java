@@ -1,16 +1,16 @@
 package io.minitable.tablet.query;
 
 import io.minitable.core.TableSchema;
-import io.minitable.engine.RowLayout;
-import io.minitable.engine.RowScan;
-import io.minitable.engine.query.PageSource;
-import io.minitable.engine.worker.WorkerSession;
+import io.minitable.duckdb.RowLayout;
+import io.minitable.duckdb.RowScan;
+import io.minitable.duckdb.emit.FragmentSql;
+import io.minitable.duckdb.worker.WorkerSession;
 import io.minitable.protocol.PartialQuery;
 import io.minitable.protocol.QueryPage;
 import io.minitable.protocol.WorkerPage;
 import io.minitable.rpc.Messages;
+import io.minitable.scheduling.PageSource;
 import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.fragment.FragmentSql;
 import io.minitable.sql.fragment.Fragments;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.storage.StoreException;

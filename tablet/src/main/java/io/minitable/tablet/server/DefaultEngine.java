@@ -2,7 +2,7 @@ package io.minitable.tablet.server;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.minitable.core.SqlState;
-import io.minitable.engine.worker.EngineWorkers;
+import io.minitable.duckdb.worker.EngineWorkers;
 import io.minitable.query.execute.ConstantQueries;
 import io.minitable.query.fetch.Cancellation;
 import io.minitable.query.fetch.Spools;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
-import io.minitable.engine.QuerySession;
-import io.minitable.engine.query.PageSource;
-import io.minitable.engine.query.QueryHost;
 import io.minitable.protocol.QueryLeases;
 import io.minitable.protocol.QueryPage;
 import io.minitable.rpc.methods.QueryMethods;
+import io.minitable.scheduling.PageSource;
+import io.minitable.scheduling.QueryHost;
+import io.minitable.scheduling.QuerySession;
 import io.minitable.simulation.VirtualProcess;
 import io.minitable.simulation.World;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package io.minitable.vector.block;
 
 import io.minitable.core.ColumnType;
-import io.minitable.engine.RowBatchWriter;
-import io.minitable.engine.RowLayout;
-import io.minitable.engine.RowScan;
+import io.minitable.duckdb.RowLayout;
+import io.minitable.duckdb.RowScan;
 import io.minitable.protocol.RowBatch;
+import io.minitable.types.batch.RowBatchWriter;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.minitable.vector.derive;
 
 import com.google.common.math.LongMath;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;

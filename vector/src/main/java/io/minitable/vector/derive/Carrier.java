@@ -1,9 +1,9 @@
 package io.minitable.vector.derive;
 
-import io.minitable.engine.VectorScans;
-import io.minitable.sql.emit.DuckDbSql;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.duckdb.VectorScans;
+import io.minitable.duckdb.emit.DuckDbSql;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import io.minitable.vector.block.Form;
 import io.minitable.vector.scan.Unsupported;
 

@@ -1,6 +1,6 @@
 package io.minitable.vector.derive;
 
-import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.duckdb.emit.DuckDbSql;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.pattern.ByteAutomaton;
 import io.minitable.sql.rewrite.Trees;

@@ -3,7 +3,7 @@ package io.minitable.vector.derive;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.minitable.engine.worker.EngineWorkers;
+import io.minitable.duckdb.worker.EngineWorkers;
 
 /** What the queries of one server share. Any thread may use it. */
 public final class Derivations {

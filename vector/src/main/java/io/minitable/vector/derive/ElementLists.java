@@ -4,7 +4,7 @@ import io.minitable.sql.text.ArrayTerms;
 import io.minitable.sql.text.Term;
 import io.minitable.sql.text.Terms;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.heap.Heap;
 import java.util.List;

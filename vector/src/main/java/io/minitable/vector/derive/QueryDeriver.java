@@ -1,7 +1,7 @@
 package io.minitable.vector.derive;
 
 import io.minitable.core.MinitableException;
-import io.minitable.engine.QuerySession;
+import io.minitable.scheduling.QuerySession;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.vector.block.Bitmaps;

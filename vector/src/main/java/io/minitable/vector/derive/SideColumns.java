@@ -1,12 +1,12 @@
 package io.minitable.vector.derive;
 
 import io.minitable.core.Cells;
-import io.minitable.engine.RowBatches;
+import io.minitable.duckdb.emit.DuckDbSql;
 import io.minitable.protocol.RowBatch;
-import io.minitable.sql.emit.DuckDbSql;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.batch.RowBatches;
+import io.minitable.types.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.CodedColumn;

@@ -1,13 +1,13 @@
 package io.minitable.vector.derive;
 
-import io.minitable.sql.emit.DuckDbSql;
+import io.minitable.duckdb.emit.DuckDbSql;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.tree.Binding;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.BytesColumn;

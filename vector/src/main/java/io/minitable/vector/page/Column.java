@@ -2,8 +2,8 @@ package io.minitable.vector.page;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.ByteValues;

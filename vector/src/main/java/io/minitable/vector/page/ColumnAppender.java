@@ -2,7 +2,7 @@ package io.minitable.vector.page;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Memory;

@@ -1,6 +1,6 @@
 package io.minitable.vector.page;
 
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 
 /** What the one {@code long} means that a {@link Column} has for each row. */
 public enum Encoding {

@@ -1,7 +1,7 @@
 package io.minitable.vector.page;
 
-import io.minitable.engine.EngineInterval;
-import io.minitable.sql.value.Interval;
+import io.minitable.types.batch.EngineInterval;
+import io.minitable.types.value.Interval;
 import java.nio.ByteBuffer;
 
 /**

@@ -1,6 +1,6 @@
 package io.minitable.vector.page;
 
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import java.util.Iterator;

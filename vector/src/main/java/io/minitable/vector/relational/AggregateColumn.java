@@ -1,6 +1,6 @@
 package io.minitable.vector.relational;
 
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.scan.KeyTable;

@@ -1,7 +1,7 @@
 package io.minitable.vector.relational;
 
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;

@@ -1,6 +1,6 @@
 package io.minitable.vector.relational;
 
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Memory;
 import io.minitable.vector.heap.Heap;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import io.minitable.sql.tree.Relation;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.scan.Unsupported;
 import java.util.HashMap;

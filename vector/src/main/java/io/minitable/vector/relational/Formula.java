@@ -6,7 +6,7 @@ import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.scan.Unsupported;

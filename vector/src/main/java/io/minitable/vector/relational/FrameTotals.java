@@ -1,7 +1,7 @@
 package io.minitable.vector.relational;
 
 import com.google.common.math.LongMath;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;

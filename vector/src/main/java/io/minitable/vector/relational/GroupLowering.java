@@ -16,7 +16,7 @@ import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.page.Encoding;
 import io.minitable.vector.scan.Unsupported;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import com.google.common.math.StatsAccumulator;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.ColumnAppender;

@@ -1,8 +1,8 @@
 package io.minitable.vector.relational;
 
 import com.google.common.base.Suppliers;
+import io.minitable.estimate.Refusal;
 import io.minitable.sql.digits.Recipe;
-import io.minitable.sql.estimate.Refusal;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.FinalFunction;
 import io.minitable.sql.function.PlanFunction;
@@ -30,7 +30,7 @@ import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
 import io.minitable.sql.tree.Scalar.Window;
 import io.minitable.sql.tree.SortKey;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.scan.Unsupported;
 import java.util.ArrayList;
 import java.util.BitSet;

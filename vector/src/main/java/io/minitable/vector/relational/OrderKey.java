@@ -2,9 +2,9 @@ package io.minitable.vector.relational;
 
 import static java.util.Objects.requireNonNull;
 
-import io.minitable.engine.EngineInterval;
 import io.minitable.sql.fragment.ValueCounts;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.batch.EngineInterval;
+import io.minitable.types.value.PgType;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;

@@ -3,7 +3,7 @@ package io.minitable.vector.relational;
 import static java.util.Objects.requireNonNull;
 
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;

@@ -3,7 +3,7 @@ package io.minitable.vector.relational;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Constant;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.page.Encoding;
 import io.minitable.vector.page.History;
 import io.minitable.vector.page.Page;

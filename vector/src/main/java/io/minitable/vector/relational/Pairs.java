@@ -2,7 +2,7 @@ package io.minitable.vector.relational;
 
 import io.minitable.sql.syntax.FromItem.JoinKind;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.page.Column;

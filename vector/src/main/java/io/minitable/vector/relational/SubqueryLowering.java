@@ -12,7 +12,7 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.SubqueryKind;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.scan.Unsupported;
 import java.util.List;
 

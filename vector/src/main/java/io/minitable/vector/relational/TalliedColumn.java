@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import io.minitable.sql.tree.Scalar.Aggregate;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Encoding;

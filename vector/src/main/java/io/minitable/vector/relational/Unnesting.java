@@ -2,7 +2,7 @@ package io.minitable.vector.relational;
 
 import com.google.common.collect.Iterables;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.ColumnAppender;
 import io.minitable.vector.page.Page;

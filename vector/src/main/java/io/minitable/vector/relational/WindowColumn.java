@@ -3,7 +3,7 @@ package io.minitable.vector.relational;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Aggregate;
 import io.minitable.sql.tree.Scalar.Window;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.scan.Tally;

@@ -9,7 +9,7 @@ import io.minitable.protocol.Subscription;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;

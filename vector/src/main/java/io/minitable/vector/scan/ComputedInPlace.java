@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.minitable.core.MinitableException;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.BlockColumn;
 import io.minitable.vector.block.ByteValues;

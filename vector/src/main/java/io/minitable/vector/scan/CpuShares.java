@@ -3,7 +3,7 @@ package io.minitable.vector.scan;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import io.minitable.engine.query.Requester;
+import io.minitable.scheduling.Requester;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;

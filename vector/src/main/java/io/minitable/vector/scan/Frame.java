@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.minitable.sql.fragment.Columns;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Block;
 import io.minitable.vector.block.BlockColumn;

@@ -3,7 +3,7 @@ package io.minitable.vector.scan;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import io.minitable.vector.heap.Heap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

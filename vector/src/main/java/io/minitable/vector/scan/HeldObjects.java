@@ -1,6 +1,6 @@
 package io.minitable.vector.scan;
 
-import io.minitable.engine.function.Recipes;
+import io.minitable.types.numeric.Recipes;
 import io.minitable.vector.heap.Heap;
 import java.math.BigDecimal;
 import java.util.List;

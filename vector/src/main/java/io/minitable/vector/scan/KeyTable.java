@@ -1,8 +1,8 @@
 package io.minitable.vector.scan;
 
 import com.google.common.primitives.Ints;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.heap.Heap;

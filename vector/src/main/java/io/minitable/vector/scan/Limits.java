@@ -3,7 +3,7 @@ package io.minitable.vector.scan;
 import com.google.common.math.LongMath;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 
 /** The numbers that a type of the {@link Domain#INTEGER} domain can hold. */
 record Limits(SqlType type, long min, long max) {

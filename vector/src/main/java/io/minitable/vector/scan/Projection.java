@@ -3,7 +3,6 @@ package io.minitable.vector.scan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import io.minitable.engine.function.Recipes;
 import io.minitable.sql.compute.Bodies;
 import io.minitable.sql.function.ArrayFunctions;
 import io.minitable.sql.function.FinalFunction;
@@ -12,7 +11,8 @@ import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Subquery;
 import io.minitable.sql.tree.Scalar.Variable;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
+import io.minitable.types.numeric.Recipes;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.Memory;

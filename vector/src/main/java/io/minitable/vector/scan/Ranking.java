@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.SortKey;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.value.PgType;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Halves;
 import java.math.BigInteger;

@@ -2,10 +2,10 @@ package io.minitable.vector.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.minitable.engine.function.Regions;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.types.time.Regions;
 import io.minitable.vector.heap.Heap;
 import java.time.ZoneId;
 import java.util.ArrayList;

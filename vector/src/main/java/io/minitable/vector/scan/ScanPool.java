@@ -2,8 +2,8 @@ package io.minitable.vector.scan;
 
 import com.google.common.base.Throwables;
 import io.minitable.core.SqlState;
-import io.minitable.engine.WorkClock;
-import io.minitable.engine.query.Requester;
+import io.minitable.scheduling.Requester;
+import io.minitable.scheduling.WorkClock;
 import io.minitable.vector.heap.Claimant;
 import java.time.Duration;
 import java.util.ArrayList;

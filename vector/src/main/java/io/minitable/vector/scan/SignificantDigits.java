@@ -4,7 +4,7 @@ import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 
 import io.minitable.sql.function.Folding;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.stream.DoubleStream;
 
 /** Casts a float to a floating numeric, which keeps 15 digits of a double and 6 of a {@code real}. Ordinary sizes need no decimal. */

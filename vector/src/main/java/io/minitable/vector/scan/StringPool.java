@@ -2,7 +2,7 @@ package io.minitable.vector.scan;
 
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.Dictionary;

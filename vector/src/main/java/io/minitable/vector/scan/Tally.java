@@ -1,6 +1,6 @@
 package io.minitable.vector.scan;
 
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;

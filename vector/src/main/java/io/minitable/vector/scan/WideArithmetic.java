@@ -7,7 +7,7 @@ import io.minitable.sql.rewrite.Numbers;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Call;
 import io.minitable.sql.tree.Scalar.Cast;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.page.Halves;
 import java.math.BigInteger;
 import java.util.List;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.minitable.sql.fragment.ValueCounts;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.BytesColumn;
 import io.minitable.vector.block.Dictionary;
 import io.minitable.vector.block.IndirectColumn;

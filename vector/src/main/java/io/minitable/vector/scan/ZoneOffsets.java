@@ -1,7 +1,7 @@
 package io.minitable.vector.scan;
 
 import io.minitable.core.Micros;
-import io.minitable.engine.function.ZoneFunction;
+import io.minitable.types.time.ZoneFunction;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;

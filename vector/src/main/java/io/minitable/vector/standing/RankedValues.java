@@ -1,8 +1,8 @@
 package io.minitable.vector.standing;
 
+import io.minitable.estimate.statistics.Quantiles;
+import io.minitable.planner.Summary;
 import io.minitable.sql.fragment.ValueCounts;
-import io.minitable.sql.plan.Summary;
-import io.minitable.sql.statistics.Quantiles;
 import io.minitable.vector.pair.PairPile;
 import io.minitable.vector.standing.Resolution.Stretch;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.minitable.vector.standing;
 
-import io.minitable.sql.plan.Summary;
+import io.minitable.planner.Summary;
 import io.minitable.vector.standing.Resolution.Stretch;
 import java.util.HashSet;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.ValueCounts;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.page.PageCodec;
 import io.minitable.vector.pair.PairList;

@@ -3,7 +3,7 @@ package io.minitable.vector.standing;
 import com.google.protobuf.ByteString;
 import io.minitable.protocol.GroupChanges;
 import io.minitable.protocol.GroupsVersion;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.heap.Heap;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.Page;

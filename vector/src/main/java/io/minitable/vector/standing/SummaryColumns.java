@@ -1,11 +1,11 @@
 package io.minitable.vector.standing;
 
 import com.google.common.collect.Maps;
-import io.minitable.sql.estimate.Probe;
+import io.minitable.estimate.Probe;
+import io.minitable.planner.Gathering;
+import io.minitable.planner.Summary;
 import io.minitable.sql.fragment.PartialAggregate;
 import io.minitable.sql.fragment.ValueCounts;
-import io.minitable.sql.plan.Gathering;
-import io.minitable.sql.plan.Summary;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.pair.DistinctCounts;

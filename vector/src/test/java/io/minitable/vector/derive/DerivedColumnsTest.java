@@ -7,9 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.engine.function.Regions;
 import io.minitable.sql.tree.Scalar;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
+import io.minitable.types.time.Regions;
 import io.minitable.vector.block.CodedColumn;
 import io.minitable.vector.block.Slice;
 import io.minitable.vector.scan.Unsupported;

@@ -3,7 +3,7 @@ package io.minitable.vector.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,11 +2,11 @@ package io.minitable.vector.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.sql.emit.EngineValues;
+import io.minitable.sql.compute.EngineValues;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.Interval;
-import io.minitable.sql.value.PgType;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.Interval;
+import io.minitable.types.value.PgType;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -2,7 +2,7 @@ package io.minitable.vector.relational;
 
 import com.google.common.primitives.Longs;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.page.Column;
 import io.minitable.vector.page.ColumnAppender;

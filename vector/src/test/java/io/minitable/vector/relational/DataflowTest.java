@@ -13,7 +13,7 @@ import io.minitable.sql.parse.Parser;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.page.Page;
 import io.minitable.vector.scan.Unsupported;
 import java.lang.ref.WeakReference;

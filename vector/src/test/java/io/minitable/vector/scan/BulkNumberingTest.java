@@ -2,9 +2,9 @@ package io.minitable.vector.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.engine.query.Requester;
+import io.minitable.scheduling.Requester;
 import io.minitable.sql.fragment.Fragment;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import io.minitable.vector.block.Bitmaps;
 import io.minitable.vector.page.Column;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.minitable.vector.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.engine.query.Requester;
+import io.minitable.scheduling.Requester;
 import io.minitable.vector.scan.CpuShares.Share;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -2,12 +2,12 @@ package io.minitable.vector.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.minitable.engine.RowBatches;
 import io.minitable.sql.fragment.Broadcast;
 import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.fragment.Shape;
 import io.minitable.sql.fragment.Step;
 import io.minitable.sql.function.Scalars;
+import io.minitable.types.batch.RowBatches;
 import io.minitable.vector.block.ShardView;
 import java.util.List;
 import java.util.Random;

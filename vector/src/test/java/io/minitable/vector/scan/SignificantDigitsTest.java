@@ -3,7 +3,7 @@ package io.minitable.vector.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.minitable.sql.function.Folding;
-import io.minitable.sql.type.SqlType;
+import io.minitable.types.SqlType;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.TableSchema;
-import io.minitable.sql.plan.FirstRead;
+import io.minitable.planner.FirstRead;
 import io.minitable.vector.block.TestShard;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -2,9 +2,9 @@ package io.minitable.vector.scan;
 
 import io.minitable.sql.function.Folding;
 import io.minitable.sql.tree.Scalar.Constant;
-import io.minitable.sql.type.SqlType;
-import io.minitable.sql.value.PgType;
-import io.minitable.sql.value.TextValues;
+import io.minitable.types.SqlType;
+import io.minitable.types.value.PgType;
+import io.minitable.types.value.TextValues;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;

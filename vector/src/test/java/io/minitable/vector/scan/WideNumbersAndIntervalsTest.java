@@ -3,6 +3,7 @@ package io.minitable.vector.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.minitable.planner.FirstRead;
 import io.minitable.sql.bind.Binder;
 import io.minitable.sql.bind.BoundQuery;
 import io.minitable.sql.bind.LoneTable;
@@ -12,7 +13,6 @@ import io.minitable.sql.fragment.Fragment;
 import io.minitable.sql.function.PlanFunction;
 import io.minitable.sql.function.Scalars;
 import io.minitable.sql.parse.Parser;
-import io.minitable.sql.plan.FirstRead;
 import io.minitable.sql.tree.SortKey;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.minitable</groupId>
+    <artifactId>minitable</artifactId>
+    <version>0.6.0</version>
+  </parent>
+
+  <artifactId>minitable-duckdb</artifactId>
+  <description>Prints SQL for DuckDB, and runs it in a capped worker process</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-sql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-scheduling</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-testing</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,297 @@
+package io.minitable.duckdb;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.RowBatch;
+import io.minitable.scheduling.QuerySession;
+import io.minitable.types.batch.RowBatches;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.duckdb.DuckDBChunkedResult;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBPreparedStatement;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to an {@link Engine}. One thread at a time uses it; any thread may cancel it.
+ *
+ * <p>A session has at most one open cursor: the next statement ends it. Once cancelled,
+ * a session can only be closed. Closing drops its temporary tables and rolls back.
+ */
+public final class EngineSession implements QuerySession {
+    private static final int MAX_ROLLBACK_ATTEMPTS = 100;
+    private static final Duration ROLLBACK_PAUSE = Duration.ofMillis(20);
+
+    private static final AtomicLong LAST_NUMBER = new AtomicLong();
+
+    /** No other session has it. */
+    final long number = LAST_NUMBER.incrementAndGet();
+
+    private final DuckDBConnection connection;
+    private final Interrupter interrupter;
+    private final Set<String> relations = new HashSet<>();
+    private boolean inTransaction;
+    private @Nullable DuckDBPreparedStatement prepared;
+
+    /** A call into the driver. */
+    interface Call<T extends @Nullable Object> {
+        T run() throws SQLException;
+    }
+
+    EngineSession(DuckDBConnection connection, ScheduledExecutorService timer) {
+        this.connection = connection;
+        this.interrupter = new Interrupter(connection, timer);
+    }
+
+    /** Runs a statement other than a query, and returns the number of rows that it changed, or -1. */
+    public long execute(String sql) {
+        return call(() -> run(sql));
+    }
+
+    private long run(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+            return statement.getLargeUpdateCount();
+        }
+    }
+
+    /**
+     * Starts a query. Its rows are computed as they are read, so reading them can fail too. A failure ends any open
+     * transaction.
+     */
+    public ResultCursor query(String sql) {
+        return query(sql, List.of(), () -> open(sql));
+    }
+
+    private ResultCursor query(String sql, List<@Nullable Object> parameters, Call<ResultCursor> opener) {
+        return call(() -> {
+            try {
+                return opener.run();
+            } catch (SQLException e) {
+                rollBack();
+                throw String.valueOf(e.getMessage()).matches("([A-Za-z ]+ Error: )?Invalid result set")
+                        ? recoverFailure(sql, parameters)
+                        : e;
+            }
+        });
+    }
+
+    /**
+     * As {@link #query}, for tables that others are writing. A plan depends on the tables' statistics, so this plans and
+     * runs the statement in one new transaction, which lasts until {@link #rollBack}.
+     */
+    public ResultCursor querySnapshot(String sql) {
+        rollBack();
+        begin();
+        return query(sql);
+    }
+
+    /**
+     * The driver drops the message of a streamed query that fails before its first rows. Its other interface keeps that
+     * message, but is of no use otherwise, because it takes any later failure for the end of the rows.
+     */
+    private SQLException recoverFailure(String sql, List<@Nullable Object> parameters) {
+        interrupter.throwIfStopped();
+        try (var statement = connection.prepare(sql)) {
+            bind(statement, parameters);
+            statement.query().close();
+        } catch (SQLException cause) {
+            return cause;
+        }
+        throw SqlState.OUT_OF_MEMORY.error("a query failed for a passing reason, most likely memory", "Try again.");
+    }
+
+    private ResultCursor open(String sql) throws SQLException {
+        Statement statement = connection.createStatement();
+        return new ResultCursor(this, statement.executeQuery(sql), statement::close);
+    }
+
+    private static void bind(PreparedStatement statement, List<@Nullable Object> parameters) throws SQLException {
+        for (int i = 0; i < parameters.size(); i++) {
+            statement.setObject(i + 1, parameters.get(i));
+        }
+    }
+
+    /** All the rows of a query whose result is known to be small. */
+    public List<@Nullable Object[]> queryAll(String sql) {
+        try (ResultCursor cursor = query(sql)) {
+            List<@Nullable Object[]> rows = new ArrayList<>();
+            for (var row = cursor.next(); row != null; row = cursor.next()) {
+                rows.add(row);
+            }
+            return rows;
+        }
+    }
+
+    /** As {@link #query}, but the plan is kept. So a session must be given the same SQL each time. */
+    ResultCursor queryPrepared(String sql, List<@Nullable Object> parameters) {
+        return query(sql, parameters, () -> {
+            bind(prepared(sql), parameters);
+            ResultSet results = prepared(sql).executeQuery();
+            return new ResultCursor(this, results, results::close);
+        });
+    }
+
+    /** As {@link #queryPrepared}, but gives whole chunks. A failure after the first only ends them early. */
+    void readChunks(String sql, Consumer<DuckDBDataChunkReader> reader) {
+        call(() -> {
+            try (DuckDBChunkedResult chunks = prepared(sql).query()) {
+                while (chunks.nextChunk()) {
+                    reader.accept(chunks.chunk());
+                }
+                return null;
+            }
+        });
+    }
+
+    private DuckDBPreparedStatement prepared(String sql) throws SQLException {
+        if (prepared == null) {
+            prepared = connection.prepare(sql);
+        }
+        return prepared;
+    }
+
+    /** The DuckDB types of a query's columns, without running it. */
+    public List<String> describe(String sql) {
+        return call(() -> {
+            try (PreparedStatement statement = connection.prepareStatement(sql)) {
+                return ResultCursor.typesOf(statement.getMetaData());
+            }
+        });
+    }
+
+    /**
+     * Adds a batch's rows to a temporary relation, which the first batch creates, with the columns
+     * p0, p1 and so on. All the batches of a relation must have the same types.
+     */
+    public void load(String relation, RowBatch batch) {
+        load(relation, batch.getTypesList(), writer -> writer.addAll(batch));
+    }
+
+    /** As {@link #load(String, RowBatch)}, but the batch takes the place of any earlier ones. */
+    public void replace(String relation, RowBatch batch) {
+        relations.remove(relation);
+        load(relation, batch);
+    }
+
+    /** As {@link #load(String, RowBatch)}, for rows of the Java values that a cursor gives. */
+    public void load(String relation, List<String> types, Iterable<@Nullable Object[]> rows) {
+        load(relation, RowBatches.of(types, rows));
+    }
+
+    private void load(String relation, List<String> types, Consumer<TableWriter> rows) {
+        var staging = new StagingTable(relation, types);
+        if (relations.add(relation)) {
+            staging.definitions().forEach(this::execute);
+        }
+        append(TableName.temporary(staging.name()), rows);
+    }
+
+    /**
+     * Appends rows to a table. Outside a transaction a failure may leave some of them stored, so use
+     * one unless the table is discarded on failure.
+     */
+    public void append(TableName table, Consumer<TableWriter> rows) {
+        call(() -> {
+            try (var appender = connection.createAppender(table.database(), "main", table.name())) {
+                rows.accept(new TableWriter(appender));
+                // Closing flushes too, but hides its errors.
+                return appender.flush();
+            }
+        });
+    }
+
+    /** Runs {@code work} in a transaction, which commits unless it throws. */
+    public void inTransaction(Runnable work) {
+        begin();
+        try {
+            work.run();
+            commit();
+        } finally {
+            rollBack();
+        }
+    }
+
+    /** Starts a transaction. It sees each database as of the first statement that touches it. */
+    public void begin() {
+        // Set first: when memory is short, a statement can take effect and still fail.
+        inTransaction = true;
+        call(() -> run("BEGIN"));
+    }
+
+    /**
+     * Commits. If that fails, the outcome is unknown, and the tables that were written must never be used again: a commit
+     * that runs out of memory half way can give later rows each other's values.
+     */
+    public void commit() {
+        execute("COMMIT");
+        inTransaction = false;
+    }
+
+    /** Ends the open transaction, if there is one. It works on a cancelled session too. */
+    public void rollBack() {
+        for (int attempt = 1; inTransaction; attempt++) {
+            try {
+                run("ROLLBACK");
+                inTransaction = false;
+            } catch (SQLException failure) {
+                if (String.valueOf(failure.getMessage()).contains("no transaction is active")) {
+                    inTransaction = false;
+                } else if (attempt == MAX_ROLLBACK_ATTEMPTS) {
+                    interrupter.throwIfStopped();
+                    throw new MinitableException(SqlState.IO_ERROR, "a transaction could not be ended", null, failure);
+                } else {
+                    Uninterruptibles.sleepUninterruptibly(ROLLBACK_PAUSE);
+                }
+            }
+        }
+    }
+
+    /** Makes this session's groupings and sorts spill at this size, however high the engine's limit is. */
+    public void spillBeyond(long bytes) {
+        execute("SET operator_memory_limit = '" + bytes + "B'");
+    }
+
+    @Override
+    public void cancel(MinitableException reason) {
+        interrupter.stop(reason);
+    }
+
+    <T extends @Nullable Object> T call(Call<T> call) {
+        interrupter.enter();
+        try {
+            return call.run();
+        } catch (SQLException e) {
+            interrupter.throwIfStopped();
+            throw EngineErrors.translate(e);
+        } finally {
+            interrupter.leave();
+        }
+    }
+
+    /** For work between statements that should stop with the session. */
+    public void throwIfCancelled() {
+        interrupter.throwIfStopped();
+    }
+
+    @Override
+    public void close() {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            throw EngineErrors.translate(e);
+        }
+    }
+}

@@ -1,8 +1,0 @@
-package io.minitable.engine.worker;
-
-import io.minitable.engine.Engine;
-
-/** Defines functions in a worker's engine. The worker makes one by its class's public constructor. */
-public interface EngineSetup {
-    void defineIn(Engine engine);
-}

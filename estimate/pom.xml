@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.minitable</groupId>
+    <artifactId>minitable</artifactId>
+    <version>0.6.0</version>
+  </parent>
+
+  <artifactId>minitable-estimate</artifactId>
+  <description>Turns a query about tables into one about their samples, with bounds</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-sql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-math3</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-testing</artifactId>
+    </dependency>
+  </dependencies>
+</project>

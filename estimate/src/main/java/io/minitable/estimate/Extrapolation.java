@@ -1,0 +1,171 @@
+package io.minitable.estimate;
+
+import io.minitable.sql.function.Scalars;
+import io.minitable.sql.rewrite.Numbers;
+import io.minitable.sql.rewrite.Reals;
+import io.minitable.sql.rewrite.Trees;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Limit;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Call;
+import io.minitable.sql.tree.Scalar.Constant;
+import io.minitable.sql.tree.Scalar.Variable;
+import io.minitable.sql.tree.Variables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Limits how far a distinct count is taken beyond the values that were seen. It is <em>unbounded</em> if tables with far more
+ * values and with far fewer would give the same sample. Such a count of the whole table has the query refused. So does a group's
+ * that decides anything: a condition, a join, another aggregate or a place in a top list. Where it is only shown, it is NULL, and
+ * so is whatever is computed from it. Its {@linkplain Companions companion} is 0, and that of a bounded one 1.
+ */
+final class Extrapolation extends Companions {
+    /** How many times its low bound a count's high one may be. */
+    private static final int WIDEST = 16;
+
+    /** How many times the count itself it may be. Beside frequent values, those that were seen once look rare though they may be unique. */
+    private static final int MOST_UNDERSTATED = 8;
+
+    private static final String MARKER = "minitable_distinct count";
+
+    Extrapolation(Variables variables) {
+        super(variables);
+    }
+
+    /** No group has more values than its table. One that was seen to have more proves the survey of that table wrong. */
+    static Scalar atMost(Scalar count, Scalar seen, long inTable) {
+        Scalar most = Numbers.whole(inTable);
+        Scalar isTooMany = Scalars.call("and", Reals.compare(seen, "<=", most), Reals.compare(count, ">", most));
+        return Numbers.stored(Numbers.choice(isTooMany, most, count), count.type());
+    }
+
+    /**
+     * The companion of a count. A handful of values get the notice about few rows instead. If none was seen only once, nothing is
+     * extrapolated, and only values that are too rare to be sampled are missing.
+     */
+    static Scalar isBounded(Scalar seen, Scalar seenOnce, Scalar low, Scalar estimate, Scalar high) {
+        Scalar isTooWide = Scalars.call(
+                "and",
+                Reals.compare(seen, ">=", ThinGroups.ROWS),
+                Reals.compare(seenOnce, ">", 0),
+                Reals.compare(Reals.call("floor", Reals.over(high, Numbers.real(WIDEST))), ">", low));
+        Scalar mayBeFarTooLow = Scalars.call(
+                "and",
+                Reals.compare(seenOnce, ">=", ThinGroups.ROWS),
+                Reals.compare(high, ">", Reals.times(estimate, Numbers.real(MOST_UNDERSTATED))));
+        return Numbers.choice(Scalars.call("or", isTooWide, mayBeFarTooLow), Numbers.whole(0), Numbers.whole(1));
+    }
+
+    /** The value, which has the query refused unless that count is bounded. */
+    static Scalar required(Scalar value, Scalar isBounded) {
+        return unless(isBounded, Refusal.TOO_FEW_REPEATS.raised(value.type()), value);
+    }
+
+    private static Scalar unless(Scalar isBounded, Scalar otherwise, Scalar value) {
+        return Numbers.choice(Reals.compare(isBounded, "=", 0), otherwise, value);
+    }
+
+    /** A group's count, whose fate {@link #apply} settles once all its uses are known. */
+    static Scalar marked(Scalar count, Scalar isBounded) {
+        return new Call(MARKER, List.of(count, isBounded), count.type());
+    }
+
+    static boolean isMarked(Scalar value) {
+        return value instanceof Call call && call.name().equals(MARKER);
+    }
+
+    /** The query without the markers. */
+    Relation apply(Relation query) {
+        if (!Trees.containsScalar(query, Extrapolation::isMarked)) {
+            return query;
+        }
+        Set<Variable> used = Uses.columnsIn(query);
+        Relation checked = Trees.rewrite(
+                query,
+                operator -> operator instanceof Project project
+                        ? new Project(
+                                project.input(),
+                                project.bindings().stream()
+                                        .map(column -> used.contains(column.variable()) ? required(column) : column)
+                                        .toList())
+                        : operator);
+        return Trees.replaceAll(
+                shown(checked), part -> isMarked(part) ? part.children().getFirst() : part);
+    }
+
+    private static Binding required(Binding column) {
+        return new Binding(
+                column.variable(),
+                Trees.replace(
+                        column.value(),
+                        part -> isMarked(part)
+                                ? required(
+                                        part.children().getFirst(),
+                                        part.children().getLast())
+                                : part));
+    }
+
+    /** Only the groups that have won a place must be bounded in what they won it by. */
+    private Relation shown(Relation query) {
+        Relation rows = Uses.topListOf(query)
+                .map(top -> Trees.rewrite(query, operator -> operator.equals(top) ? withWinnersBounded(top) : operator))
+                .orElse(query);
+        List<Binding> columns = new ArrayList<>();
+        for (Variable column : query.columns()) {
+            Widened widened = of(rows, Set.of(column));
+            rows = widened.rows();
+            columns.add(
+                    widened.companions().isEmpty()
+                            ? new Binding(column, column)
+                            : variables.bind(
+                                    column.name(), unless(widened.least(), new Constant(null, column.type()), column)));
+        }
+        // A projection at the top is changed in place, since it shares its SELECT with the query's order.
+        Project top =
+                rows instanceof Project project ? project : new Project(rows, Binding.passThrough(rows.columns()));
+        Map<Variable, Scalar> definitions = Trees.definitions(top.bindings());
+        return new Project(top.input(), columns).map(input -> input, value -> Trees.substitute(value, definitions));
+    }
+
+    private Relation withWinnersBounded(Limit top) {
+        Widened winners = of(top, Uses.rankOf(top));
+        return winners.companions().isEmpty()
+                ? top
+                : new Project(
+                        new Filter(winners.rows(), required(Constant.TRUE, winners.least())),
+                        Binding.passThrough(top.columns()));
+    }
+
+    @Override
+    void read(Scalar figure, List<Scalar> companions, Set<Variable> columns) {
+        if (isMarked(figure)) {
+            companions.add(figure.children().getLast());
+        } else if (figure instanceof Variable column) {
+            columns.add(column);
+        } else {
+            figure.children().forEach(part -> read(part, companions, columns));
+        }
+    }
+
+    @Override
+    Widened ofAggregates(Aggregation groups, Set<Variable> figures) {
+        return Widened.not(groups);
+    }
+
+    @Override
+    List<Scalar> ofShared(Set<Variable> figures) {
+        return List.of();
+    }
+
+    @Override
+    Scalar orMissing(Scalar isBounded) {
+        return isBounded;
+    }
+}

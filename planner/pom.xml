@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.minitable</groupId>
+    <artifactId>minitable</artifactId>
+    <version>0.6.0</version>
+  </parent>
+
+  <artifactId>minitable-planner</artifactId>
+  <description>Splits a query into reads beside the rows and a final step</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-estimate</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-testing</artifactId>
+    </dependency>
+  </dependencies>
+</project>

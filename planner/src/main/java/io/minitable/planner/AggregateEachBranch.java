@@ -1,0 +1,85 @@
+package io.minitable.planner;
+
+import com.google.common.collect.Streams;
+import io.minitable.sql.syntax.Query.SetOperator;
+import io.minitable.sql.tree.Binding;
+import io.minitable.sql.tree.Relation;
+import io.minitable.sql.tree.Relation.Aggregation;
+import io.minitable.sql.tree.Relation.Filter;
+import io.minitable.sql.tree.Relation.Project;
+import io.minitable.sql.tree.Relation.SetOperation;
+import io.minitable.sql.tree.Scalar;
+import io.minitable.sql.tree.Scalar.Aggregate;
+import io.minitable.sql.tree.Scalar.Variable;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Aggregates each branch of a {@code UNION ALL} of stored rows by itself, so that servers can, and merges the results.
+ *
+ * <pre>
+ * Aggregation[k; avg(x)](a ∪ b)  →  Project[k, s / n](Aggregation[k; s, n](Aggregation[k; sum(x), count(x)](a) ∪ the same of b))
+ * </pre>
+ */
+record AggregateEachBranch(Reads reads) {
+    Relation apply(Relation operator) {
+        if (!(operator instanceof Aggregation groups)
+                || !groups.aggregates().stream()
+                        .allMatch(each ->
+                                each.value() instanceof Aggregate aggregate && SplitAggregates.isPlain(aggregate))) {
+            return operator;
+        }
+        List<Relation> branches = branchesOf(groups.input());
+        List<Scalar> operands = groups.scalars().stream()
+                .filter(scalar -> !SplitAggregates.isGrouping(scalar))
+                .toList();
+        if (branches.size() < 2
+                || !branches.stream()
+                        .allMatch(branch -> Pipeline.withSteps(branch)
+                                .filter(rows -> !reads.hasFewRows(rows) && rows.canInline(operands))
+                                .isPresent())) {
+            return operator;
+        }
+        var split = new SplitAggregates(reads.variables(), groups.keys());
+        List<Binding> results = groups.aggregates().stream()
+                .map(each -> new Binding(each.variable(), split.merged((Aggregate) each.value())))
+                .toList();
+        if (groups.keys().isEmpty() && split.partials().isEmpty()) {
+            return operator;
+        }
+        List<Variable> columns = Binding.variables(
+                Stream.concat(groups.keys().stream(), split.partials().stream()).toList());
+        Relation parts = branches.stream()
+                .<Relation>map(
+                        branch -> new Aggregation(branch, renamed(groups.keys()), List.of(), renamed(split.partials())))
+                .reduce((left, right) -> new SetOperation(SetOperator.UNION, true, left, right, columns))
+                .orElseThrow();
+        return split.over(parts, groups.groupingSets(), results);
+    }
+
+    private List<Binding> renamed(List<Binding> bindings) {
+        return bindings.stream()
+                .map(each -> reads.variables().bind(each.variable().name(), each.value()))
+                .toList();
+    }
+
+    /** Relations with the columns of this one, whose rows together are its own. */
+    private static List<Relation> branchesOf(Relation rows) {
+        return switch (rows) {
+            case SetOperation union
+            when union.operator() == SetOperator.UNION && union.all() ->
+                union.inputs().stream()
+                        .flatMap(side -> branchesOf(side).stream())
+                        .<Relation>map(branch -> new Project(
+                                branch,
+                                Streams.zip(union.columns().stream(), branch.columns().stream(), Binding::new)
+                                        .toList()))
+                        .toList();
+            case Project _, Filter _ ->
+                branchesOf(rows.inputs().getFirst()).stream()
+                        .map(branch -> rows.map(_ -> branch, scalar -> scalar))
+                        .toList();
+            default -> List.of(rows);
+        };
+    }
+}

@@ -1,0 +1,39 @@
+package io.minitable.planner;
+
+import io.minitable.types.SqlType;
+
+/** A number that is read off a group's merged state of counted values. */
+public sealed interface Summary {
+    /** The number of the state, among the fragment's states. */
+    int state();
+
+    SqlType type();
+
+    /** How many values occur so many times, or at all if that is 0. */
+    record Distinct(int state, int times) implements Summary {
+        @Override
+        public SqlType type() {
+            return SqlType.BIGINT;
+        }
+    }
+
+    /**
+     * A value by its place in the order.
+     *
+     * @param sampled the fraction of the rows that the sample has, on which a bound depends
+     * @param type a bigint or a double
+     */
+    record Quantile(int state, Kind kind, double fraction, boolean descending, double sampled, SqlType type)
+            implements Summary {
+        public enum Kind {
+            DISCRETE,
+            CONTINUOUS,
+            /** The two values between which a continuous percentile lies, and how far it lies from the first toward the second. */
+            BEFORE,
+            AFTER,
+            WEIGHT,
+            LOW_BOUND,
+            HIGH_BOUND
+        }
+    }
+}

@@ -1,0 +1,41 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.minitable</groupId>
+    <artifactId>minitable</artifactId>
+    <version>0.6.0</version>
+  </parent>
+
+  <artifactId>minitable-types</artifactId>
+  <description>PostgreSQL's types, their values and their arithmetic</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.obermuhlner</groupId>
+      <artifactId>big-math</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.threeten</groupId>
+      <artifactId>threetenbp</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-testing</artifactId>
+    </dependency>
+  </dependencies>
+</project>
