@@ -1,6 +1,5 @@
 package io.minitable.client;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.AttendRequest;
 import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.JavaClient;
@@ -25,7 +24,6 @@ import java.util.function.Consumer;
 final class Attendance {
     static final Duration FAREWELL_TIMEOUT = Duration.ofSeconds(1);
 
-    private static final ClusterVersion SINCE = new ClusterVersion(5);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration INTERVAL_UNTIL_LISTED = Duration.ofSeconds(10);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -61,13 +59,10 @@ final class Attendance {
         }
     }
 
-    /**
-     * Completes once the controllers list this client. Under an older cluster version it completes at once, and they list it some
-     * seconds after the upgrade. Any thread may call.
-     */
-    CompletableFuture<Void> begin(ClusterVersion version, Duration timeout) {
+    /** Completes once the controllers list this client. Any thread may call. */
+    CompletableFuture<Void> begin(Duration timeout) {
         return loop.submit(() -> {
-            CompletableFuture<Void> listed = isListed || !version.isAtLeast(SINCE) ? Futures.done() : attend(timeout);
+            CompletableFuture<Void> listed = isListed ? Futures.done() : attend(timeout);
             if (!hasBegun) {
                 hasBegun = true;
                 repeatAfter(listed);

@@ -1,8 +1,5 @@
 package io.minitable.client;
 
-import io.minitable.core.ClusterVersion;
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
 import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
@@ -99,28 +96,20 @@ public final class MinitableClient implements AutoCloseable {
     }
 
     public CompletableFuture<Table> tableAsync(String name) {
-        return admission
-                .read(() -> describe(name, attendance.isPresent()).thenCompose(this::attend))
-                .thenApply(this::open);
+        return admission.read(() -> describe(name).thenCompose(this::attend)).thenApply(this::open);
     }
 
-    /** Controllers of 0.4 refuse a client that says it attends. */
-    private CompletableFuture<DescribeTableResponse> describe(String name, boolean attends) {
+    private CompletableFuture<DescribeTableResponse> describe(String name) {
         DescribeTableRequest request = DescribeTableRequest.newBuilder()
                 .setName(name)
-                .setAttends(attends)
+                .setAttends(attendance.isPresent())
                 .build();
-        return controllers
-                .call(RoutingMethods.DESCRIBE_TABLE, request, options.timeout())
-                .exceptionallyCompose(
-                        failure -> attends && MinitableException.from(failure).is(SqlState.FEATURE_NOT_SUPPORTED)
-                                ? describe(name, false)
-                                : CompletableFuture.failedFuture(failure));
+        return controllers.call(RoutingMethods.DESCRIBE_TABLE, request, options.timeout());
     }
 
     private CompletableFuture<DescribeTableResponse> attend(DescribeTableResponse response) {
         return attendance
-                .map(own -> own.begin(ClusterVersion.stored(response.getClusterVersion()), options.timeout()))
+                .map(own -> own.begin(options.timeout()))
                 .orElseGet(Futures::done)
                 .thenApply(_ -> response);
     }
@@ -131,13 +120,11 @@ public final class MinitableClient implements AutoCloseable {
     }
 
     private Table open(DescribeTableResponse response) {
-        ClusterVersion version = ClusterVersion.stored(response.getClusterVersion());
-        writer.hear(version);
         TableDescriptor described = response.getTable();
         var table = new Catalog.Table(
                 described,
                 Messages.schema(described.getSchema()).withoutDropped().ofTable(described.getId()));
-        boolean isMarked = described.getAlteredVersion() != 0 && version.isAtLeast(ColumnMarks.SINCE);
+        boolean isMarked = described.getAlteredVersion() != 0;
         return new Table(table, session(table), true, isMarked ? ColumnMarks.of(described) : null);
     }
 
@@ -161,7 +148,6 @@ public final class MinitableClient implements AutoCloseable {
      */
     public void follow(Catalog catalog) {
         writer.serveSessions();
-        writer.hear(catalog.clusterVersion());
         catalog.tables().stream()
                 .filter(table -> table.descriptor().getAbandonedTabletIdsCount() > 0)
                 .forEach(this::session);

@@ -1,16 +1,12 @@
 package io.minitable.client;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.Mutation;
-import io.minitable.rpc.ColumnMarks;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A write on its way, and the future that waits for it. */
 final class PendingWrite {
-    private static final ClusterVersion NAMED_CELLS_SINCE = new ClusterVersion(5);
-
     final Write write;
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
 
@@ -59,7 +55,7 @@ final class PendingWrite {
         return taken;
     }
 
-    Mutation toMutation(ClusterVersion version) {
+    Mutation toMutation() {
         Mutation.Builder mutation = Mutation.newBuilder()
                 .setKind(write.kind())
                 .setKey(write.key().toByteString())
@@ -69,10 +65,10 @@ final class PendingWrite {
         if (follows != null) {
             mutation.setFollows(follows);
         }
-        if (write.namedCells() != null && version.isAtLeast(NAMED_CELLS_SINCE)) {
+        if (write.namedCells() != null) {
             mutation.setNamedCells(write.namedCells().bits());
         }
-        if (write.columnsMark() != null && version.isAtLeast(ColumnMarks.SINCE)) {
+        if (write.columnsMark() != null) {
             mutation.setColumnsMark(write.columnsMark());
         }
         return mutation.build();

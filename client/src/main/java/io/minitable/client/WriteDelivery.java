@@ -178,7 +178,7 @@ final class WriteDelivery {
                 .setOrder(request.order);
         window.givenUp().addTo(attempt);
         for (PendingWrite write : part.writes.subList(0, Math.min(writesAnAttempt, part.writes.size()))) {
-            attempt.addMutations(write.toMutation(writer.clusterVersion()));
+            attempt.addMutations(write.toMutation());
         }
         NodeRef node = route.target();
         Servers.Server server = servers.at(node.getAddress());

@@ -2,7 +2,6 @@ package io.minitable.client;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.minitable.core.ClusterVersion;
 import io.minitable.rpc.Environment;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +18,6 @@ final class Writer {
     private final ThreadLocal<Caller> threads = ThreadLocal.withInitial(Caller::new);
 
     private volatile boolean servesSessions;
-    private volatile ClusterVersion clusterVersion = ClusterVersion.FIRST;
     private long lastSequence;
     private long seenTimestamp;
     private long seenAtNanos;
@@ -60,15 +58,6 @@ final class Writer {
 
     boolean servesSessions() {
         return servesSessions;
-    }
-
-    /** Any thread may call. */
-    void hear(ClusterVersion active) {
-        clusterVersion = active;
-    }
-
-    ClusterVersion clusterVersion() {
-        return clusterVersion;
     }
 
     /** Any thread may call. */

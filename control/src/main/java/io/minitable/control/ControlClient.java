@@ -45,7 +45,6 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ControllerChannel;
-import io.minitable.rpc.cluster.MeasuredDate;
 import io.minitable.rpc.methods.ControlMethods;
 import io.minitable.rpc.methods.RoutingMethods;
 import java.time.Duration;
@@ -62,9 +61,6 @@ import java.util.function.LongConsumer;
  * 40003; any other error means that nothing was changed.
  */
 public final class ControlClient {
-    /** Before it, changes go by names alone. */
-    public static final ClusterVersion TABLES_BY_ID = new ClusterVersion(5);
-
     private final Cluster cluster;
     private final ControllerChannel controllers;
     private final Requests requests;
@@ -101,19 +97,17 @@ public final class ControlClient {
                 .setName(table.name())
                 .setId(table.id())
                 .setAlteredVersion(table.descriptor().getAlteredVersion());
-        return cluster.version().isAtLeast(TABLES_BY_ID)
-                ? new ControlClient(this, conditions.toBuilder().setMeantTable(meant), tableIds)
-                : this;
+        return new ControlClient(this, conditions.toBuilder().setMeantTable(meant), tableIds);
     }
 
-    /** This client, for a drop or a truncation by which a temporary table takes the other's place, with its rows. It needs {@link #TABLES_BY_ID}. */
+    /** This client, for a drop or a truncation by which a temporary table takes the other's place, with its rows. */
     public ControlClient succeededBy(long tableId) {
         return new ControlClient(this, conditions.toBuilder().setSuccessorId(tableId), tableIds);
     }
 
     /**
      * This client, but before a creation or a truncation completes, it tells the new table's id, since the name may have passed on by
-     * then. It tells 0 before {@link #TABLES_BY_ID}.
+     * then.
      */
     public ControlClient tellingIds(LongConsumer listener) {
         return new ControlClient(this, conditions.toBuilder(), listener);
@@ -154,7 +148,7 @@ public final class ControlClient {
         return change(CatalogChange.newBuilder().setCreateTable(table));
     }
 
-    /** Makes an empty table with the other's columns, owner, boundaries and samples. It needs {@link #TABLES_BY_ID}. */
+    /** Makes an empty table with the other's columns, owner, boundaries and samples. */
     public CompletableFuture<String> createLike(String model, String name) {
         return change(CatalogChange.newBuilder()
                 .setCreateLike(Rename.newBuilder().setName(model).setNewName(name)));
@@ -168,11 +162,9 @@ public final class ControlClient {
         return table.build();
     }
 
-    /** Fails as making the tables would for want of servers or room. It changes nothing, and passes all before {@link #TABLES_BY_ID}. */
+    /** Fails as making the tables would for want of servers or room. It changes nothing. */
     public CompletableFuture<String> checkRoom(PlannedTables tables) {
-        return cluster.version().isAtLeast(TABLES_BY_ID)
-                ? operate(OperationRequest.newBuilder().setCheckRoom(tables))
-                : CompletableFuture.completedFuture("");
+        return operate(OperationRequest.newBuilder().setCheckRoom(tables));
     }
 
     /** Makes a table for a restore to fill, and has the cluster's clock reach the backup's timestamp. */
@@ -229,7 +221,7 @@ public final class ControlClient {
     private AlterTable.Builder alteration(Catalog.Table table, TableSchema after) {
         return AlterTable.newBuilder()
                 .setTable(table.name())
-                .setTableId(cluster.version().isAtLeast(TABLES_BY_ID) ? table.id() : 0)
+                .setTableId(table.id())
                 .setBefore(Messages.of(table.schema()))
                 .setAfter(Messages.of(after));
     }
@@ -249,9 +241,7 @@ public final class ControlClient {
     /** Unless it replaces another, it fails with 40001 if any default that may call it is not in the catalog that was checked. */
     public CompletableFuture<String> createFunction(ViewDescriptor function, boolean replace, Catalog checked) {
         CreateView.Builder request = CreateView.newBuilder().setView(function).setReplace(replace);
-        if (cluster.version().isAtLeast(DefaultCalls.SINCE)) {
-            request.getCheckedDefaultsBuilder().addAllFingerprints(DefaultCalls.fingerprints(checked, function));
-        }
+        request.getCheckedDefaultsBuilder().addAllFingerprints(DefaultCalls.fingerprints(checked, function));
         return change(CatalogChange.newBuilder().setCreateView(request));
     }
 
@@ -358,9 +348,7 @@ public final class ControlClient {
 
     /** Has expiry go by the date on which the controllers agree. The notice gives it. */
     public CompletableFuture<String> acceptDate() {
-        return cluster.version().isAtLeast(MeasuredDate.SINCE)
-                ? operate(OperationRequest.newBuilder().setAcceptDate(Empty.getDefaultInstance()))
-                : CompletableFuture.failedFuture(cluster.version().refusalOf("accept_date", MeasuredDate.SINCE));
+        return operate(OperationRequest.newBuilder().setAcceptDate(Empty.getDefaultInstance()));
     }
 
     /** Lets a drained node hold replicas again. */

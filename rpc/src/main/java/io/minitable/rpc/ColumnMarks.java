@@ -2,7 +2,6 @@ package io.minitable.rpc;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ColumnsMark;
 import io.minitable.protocol.SchemaDescriptor;
@@ -13,8 +12,6 @@ import io.minitable.protocol.TableDescriptor;
  * a cluster that goes back in time may forget a column, and give its place to another.
  */
 public final class ColumnMarks {
-    public static final ClusterVersion SINCE = new ClusterVersion(5);
-
     /** The hash of the first column, that of the first two, and so on. */
     private final long[] hashes;
 

@@ -87,7 +87,7 @@ public final class CopyCheck {
     }
 
     private CompletableFuture<Optional<String>> objectionSince(long startNanos) {
-        return countSince(startNanos, agent.version().isAtLeast(Fitness.SINCE)).thenCompose(count -> {
+        return countSince(startNanos, true).thenCompose(count -> {
             if (count.getCounted()) {
                 return CompletableFuture.completedFuture(heed(count));
             }

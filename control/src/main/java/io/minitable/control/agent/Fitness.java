@@ -1,14 +1,10 @@
 package io.minitable.control.agent;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.rpc.Loop;
 import java.time.Duration;
 
 /** What a node knows against itself, so that no other is told that it may stop on the strength of this one. Any thread may call. */
 public final class Fitness {
-    /** Heartbeats say it from this version on. */
-    public static final ClusterVersion SINCE = new ClusterVersion(5);
-
     public static final String MAY_STOP = "has just been told that it may stop";
     public static final String DISK_FULL = "has a full disk";
 

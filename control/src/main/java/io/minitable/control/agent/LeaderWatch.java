@@ -1,7 +1,6 @@
 package io.minitable.control.agent;
 
 import io.minitable.control.group.ControllerProbes;
-import io.minitable.core.ClusterVersion;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.ControllerChannel;
@@ -16,8 +15,6 @@ import java.util.stream.IntStream;
  * needs no disk and no majority, so only a fault that another leader would be free of counts. It sends nothing while all is well.
  */
 final class LeaderWatch {
-    static final ClusterVersion SINCE = new ClusterVersion(5);
-
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final long SLOW_NANOS = Duration.ofMillis(200).toNanos();
     private static final int TIMES_AS_SLOW = 4;

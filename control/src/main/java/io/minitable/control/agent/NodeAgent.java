@@ -63,7 +63,6 @@ public final class NodeAgent implements Cluster, Role {
     private static final Duration ASIDE_INTERVAL = Duration.ofSeconds(2);
     private static final Duration REMINDER_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_QUICK_HEARTBEATS = 3;
-    private static final ClusterVersion FAREWELLS_SINCE = new ClusterVersion(5);
 
     private final Environment environment;
     private final List<String> controllerAddresses;
@@ -135,7 +134,7 @@ public final class NodeAgent implements Cluster, Role {
                 .tag("version", Build.CURRENT.version())
                 .register(environment.meters());
         Gauge.builder("minitable.cluster.version", () -> version().number())
-                .description("The cluster version that this node works under: 4 for 0.4")
+                .description("The cluster version that this node works under: 6 for 0.6")
                 .register(environment.meters());
         Gauge.builder("minitable.catalog.version", () -> catalog.current().version())
                 .description("Version of the catalog that this node has")
@@ -261,7 +260,7 @@ public final class NodeAgent implements Cluster, Role {
                 .setHungMicros(TimeUnit.MICROSECONDS.convert(hungFor.get()))
                 .setVotes(votes.getAsBoolean())
                 .setStoppedAfterMicros(saysFarewell ? lastAnswerMicros : 0)
-                .setUnfit(version().isAtLeast(Fitness.SINCE) ? fitness.flaw() : "")
+                .setUnfit(fitness.flaw())
                 .setUnansweredMicros(hearsControllers() ? 0 : (sent.nanos() - lastAnswerNanos) / 1_000)
                 .putAllDetours(environment.rpc().detours());
         if (hearsControllers() && !description.getRolesList().contains(NodeRole.CONTROLLER)) {
@@ -345,9 +344,7 @@ public final class NodeAgent implements Cluster, Role {
                         .toList());
             }
         }
-        if (version().isAtLeast(LeaderWatch.SINCE)) {
-            leaderWatch.afterHeartbeat(lastAnswerNanos - sent.nanos());
-        }
+        leaderWatch.afterHeartbeat(lastAnswerNanos - sent.nanos());
         if (!lastComplaint.isEmpty()) {
             LOG.info("The controllers answer");
             lastComplaint = "";
@@ -507,9 +504,7 @@ public final class NodeAgent implements Cluster, Role {
         stopped = true;
         return environment
                 .loop()
-                .submit(() -> description.getRolesList().contains(NodeRole.GATEWAY)
-                                && hearsControllers()
-                                && version().isAtLeast(FAREWELLS_SINCE)
+                .submit(() -> description.getRolesList().contains(NodeRole.GATEWAY) && hearsControllers()
                         ? heartbeat.thenCompose(_ -> beat(0)).thenCompose(_ -> {
                             saysFarewell = true;
                             return beat(0);

@@ -5,7 +5,6 @@ import io.minitable.control.plugin.Confirmation;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.plugin.ControlPlugin;
 import io.minitable.control.plugin.PluginState;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupCommand;
 import io.minitable.protocol.BackupJob;
@@ -38,7 +37,6 @@ public final class BackupKeeper implements ControlPlugin {
     private static final Duration RUN_PATIENCE = Duration.ofSeconds(5);
 
     private static final int MAX_WAITING_DECISIONS = 256;
-    private static final ClusterVersion SCHEDULES_IN_CATALOG = new ClusterVersion(5);
     private static final Duration SAVE_POLL = Duration.ofMillis(20);
 
     /** A server with a full disk never saves its catalog. */
@@ -204,7 +202,6 @@ public final class BackupKeeper implements ControlPlugin {
 
     private BackupRecords forCatalog(BackupRecords change) {
         return change.getSchedulesCount() + change.getRemovedSchedulesCount() > 0
-                        && context.catalog().clusterVersion().isAtLeast(SCHEDULES_IN_CATALOG)
                 ? change.toBuilder().setForCatalog(true).build()
                 : change;
     }

@@ -39,9 +39,6 @@ final class ColumnPlaces {
     /** Fails unless the columns can be added. A place that is in use can only be given to the column that shows it as bytes. */
     void requireUnused(long requestId, Catalog.Table table, List<ColumnDescriptor> added) {
         Catalog catalog = term.state().catalog();
-        if (!catalog.clusterVersion().isAtLeast(RivalColumns.SINCE)) {
-            return;
-        }
         List<TabletReport> reports = reportsOf(table, tablet -> !tablets.isBehind(tablet));
         if (catalog.mayHaveGoneBackSince(table.id()) && !coverAllKeys(reports)) {
             if (isRecent(arrivalNanos.of(requestId, term::nowNanos))) {

@@ -30,17 +30,16 @@ final class DateKeeper {
         set(term.state().measuredDateMicros());
     }
 
-    /** 0 until the cluster version has it. */
+    /** It begins at the clock in a cluster that has none yet. */
     long nowMicros() {
-        if (startMicros == 0 && term.state().catalog().clusterVersion().isAtLeast(MeasuredDate.SINCE)) {
+        if (startMicros == 0) {
             set(clockMicros.getAsLong());
         }
-        return startMicros == 0 ? 0 : startMicros + (term.nowNanos() - startNanos) / 1_000;
+        return startMicros + (term.nowNanos() - startNanos) / 1_000;
     }
 
     void raise(long reachedMicros) {
-        long nowMicros = nowMicros();
-        if (nowMicros != 0 && reachedMicros > nowMicros) {
+        if (reachedMicros > nowMicros()) {
             set(reachedMicros);
         }
     }
@@ -57,10 +56,8 @@ final class DateKeeper {
 
     /** The tables whose rows outlive their ttl by this machine's date. */
     List<String> heldTables() {
-        long nowMicros = nowMicros();
-        long unmeasuredMicros = nowMicros == 0
-                ? 0
-                : Math.min(clockMicros.getAsLong(), term.environment().wallClockMicros()) - nowMicros;
+        long unmeasuredMicros =
+                Math.min(clockMicros.getAsLong(), term.environment().wallClockMicros()) - nowMicros();
         return term.state().catalog().tables().stream()
                 .filter(table -> table.schema().expiry().isPresent())
                 .filter(table -> MeasuredDate.doubtedMicros(

@@ -1,7 +1,6 @@
 package io.minitable.control.leader;
 
 import io.minitable.control.state.ControlState;
-import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.AttendRequest;
 import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.ControlCommand;
@@ -26,7 +25,6 @@ final class JavaClients {
     /** What {@code drain_node} takes as word that all the silent ones have stopped. */
     static final String NAME = "java clients";
 
-    private static final ClusterVersion SINCE = new ClusterVersion(5);
     private static final Duration SILENCE = Duration.ofSeconds(3);
     private static final Duration LONG_SILENCE = Duration.ofMinutes(1);
     private static final Duration BETWEEN_REVIEWS = Duration.ofSeconds(10);
@@ -56,9 +54,6 @@ final class JavaClients {
 
     CompletableFuture<AttendResponse> attend(AttendRequest request) {
         Catalog catalog = term.state().catalog();
-        if (!catalog.clusterVersion().isAtLeast(SINCE)) {
-            throw catalog.clusterVersion().refusalOf("a list of Java clients", SINCE);
-        }
         AttendResponse.Builder response = AttendResponse.newBuilder().setCatalogVersion(catalog.version());
         if (request.getCatalogVersion() != catalog.version()) {
             catalog.state()
@@ -81,13 +76,6 @@ final class JavaClients {
                 client.getId(),
                 new Heard(term.nowNanos(), request.getCatalogVersion(), request.getShunnedTabletIdsList()));
         return list(client);
-    }
-
-    /** For a client that opens a table, and does not attend. */
-    CompletableFuture<?> listUnknown() {
-        return term.state().catalog().clusterVersion().isAtLeast(SINCE)
-                ? list(ControlState.UNKNOWN_CLIENTS)
-                : Futures.done();
     }
 
     private CompletableFuture<?> list(JavaClient client) {

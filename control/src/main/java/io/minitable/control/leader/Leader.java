@@ -1,6 +1,5 @@
 package io.minitable.control.leader;
 
-import io.minitable.control.ControlClient;
 import io.minitable.control.clock.Timeline;
 import io.minitable.control.plugin.ControlContext;
 import io.minitable.control.state.NodeRegistry;
@@ -40,7 +39,6 @@ import io.minitable.protocol.TabletRoute;
 import io.minitable.protocol.TabletServerReport;
 import io.minitable.protocol.TabletServerReportResponse;
 import io.minitable.protocol.VersionState;
-import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.NotLeaderException;
@@ -353,8 +351,8 @@ public final class Leader {
     }
 
     public CompletableFuture<DescribeTableResponse> describeTable(DescribeTableRequest request) {
-        CompletableFuture<?> listed = request.getAttends() ? Futures.done() : clients.listUnknown();
-        return listed.thenCompose(_ -> term.log().barrier())
+        return term.log()
+                .barrier()
                 .thenApply(_ -> DescribeTableResponse.newBuilder()
                         .setTable(term.state()
                                 .catalog()
@@ -418,12 +416,10 @@ public final class Leader {
             Optional<ControlResult> applied =
                     term.state().resultOf(request.getRequestId()).filter(result -> !result.hasFailure());
             Catalog catalog = term.state().catalog();
-            boolean tellsId =
-                    request.hasChangeCatalog() && catalog.clusterVersion().isAtLeast(ControlClient.TABLES_BY_ID);
             return response.toBuilder()
                     .setPermit(permits.give())
                     .setAppliedVersion(applied.isPresent() ? catalog.version() : 0)
-                    .setTableId(applied.filter(_ -> tellsId)
+                    .setTableId(applied.filter(_ -> request.hasChangeCatalog())
                             .map(ControlResult::getId)
                             .orElse(0L))
                     .build();

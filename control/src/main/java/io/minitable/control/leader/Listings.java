@@ -4,7 +4,6 @@ import com.google.common.collect.Streams;
 import io.minitable.control.agent.NodeMemory;
 import io.minitable.control.placement.Server;
 import io.minitable.control.state.NodeRegistry;
-import io.minitable.control.state.Restores;
 import io.minitable.control.state.TableTablets;
 import io.minitable.control.state.TabletDirectory.Place;
 import io.minitable.core.Key;
@@ -96,8 +95,7 @@ final class Listings {
                 .setRoute(tablets.route(table, tablet))
                 .setBytes(report.getBytes())
                 .setWritesPerSecond(report.getWritesPerSecond())
-                .setPinned(table.isPinned(TableTablets.startOf(tablet))
-                        && term.state().catalog().clusterVersion().isAtLeast(Restores.PINS_ARE_KEPT))
+                .setPinned(table.isPinned(TableTablets.startOf(tablet)))
                 .setState(state);
         // One that is ready has no trouble and needs no remedy, and finding that out again would be most of the work.
         Stream<String> details = state.equals(READY)

@@ -2,7 +2,6 @@ package io.minitable.control.leader;
 
 import com.google.common.hash.Hashing;
 import io.minitable.control.state.NodeRegistry;
-import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.HeartbeatResponse;
 import io.minitable.protocol.LocateResponse;
@@ -21,9 +20,7 @@ final class Rosters {
     /** Each new roster goes to every node, so while a thousand nodes join, there is one every five seconds. */
     private static final Duration LIFE_PER_NODE = Duration.ofMillis(5);
 
-    private static final ClusterVersion CLIENTS_SINCE = new ClusterVersion(5);
     private static final int CLIENTS_RELAYS_PER_ROLE = 3;
-    private static final ClusterVersion SERVING_LEASES = new ClusterVersion(5);
 
     private final Term term;
     private final NodeTracker tracker;
@@ -64,9 +61,7 @@ final class Rosters {
 
     /** A client meets tablet servers in its routes, and is told of some other nodes. */
     LocateResponse introduce(LocateResponse located) {
-        return term.state().catalog().clusterVersion().isAtLeast(CLIENTS_SINCE)
-                ? located.toBuilder().setOtherNodes(forClients).build()
-                : located;
+        return located.toBuilder().setOtherNodes(forClients).build();
     }
 
     /** Leaves out those that a force has given up, and those whose address may be another cluster's by now. */
@@ -99,8 +94,7 @@ final class Rosters {
             for (NodeRecord record : nodes.all()) {
                 if (!record.getReplaced() && NodeRegistry.isServer(record.getDescription())) {
                     if (NodeRegistry.hasRole(record, NodeRole.TABLET)
-                            && !tracker.server(record).leaving()
-                            && term.state().catalog().clusterVersion().isAtLeast(SERVING_LEASES)) {
+                            && !tracker.server(record).leaving()) {
                         next.addTabletServers(next.getServersCount());
                     }
                     next.addServers(NodeRegistry.refOf(record).getAddress());

@@ -1,6 +1,5 @@
 package io.minitable.control.leader;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.protocol.HeartbeatResponse;
 import io.minitable.protocol.NodeRole;
@@ -17,8 +16,6 @@ import java.util.TreeMap;
  * is cut off as it commits does not use the old replicas.
  */
 final class Shunning {
-    private static final ClusterVersion SINCE = new ClusterVersion(5);
-
     /** Longer than a force takes to commit. */
     private static final Duration LENGTH = Duration.ofSeconds(15);
 
@@ -45,18 +42,13 @@ final class Shunning {
     }
 
     void update(HeartbeatRequest request, HeartbeatResponse.Builder response) {
-        if (request.getNode().getRolesList().contains(NodeRole.GATEWAY) && isUnderstood()) {
+        if (request.getNode().getRolesList().contains(NodeRole.GATEWAY)) {
             promisesByNodeId.put(request.getNode().getNode().getId(), request.getShunnedTabletIdsList());
             response.addAllShunnedTabletIds(tabletIds());
         }
     }
 
     boolean awaitsPromiseOf(long gatewayId, Collection<Long> tabletIds) {
-        return isUnderstood()
-                && !promisesByNodeId.getOrDefault(gatewayId, List.of()).containsAll(tabletIds);
-    }
-
-    private boolean isUnderstood() {
-        return term.state().catalog().clusterVersion().isAtLeast(SINCE);
+        return !promisesByNodeId.getOrDefault(gatewayId, List.of()).containsAll(tabletIds);
     }
 }

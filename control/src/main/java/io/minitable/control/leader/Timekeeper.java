@@ -8,7 +8,6 @@ import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.HeartbeatRequest;
 import io.minitable.rpc.NotLeaderException;
-import io.minitable.rpc.cluster.MeasuredDate;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -59,11 +58,9 @@ final class Timekeeper {
         long measuredMicros = date.nowMicros();
         ClockReading reading =
                 timeline().read(term.nowNanos(), term.state().clock().getCeilingMicros());
-        return measuredMicros == 0
-                ? reading
-                : reading.toBuilder()
-                        .setUnmeasuredMicros(reading.getNowMicros() - measuredMicros)
-                        .build();
+        return reading.toBuilder()
+                .setUnmeasuredMicros(reading.getNowMicros() - measuredMicros)
+                .build();
     }
 
     ClockReading readFor(HeartbeatRequest heartbeat) {
@@ -82,9 +79,6 @@ final class Timekeeper {
 
     /** Carries out {@code accept_date}. It also takes a wrong date back that was accepted before. */
     CompletableFuture<Operation> acceptDate() {
-        if (date.nowMicros() == 0) {
-            throw term.state().catalog().clusterVersion().refusalOf("accept_date", MeasuredDate.SINCE);
-        }
         return agreedDate.get().thenCompose(agreed -> {
             long dateMicros = agreed.orElseThrow(() -> SqlState.NOT_IN_PREREQUISITE_STATE.error(
                     "the controllers do not agree on the date", "Set their machines' dates, and call it again."));

@@ -140,8 +140,7 @@ final class Alterations {
                 altered.putColumnsRenamedMicros(added, freeMicros);
             }
         }
-        if (schema.getColumnsCount() > before.getColumnsCount()
-                && store.catalog().clusterVersion().isAtLeast(RivalColumns.SINCE)) {
+        if (schema.getColumnsCount() > before.getColumnsCount() && !store.replaysOldCommand()) {
             altered.putColumnsAddedVersion(before.getColumnsCount(), store.nextVersion());
         }
         views.dropWithReaders(lostViews);

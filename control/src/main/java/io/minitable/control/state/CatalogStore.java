@@ -134,6 +134,11 @@ final class CatalogStore implements CatalogEditor {
                 .addAllScheduleChanges(ScheduleChanges.joined(catalog.state().getScheduleChangesList(), changes)));
     }
 
+    /** Whether the command comes from a log of before 0.4, and so has to do just what it did for its writer. */
+    boolean replaysOldCommand() {
+        return rules != Release.PRESENT;
+    }
+
     /** Lowers nothing, since a command may come late, or be a forgotten catalog's. */
     void raiseClusterVersion(VersionState wanted) {
         VersionState present = catalog.state().getClusterVersion();
@@ -238,7 +243,7 @@ final class CatalogStore implements CatalogEditor {
     /** Any user may make temporary tables, so those of each must leave most of the free room to others. */
     void requireRoomIn(TableDescriptor table, MessageLite addition) {
         requireRoomFor(addition, 0);
-        if (!TemporaryName.is(table.getName()) || rules != Release.PRESENT) {
+        if (!TemporaryName.is(table.getName()) || replaysOldCommand()) {
             return;
         }
         int ownBytes = catalog.state().getTablesList().stream()

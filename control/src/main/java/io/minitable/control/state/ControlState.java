@@ -59,12 +59,12 @@ public final class ControlState {
     public static final String FORGOTTEN_DROP =
             "the controllers forgot that a column was dropped, and its tablets may have forgotten too, so it is kept";
 
-    /** Stands for the Java clients that do not attend. They are never heard, so only an operator's word ends them. */
+    /** Stands for the Java clients of 0.4, which do not attend, and for those that the list has no room for. They are never heard, so only an operator's word ends them. */
     public static final JavaClient UNKNOWN_CLIENTS =
             JavaClient.newBuilder().setName("any of release 0.4 or older").build();
 
     private static final int SNAPSHOT_FORMAT = 1;
-    private static final ClusterVersion FORCES_SPREAD = new ClusterVersion(5);
+    private static final ClusterVersion FIRST_TO_LIST_CLIENTS = new ClusterVersion(5);
 
     /** A caller repeats a request for seconds, and commands that carry an id come at human pace. */
     private static final int REMEMBERED_REQUESTS = 4_096;
@@ -406,9 +406,9 @@ public final class ControlState {
 
     /** No client was listed under an earlier version. */
     private void raiseClusterVersion(VersionState raised) {
-        boolean listedClients = catalog().clusterVersion().isAtLeast(FORCES_SPREAD);
+        boolean listedClients = catalog().clusterVersion().isAtLeast(FIRST_TO_LIST_CLIENTS);
         catalog.raiseClusterVersion(raised);
-        if (!listedClients && catalog().clusterVersion().isAtLeast(FORCES_SPREAD)) {
+        if (!listedClients && catalog().clusterVersion().isAtLeast(FIRST_TO_LIST_CLIENTS)) {
             list(UNKNOWN_CLIENTS);
         }
     }
@@ -472,8 +472,7 @@ public final class ControlState {
         long name = Math.max(dateMicros, clock.getCeilingMicros());
         catalog.skipTo(name);
         catalog.edit(next -> next.setForcedAt(Math.max(name, next.getForcedAt() + 1)));
-        forcedVersion =
-                catalog().clusterVersion().isAtLeast(FORCES_SPREAD) ? catalog().version() : 0;
+        forcedVersion = catalog.replaysOldCommand() ? 0 : catalog().version();
         skipEpochs();
     }
 

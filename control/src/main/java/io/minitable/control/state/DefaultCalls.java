@@ -3,7 +3,6 @@ package io.minitable.control.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.CreateView;
@@ -15,8 +14,6 @@ import java.util.Set;
 
 /** Only a gateway can tell whether a new function takes a call in a default. The controllers see to it that it has looked at them all. */
 public final class DefaultCalls {
-    public static final ClusterVersion SINCE = new ClusterVersion(5);
-
     private DefaultCalls() {}
 
     /** Of the defaults that have the function's name in their text. */

@@ -1,6 +1,5 @@
 package io.minitable.control.state;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogState;
@@ -21,13 +20,6 @@ import java.util.stream.Stream;
 public final class Restores {
     /** Starts the name of a table that is being filled. */
     public static final String STAGING_PREFIX = "unfinished_restore_";
-
-    /** From then on each definition lists the tablets that its staged table had given up when its rows were counted. */
-    public static final ClusterVersion FORCES_ARE_CHECKED = new ClusterVersion(5);
-
-    public static final ClusterVersion PINS_ARE_KEPT = new ClusterVersion(5);
-
-    private static final ClusterVersion OVERLOADS_ARE_CHECKED = new ClusterVersion(5);
 
     private Restores() {}
 
@@ -51,11 +43,10 @@ public final class Restores {
                     "a whole backup is restored only into a cluster with no tables",
                     "Pass table_name to restore one table.");
         }
-        if (catalog.clusterVersion().isAtLeast(OVERLOADS_ARE_CHECKED)) {
-            restore.getDefinitions().getViewsList().stream()
-                    .filter(saved -> saved.hasFunction() && saved.hasOwner())
-                    .forEach(function -> requireOverloadsOnlyItsOwners(function, catalog));
-        }
+
+        restore.getDefinitions().getViewsList().stream()
+                .filter(saved -> saved.hasFunction() && saved.hasOwner())
+                .forEach(function -> requireOverloadsOnlyItsOwners(function, catalog));
     }
 
     /** Its owner could not have made it either. */
@@ -95,7 +86,7 @@ public final class Restores {
         List<TableDescriptor> tables = new ArrayList<>();
         for (TableDescriptor saved : definitions.getTablesList()) {
             var _ = SampleBands.rebuilt(saved, () -> 0);
-            tables.add(inPlaceOf(restore.getTableIds(tables.size()), saved, store.catalog()));
+            tables.add(inPlaceOf(restore.getTableIds(tables.size()), saved, store));
         }
         for (TableDescriptor table : tables) {
             store.put(SampleBands.rebuilt(table, store::nextId).toBuilder()
@@ -123,13 +114,15 @@ public final class Restores {
                 .sum();
     }
 
-    private static TableDescriptor inPlaceOf(long stagedId, TableDescriptor saved, Catalog catalog) {
-        TableDescriptor staged = catalog.table(stagedId)
+    private static TableDescriptor inPlaceOf(long stagedId, TableDescriptor saved, CatalogStore store) {
+        TableDescriptor staged = store.catalog()
+                .table(stagedId)
                 .filter(Restores::isUnfinished)
                 .map(Catalog.Table::descriptor)
                 .filter(table -> table.getSchema().equals(saved.getSchema()))
                 .orElseThrow(() -> disturbed(saved.getName()));
-        if (catalog.clusterVersion().isAtLeast(FORCES_ARE_CHECKED)
+        // The definition lists the tablets that its staged table had given up when its rows were counted.
+        if (!store.replaysOldCommand()
                 && !saved.getAbandonedTabletIdsList().containsAll(staged.getAbandonedTabletIdsList())) {
             throw SqlState.SERIALIZATION_FAILURE.error(
                     "a tablet of \"" + saved.getName() + "\" was forced while it was being restored",

@@ -1,6 +1,5 @@
 package io.minitable.control.state;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.protocol.CatalogState;
@@ -21,8 +20,6 @@ import java.util.stream.IntStream;
  * @param from the first position at which the histories differ
  */
 public record RivalColumns(TableDescriptor remembered, int from) {
-    public static final ClusterVersion SINCE = new ClusterVersion(5);
-
     public static Optional<RivalColumns> of(TableDescriptor remembered, TableDescriptor present) {
         List<ColumnDescriptor> theirs = remembered.getSchema().getColumnsList();
         List<ColumnDescriptor> own = present.getSchema().getColumnsList();

@@ -3,7 +3,6 @@ package io.minitable.gateway.admin;
 import static java.util.stream.Collectors.joining;
 
 import io.minitable.control.ControlClient;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
@@ -34,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * {@link KeyCheck} makes tablets refuse bad keys from before the deciding scan until the one command that alters the table.
  */
 final class OldKeys {
-    private static final ClusterVersion KEY_CHECKS_SINCE = new ClusterVersion(5);
-
     /** For how long a statement that has failed waits until tablets take all keys again. */
     private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(5);
 
@@ -59,10 +56,6 @@ final class OldKeys {
         if (doubtful.isEmpty()) {
             context.awaitChange(controllers.alterTable(before, after, cascading));
             return;
-        }
-        ClusterVersion version = context.services().cluster().version();
-        if (!version.isAtLeast(KEY_CHECKS_SINCE)) {
-            throw version.refusalOf("adding a generated column that a key may not fit", KEY_CHECKS_SINCE);
         }
         // So that a mistaken expression, which may fit no key at all, stops no writes.
         scan();

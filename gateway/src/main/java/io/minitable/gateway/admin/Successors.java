@@ -27,9 +27,7 @@ final class Successors implements AutoCloseable {
 
     /** A temporary table needs none, since it ends with its gateway. */
     boolean canServe(TableChange change) {
-        return change.replaces()
-                && !TemporaryName.is(change.definition().name())
-                && context.services().cluster().version().isAtLeast(ControlClient.TABLES_BY_ID);
+        return change.replaces() && !TemporaryName.is(change.definition().name());
     }
 
     void fill(TableChange change, Written written) {

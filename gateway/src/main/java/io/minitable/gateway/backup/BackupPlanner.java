@@ -67,9 +67,7 @@ final class BackupPlanner {
                     if (definitionsOf(cancellation.await(cluster.refreshCatalog()))
                             .equals(definitions)) {
                         addRanges(plan.getManifestBuilder().setTimestamp(snapshot.timestamp()), tables, snapshot);
-                        if (catalog.clusterVersion().isAtLeast(Restores.PINS_ARE_KEPT)) {
-                            addPinnedKeys(plan.getManifestBuilder(), tables, pinnedKeys);
-                        }
+                        addPinnedKeys(plan.getManifestBuilder(), tables, pinnedKeys);
                         return plan.setPins(spread(snapshot.handOver())).build();
                     }
                 }

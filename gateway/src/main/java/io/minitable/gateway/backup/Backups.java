@@ -60,7 +60,7 @@ public final class Backups {
                 case BACKUP -> new Backup(run, servers, planner, snapshots, partBytes);
                 case RESTORE -> new Restore(run, servers, cluster, commands, new RowCounter(queries, client));
                 case VERIFY -> new StoredBackup(run, servers)::verify;
-                case DROP -> () -> new StoredBackup(run, servers).drop(this::list, cluster.version());
+                case DROP -> () -> new StoredBackup(run, servers).drop(this::list);
                 case UNRECOGNIZED ->
                     () -> {
                         throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown kind of backup job");

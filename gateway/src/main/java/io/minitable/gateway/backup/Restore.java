@@ -182,12 +182,11 @@ final class Restore implements Work {
                         "table \"" + sources.get(i).saved().getName() + "\" lost rows while it was being restored",
                         "Restore it again.");
             }
-            if (catalog.clusterVersion().isAtLeast(Restores.FORCES_ARE_CHECKED)) {
-                finish.getDefinitionsBuilder()
-                        .getTablesBuilder(i)
-                        .clearAbandonedTabletIds()
-                        .addAllAbandonedTabletIds(staged.descriptor().getAbandonedTabletIdsList());
-            }
+
+            finish.getDefinitionsBuilder()
+                    .getTablesBuilder(i)
+                    .clearAbandonedTabletIds()
+                    .addAllAbandonedTabletIds(staged.descriptor().getAbandonedTabletIdsList());
         }
         cancellation.check();
         run.save(next -> next.setCommitting(true));

@@ -1,7 +1,6 @@
 package io.minitable.gateway.backup;
 
 import io.minitable.control.backup.Jobs;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.BackupJob;
@@ -23,7 +22,6 @@ import java.util.function.Supplier;
 /** The finished backup at a job's location, which the job verifies, restores or drops. */
 final class StoredBackup {
     private static final int SHARES_A_SERVER = 4;
-    private static final ClusterVersion INCREMENTS_ARE_TOLD = new ClusterVersion(5);
 
     private final Run run;
     private final TabletServers servers;
@@ -64,7 +62,7 @@ final class StoredBackup {
         sumUp(manifest.getTablesList());
     }
 
-    void drop(Supplier<CompletableFuture<BackupRecords>> records, ClusterVersion version) {
+    void drop(Supplier<CompletableFuture<BackupRecords>> records) {
         List<BackupJob> jobs = new Retries(run.cancellation())
                 .get(() -> run.cancellation().await(records.get()))
                 .getJobsList();
@@ -85,10 +83,8 @@ final class StoredBackup {
         BackupTask.Builder task = BackupTask.newBuilder()
                 .setBackupId(run.job().getBackupId())
                 .addAllBases(bases)
-                .setDelete(Empty.getDefaultInstance());
-        if (version.isAtLeast(INCREMENTS_ARE_TOLD)) {
-            task.setIncrements(Jobs.incrementsIn(jobs));
-        }
+                .setDelete(Empty.getDefaultInstance())
+                .setIncrements(Jobs.incrementsIn(jobs));
         var _ = servers.runOnAny(task, run.tenure());
     }
 

@@ -70,7 +70,6 @@ final class Conversation {
     }
 
     void answer(Frame frame) {
-        session.settings().follow(services.cluster().version());
         handOvers.beforeMessage();
         bound.before(frame);
         try {

@@ -88,9 +88,7 @@ public final class HandOvers {
                                 + " hands a session to another client; write SET DateStyle TO to keep the settings");
             }
         }
-        if (settings.carriesMessageLevel()) {
-            settings.setCarried(KnownSettings.MIN_MESSAGES, values.get(KnownSettings.MIN_MESSAGES));
-        }
+        settings.setCarried(KnownSettings.MIN_MESSAGES, values.get(KnownSettings.MIN_MESSAGES));
         OptionalLong highest = client.lastWatermark().stream()
                 .map(last -> last + client.highestLead())
                 .findAny();

@@ -100,7 +100,7 @@ record PooledSettings(
 
     private static String quietLevel(SessionSettings settings) {
         String level = settings.snapshot().session().getOrDefault(KnownSettings.MIN_MESSAGES, "");
-        return settings.carriesMessageLevel() ? QUIET_LEVELS.inverse().getOrDefault(level, "") : "";
+        return QUIET_LEVELS.inverse().getOrDefault(level, "");
     }
 
     private static String watermarks(SessionSettings settings) {

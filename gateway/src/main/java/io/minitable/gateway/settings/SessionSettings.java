@@ -1,7 +1,6 @@
 package io.minitable.gateway.settings;
 
 import com.google.common.collect.Maps;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.MinitableException;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
@@ -27,7 +26,6 @@ public final class SessionSettings {
     public static final SqlState IN_TRANSACTION = new SqlState("25001");
 
     private static final Set<String> MODES = Set.of(KnownSettings.ISOLATION, KnownSettings.READ_ONLY);
-    private static final ClusterVersion MESSAGE_LEVEL_IS_CARRIED = new ClusterVersion(5);
     private static final int MAX_SETTINGS = 256;
     private static final int MAX_CHARACTERS = 8192;
 
@@ -61,7 +59,7 @@ public final class SessionSettings {
     private long receipt;
     private long highestWatermark;
     private boolean areModesFixed;
-    private boolean carriesMessageLevel;
+
     private @Nullable Parsed parsed;
 
     /** Starts from the settings of the user's role. Unless that is an admin's, its limits cannot be lifted. */
@@ -77,15 +75,6 @@ public final class SessionSettings {
             ceilings = present;
             parsed = null;
         }
-    }
-
-    /** Notes what all gateways can read, since a pooler may take this one's reports to any. */
-    public void follow(ClusterVersion version) {
-        carriesMessageLevel = version.isAtLeast(MESSAGE_LEVEL_IS_CARRIED);
-    }
-
-    boolean carriesMessageLevel() {
-        return carriesMessageLevel;
     }
 
     /** The form in which a value is kept and shown. Throws if no session could set it. */

@@ -122,17 +122,6 @@ class CutOffReplicasTest {
     }
 
     @Test
-    void itWaitsTooIfAClientThatDoesNotAttendHasOpenedATable() {
-        var _ = open(unlisted());
-        cutOffWith(majority);
-
-        assertThatThrownBy(this::force).hasMessageContaining("release 0.4");
-
-        scene.world.await(scene.cluster.control().drainNode(CLIENTS));
-        force();
-    }
-
-    @Test
     void aClientInReachHoldsNoForceUp() {
         Table table = open(program());
         majority.forEach(SimulatedNode::crash);

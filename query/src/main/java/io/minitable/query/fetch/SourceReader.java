@@ -2,7 +2,6 @@ package io.minitable.query.fetch;
 
 import io.minitable.client.MinitableClient;
 import io.minitable.client.Table;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.planner.Read;
@@ -37,8 +36,6 @@ import org.jspecify.annotations.Nullable;
 public final class SourceReader {
     /** Finding the start of a range costs a tablet about as much as reading so many rows. */
     private static final int ROWS_FOR_A_SEEK = 10;
-
-    private static final ClusterVersion COMPLETE_VERSIONS_SINCE = new ClusterVersion(5);
 
     private final Cluster cluster;
     private final MinitableClient client;
@@ -113,8 +110,7 @@ public final class SourceReader {
         }
 
         private Set<TabletVersion> versionsOf(Stored table, List<KeyRange> ranges) {
-            long completeTo = cluster.version().isAtLeast(COMPLETE_VERSIONS_SINCE) ? watermark.orElse(0) : 0;
-            return TabletVersions.of(open(client, table), ranges, completeTo, cancellation);
+            return TabletVersions.of(open(client, table), ranges, watermark.orElse(0), cancellation);
         }
 
         /** Once all is read, fails with {@link SourceChanged} unless those are the rows that the source had at the watermark. */

@@ -46,7 +46,7 @@ public interface Cluster {
         return true;
     }
 
-    /** On a tablet server, the addresses of the others as it last heard them, even before a restart. None under cluster version 0.4. */
+    /** On a tablet server, the addresses of the others as it last heard them, even before a restart. */
     default List<String> otherTabletServers() {
         return List.of();
     }
@@ -70,9 +70,7 @@ public interface Cluster {
 
     /** The time by which to end a life of this length: the given one, unless it is too far past the {@link MeasuredDate}. */
     default long believedMicros(long nowMicros, long lifeMicros) {
-        return version().isAtLeast(MeasuredDate.SINCE)
-                ? nowMicros - MeasuredDate.doubtedMicros(nowMicros - clock().measuredDateMicros(), lifeMicros)
-                : nowMicros;
+        return nowMicros - MeasuredDate.doubtedMicros(nowMicros - clock().measuredDateMicros(), lifeMicros);
     }
 
     /** On a gateway that has a zone, the sample servers of that zone. */

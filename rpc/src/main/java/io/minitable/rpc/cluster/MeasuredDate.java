@@ -1,6 +1,5 @@
 package io.minitable.rpc.cluster;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.ExpiryRule;
 import java.util.concurrent.TimeUnit;
 
@@ -10,8 +9,6 @@ import java.util.concurrent.TimeUnit;
  * date, and also a stop of every node, which looks the same.
  */
 public final class MeasuredDate {
-    public static final ClusterVersion SINCE = new ClusterVersion(5);
-
     /** So that a restart needs no operator, one of so many parts of a life goes unmeasured, within the bounds below. */
     private static final int PARTS_OF_A_LIFE = 1_000;
 

@@ -1,6 +1,5 @@
 package io.minitable.tablet.backup;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
@@ -26,8 +25,6 @@ public final class BackupService {
     private static final Duration HOLD = Duration.ofSeconds(1);
     private static final int MAX_TASKS = 256;
     private static final int THREADS = 4;
-    private static final ClusterVersion CLAIMS_ARE_ENDED = new ClusterVersion(5);
-    private static final ClusterVersion DISKS_ARE_DESCRIBED = new ClusterVersion(5);
     private static final Duration BETWEEN_LOOKS_AT_DISKS = Duration.ofMillis(500);
 
     private final Environment environment;
@@ -160,11 +157,7 @@ public final class BackupService {
 
     /** Once this server is silent, its description speaks for it. */
     private void watchDisks(Worker worker) {
-        worker.run(() -> {
-                    if (cluster.version().isAtLeast(DISKS_ARE_DESCRIBED)) {
-                        cluster.describeBackupDisks(locations.disks());
-                    }
-                })
+        worker.run(() -> cluster.describeBackupDisks(locations.disks()))
                 .whenComplete((_, _) -> environment.loop().schedule(BETWEEN_LOOKS_AT_DISKS, () -> watchDisks(worker)));
     }
 
@@ -200,16 +193,10 @@ public final class BackupService {
         switch (task.getTaskCase()) {
             case LOCATE -> {
                 result.setLocation(locations.canonical(task.getLocation()));
-                if (cluster.version().isAtLeast(DISKS_ARE_DESCRIBED)) {
-                    result.putAllBackupDisks(locations.disksAbove(result.getLocation()));
-                }
+                result.putAllBackupDisks(locations.disksAbove(result.getLocation()));
             }
             case BEGIN -> files.begin();
-            case CLAIM_BASE ->
-                result.setManifest(
-                        cluster.version().isAtLeast(CLAIMS_ARE_ENDED)
-                                ? chain.claimBase(task.getClaimBase())
-                                : chain.claimBaseLoosely(task.getClaimBase()));
+            case CLAIM_BASE -> result.setManifest(chain.claimBase(task.getClaimBase()));
             case WRITE_PLAN -> files.writePlan(task.getWritePlan());
             case READ_PLAN -> files.findPlan().ifPresent(result::setPlan);
             case FINISH -> files.finish(task.getFinish());

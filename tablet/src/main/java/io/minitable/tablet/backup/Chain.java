@@ -48,7 +48,7 @@ final class Chain {
         return manifest;
     }
 
-    /** The same for as long as release 0.4 may drop this one, which would not end its claims. */
+    /** The first step of that, and all that release 0.4 did. Its claims are not yet firm. */
     BackupManifest claimBaseLoosely(String location) {
         BackupFiles base = open(location, open(location, 0).readManifest().getId());
         new Claims(archives, base).add(own);

@@ -70,8 +70,7 @@ final class KnownServers {
 
     /** A large cluster keeps each server's peers few while it can, and has others left to name this one. */
     private void greet() {
-        if (!cluster.version().isAtLeast(PeerChecks.SINCE)
-                || (cluster.otherTabletServers().size() > MAX_GREETED && cluster.hearsControllers())) {
+        if (cluster.otherTabletServers().size() > MAX_GREETED && cluster.hearsControllers()) {
             return;
         }
         ServerList greeting = listOf(List.of(self()));

@@ -1,6 +1,5 @@
 package io.minitable.tablet.replica;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.CheckLeadersRequest;
 import io.minitable.protocol.CheckLeadersResponse;
 import io.minitable.protocol.TabletDescriptor;
@@ -21,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
  * replicas of all {@link KnownServers} in reach before it serves, and again at times. It is an old copy if one has its keys at a later version.
  */
 final class PeerChecks {
-    static final ClusterVersion SINCE = new ClusterVersion(5);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** Every server may be asking every other, so rounds are rarer in a large cluster. */
@@ -77,7 +75,7 @@ final class PeerChecks {
     }
 
     private boolean isNeeded() {
-        return cluster.catalog().version() == 0 && cluster.version().isAtLeast(SINCE);
+        return cluster.catalog().version() == 0;
     }
 
     private void repeat() {

@@ -1,6 +1,5 @@
 package io.minitable.tablet.server;
 
-import io.minitable.core.ClusterVersion;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.ReplicaCondition;
 import io.minitable.protocol.TabletReplicaReport;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the controllers what has changed on this node: about one small message a second, whatever it holds. */
 public final class Reporter {
-    private static final ClusterVersion BEHIND_SINCE = new ClusterVersion(5);
-    private static final ClusterVersion ROW_WIDTH_SINCE = new ClusterVersion(5);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration AFTER_CHANGE = Duration.ofMillis(20);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -41,7 +38,6 @@ public final class Reporter {
     private static final int IDLE_REPORTS = 30;
 
     private final Environment environment;
-    private final Cluster cluster;
     private final ControllerChannel controllers;
     private final Replicas replicas;
     private final ReplicationHost<List<WriteResult>> host;
@@ -71,7 +67,6 @@ public final class Reporter {
             Loads loads,
             Supplier<TabletServerReport.Builder> vitals) {
         this.environment = environment;
-        this.cluster = cluster;
         this.controllers = new ControllerChannel(environment, cluster);
         this.replicas = replicas;
         this.host = host;
@@ -164,12 +159,9 @@ public final class Reporter {
     }
 
     private TabletReport describeLed(Replica replica) {
-        TabletReport report = loads.report(replica);
-        return cluster.version().isAtLeast(ROW_WIDTH_SINCE)
-                ? report.toBuilder()
-                        .setRowWidth(RowWidth.of(replica.tablet().record()))
-                        .build()
-                : report;
+        return loads.report(replica).toBuilder()
+                .setRowWidth(RowWidth.of(replica.tablet().record()))
+                .build();
     }
 
     private TabletReplicaReport describe(ReplicatedGroup<?> group) {
@@ -182,9 +174,7 @@ public final class Reporter {
         }
         report.setTableId(replica.tableId()).setVersion(replica.descriptor().getVersion());
         ReplicaStatus status = group.status();
-        report.setBehind(!status.caughtUp()
-                && group.leader().isPresent()
-                && cluster.version().isAtLeast(BEHIND_SINCE));
+        report.setBehind(!status.caughtUp() && group.leader().isPresent());
         List<NodeRef> waitingFor = status.waitingFor();
         if (!waitingFor.isEmpty()) {
             report.setCondition(ReplicaCondition.REPLICA_REJOINING)

@@ -2,7 +2,6 @@ package io.minitable.tablet.server;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.CellSet;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * stays in the request without its value, so that the tablet remembers that, and no late copy can apply it.
  */
 final class Screening {
-    private static final ClusterVersion NAMED_CELLS_SINCE = new ClusterVersion(5);
-
     private final AddedColumns added;
     private int spareBytes;
 
@@ -215,15 +212,6 @@ final class Screening {
         } catch (MinitableException _) {
             return refused(mutation, Refusal.NO_DEFAULT);
         }
-    }
-
-    /** A sender may hear of a cluster version before this server does, as when the server has lost its disk. Only screening needs its new fields. */
-    static WriteRequest forLog(WriteRequest screened, ClusterVersion version) {
-        return version.isAtLeast(NAMED_CELLS_SINCE)
-                ? screened
-                : each(
-                        screened,
-                        mutation -> mutation.toBuilder().clearNamedCells().build());
     }
 
     private static WriteRequest each(WriteRequest request, UnaryOperator<Mutation> change) {

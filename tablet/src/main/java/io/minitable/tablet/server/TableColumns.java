@@ -5,7 +5,6 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import io.minitable.core.CellSet;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.ColumnsMark;
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * are back, so each tablet keeps the columns of an altered table in its own record.
  */
 final class TableColumns {
-    private static final ClusterVersion STAMPS_SINCE = new ClusterVersion(5);
-
     /** By identity, so that generated columns are not compiled for each request. */
     private static final LoadingCache<SchemaDescriptor, TableSchema> DECODED =
             CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(Messages::schema));
@@ -78,13 +75,11 @@ final class TableColumns {
     }
 
     /** Marks a request as checked by the columns {@link #of} these two. It may wait for its place in the log while they change. */
-    static WriteRequest stamped(WriteRequest request, TabletRecord tablet, Catalog catalog, ClusterVersion version) {
-        return version.isAtLeast(STAMPS_SINCE)
-                ? request.toBuilder()
-                        .setScreenedVersion(
-                                Math.max(catalog.version(), tablet.getColumns().getCatalogVersion()))
-                        .build()
-                : request;
+    static WriteRequest stamped(WriteRequest request, TabletRecord tablet, Catalog catalog) {
+        return request.toBuilder()
+                .setScreenedVersion(
+                        Math.max(catalog.version(), tablet.getColumns().getCatalogVersion()))
+                .build();
     }
 
     /** What the tablet should put in its log, if the table has been altered since it last did. */

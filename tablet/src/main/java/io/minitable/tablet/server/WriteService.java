@@ -114,7 +114,7 @@ public final class WriteService {
         if (diskFull.getAsBoolean()) {
             return propose(request, Screening.forFullDisk(unmarked), replica);
         }
-        WriteRequest checked = TableColumns.stamped(unmarked, tablet, catalog, cluster.version());
+        WriteRequest checked = TableColumns.stamped(unmarked, tablet, catalog);
         if (schema != null) {
             checked = Screening.forGeneratedColumns(Screening.forDroppedColumns(checked, schema), schema);
             checked = Screening.forReplacedDefaults(checked, schema);
@@ -149,10 +149,9 @@ public final class WriteService {
     }
 
     private CompletableFuture<WriteResponse> propose(WriteRequest request, WriteRequest screened, Replica replica) {
-        WriteRequest logged = Screening.forLog(screened, cluster.version());
-        KnownFields.requireAllowed(logged, cluster.version());
-        long bytes = takeRoom(request, logged);
-        return replica.write(logged).thenApply(result -> {
+        KnownFields.requireAllowed(screened, cluster.version());
+        long bytes = takeRoom(request, screened);
+        return replica.write(screened).thenApply(result -> {
             pendingBytes.addAndGet(-bytes);
             return switch (result) {
                 case WriteResult.Committed committed -> {

@@ -1,7 +1,6 @@
 package io.minitable.tablet.sweep;
 
 import io.minitable.core.CellSet;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
@@ -35,7 +34,6 @@ import java.util.concurrent.CompletableFuture;
  * into the log under the gateway's client id and sequence. An attempt that finds them used gives the answer of the one that did so.
  */
 public final class DeleteService {
-    private static final ClusterVersion PAGES_ARE_REMEMBERED = new ClusterVersion(5);
     private static final SweepResponse BUSY =
             SweepResponse.newBuilder().setBusy(Empty.getDefaultInstance()).build();
 
@@ -78,7 +76,7 @@ public final class DeleteService {
         WriteRequest envelope = write.toBuilder()
                 .clearMutations()
                 .setFingerprint(environment.entropy())
-                .setRememberPage(cluster.version().isAtLeast(PAGES_ARE_REMEMBERED))
+                .setRememberPage(true)
                 .build();
         return sweeper.sweepPage(
                         replica,

@@ -2,7 +2,6 @@ package io.minitable.tablet.sweep;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
-import io.minitable.core.ClusterVersion;
 import io.minitable.core.Expiry;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -42,7 +41,6 @@ import org.slf4j.LoggerFactory;
 public final class Expirer {
     private static final Logger LOG = LoggerFactory.getLogger(Expirer.class);
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(250);
-    private static final ClusterVersion MARKS_NEED_RULES = new ClusterVersion(5);
 
     private final Environment environment;
     private final Cluster cluster;
@@ -173,7 +171,7 @@ public final class Expirer {
         return replica.proposer()
                 .command(TabletCommand.newBuilder()
                         .setExpiryMark(mark.toBuilder().setRule(rule))
-                        .setMarkNeedsRule(cluster.version().isAtLeast(MARKS_NEED_RULES)));
+                        .setMarkNeedsRule(true));
     }
 
     private static Page.Picker expiredAt(TableSchema schema, long nowMicros) {
