@@ -146,7 +146,7 @@ class TabletFaultsTest {
         cluster.awaitSameRows(0, cluster.follower(0));
         Map<Key, String> latest = new HashMap<>();
         List<Change> changes = cluster.led(0)
-                .changes(KeyRange.ALL, HashBand.ALL, from, Integer.MAX_VALUE)
+                .changes(KeyRange.ALL, HashBand.ALL, from, cluster.led(0).last(), Integer.MAX_VALUE)
                 .changes();
         assertThat(changes)
                 .hasSizeGreaterThan(200)

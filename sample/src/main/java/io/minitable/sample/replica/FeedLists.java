@@ -53,6 +53,7 @@ final class FeedLists {
             frontier = to;
             lastEntry = Math.max(lastEntry, newLastEntry);
             return (changes.isEmpty()
+                            && lastEntry <= to
                             && track != null
                             && replica != null
                             && replica.generation() == generation
@@ -62,7 +63,9 @@ final class FeedLists {
 
         private Segment expand(long from, List<BandChanges> changes) {
             Segment.Builder segment = listed.toBuilder().setFrom(from).setTo(frontier);
-            segment.getLineageBuilder().setLast(frontier).setIdleMicros(frontier - lastEntry);
+            // While a commit holds the frontier back, the tablet has entries above it.
+            long last = Math.max(frontier, lastEntry);
+            segment.getLineageBuilder().setLast(last).setIdleMicros(last - lastEntry);
             for (BandChanges band : changes) {
                 for (int i = 0; i < segment.getBandsCount(); i++) {
                     if (segment.getBands(i).getBandId() == band.getBandId()) {

@@ -21,8 +21,11 @@ public interface LocalTablet {
     /** Whether it leads, and the controllers have said that its keys have not gone on to other servers without it. */
     boolean isConfirmed();
 
-    /** Every write to {@link #range} at or below this timestamp has been applied here. */
+    /** The tablet's time. Nothing can commit at or below it any more, but for the parts of commits that are held already. */
     long last();
+
+    /** Every captured change at or below this timestamp is in the change log. It is {@link #last}, unless a part may still add one. */
+    long settled();
 
     /** The timestamp of the last entry. The time after it, up to {@link #last}, was closed without one. */
     long lastEntry();
@@ -51,14 +54,15 @@ public interface LocalTablet {
     long tailFrom();
 
     /**
-     * The changes to {@code keys} in the band after {@code from}, up to {@link #last}, or up to an
-     * earlier timestamp once they exceed about {@code maxBytes}.
+     * The logged changes to {@code keys} in the band after {@code from}, up to {@code to}. Once they exceed about {@code maxBytes}, they
+     * end at an earlier timestamp, or else at a lower key.
      *
      * @param keys within {@link #range}
-     * @param from between {@link #completeFrom} and {@link #last}
+     * @param from at least {@link #completeFrom}
+     * @param to at most {@link #last}. Above {@link #settled}, the changes of parts are missing.
      */
-    Changes changes(KeyRange keys, HashBand band, long from, int maxBytes);
+    Changes changes(KeyRange keys, HashBand band, long from, long to, int maxBytes);
 
-    /** The tablet as of {@link #last}. It is cheap to take; close it within seconds. */
+    /** The tablet as it is, perhaps in the middle of a commit. It is cheap to take; close it within seconds. */
     TabletView view();
 }

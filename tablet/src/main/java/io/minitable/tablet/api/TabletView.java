@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * workers. Several threads may each read a cursor of their own.
  */
 public interface TabletView extends AutoCloseable {
-    /** The view has exactly the writes at or below this timestamp. */
+    /** The view has no write above this timestamp. One that is linearizable or pinned has all the others, and whole commits. */
     long at();
 
     /** The tablet's range when the view was taken. */
@@ -38,7 +38,12 @@ public interface TabletView extends AutoCloseable {
     RowCursor rows(KeyRange keys, HashBand band);
 
     /** As {@link LocalTablet#changes}, with the bounds that held when the view was taken. */
-    Changes changes(KeyRange keys, HashBand band, long from, int maxBytes);
+    Changes changes(KeyRange keys, HashBand band, long from, long to, int maxBytes);
+
+    /** The same, up to {@link #at}. */
+    default Changes changes(KeyRange keys, HashBand band, long from, int maxBytes) {
+        return changes(keys, band, from, at(), maxBytes);
+    }
 
     /** Also closes the view's cursors. */
     @Override

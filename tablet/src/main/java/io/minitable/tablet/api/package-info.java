@@ -2,8 +2,8 @@
  * What the forwarder, the audit and exact queries may ask of the tablets on their own node.
  *
  * <p>Everything here is applied, and so committed, history: it is true on any replica, leader or
- * not. A tablet's {@code last} is the timestamp up to which it has every write; no write to its keys
- * can ever commit at or below it. Call everything on the node's loop, except a {@link
+ * not. A tablet's {@code settled} is the timestamp up to which its change log is complete: no captured row
+ * can ever change at or below it. Call everything on the node's loop, except a {@link
  * io.minitable.tablet.api.TabletView}.
  */
 @NullMarked

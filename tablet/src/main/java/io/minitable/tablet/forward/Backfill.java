@@ -15,7 +15,6 @@ import io.minitable.rpc.Patience;
 import io.minitable.rpc.Throttle;
 import io.minitable.rpc.Worker;
 import io.minitable.rpc.methods.ForwardMethods;
-import io.minitable.tablet.api.TabletView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +31,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Sends snapshots to the feeds that no change log can help. A few scans run at once, each of one band of one tablet. A chunk
@@ -55,6 +55,8 @@ final class Backfill {
     private static final int MAX_SCANS = 3;
 
     private static final int READER_THREADS = 2;
+    /** With more changes than this above the settled time, a chunk is read again later. */
+    private static final int MAX_WOUND_BYTES = 8 << 20;
 
     private final ForwardContext context;
     private final Loop loop;
@@ -119,6 +121,7 @@ final class Backfill {
     private Optional<Need> firstNeed(Target target) {
         return target.feed
                 .source(context.tablets())
+                .filter(source -> SettledRows.areAvailable(source.tablet(), target.feed.hashes()))
                 .flatMap(source -> target.feed.needingSnapshot(source).stream()
                         .findFirst()
                         .map(keys -> new Need(target, source, keys)));
@@ -173,7 +176,12 @@ final class Backfill {
                 })
                 .whenComplete((next, failure) -> loop.execute(() -> {
                     if (failure != null) {
-                        LOG.warn("Tablet {} could not be read for a snapshot", scan.tabletId, failure);
+                        LOG.atLevel(
+                                        MinitableException.from(failure).is(SqlState.UNAVAILABLE)
+                                                ? Level.DEBUG
+                                                : Level.WARN)
+                                .setCause(failure)
+                                .log("Tablet {} could not be read for a snapshot", scan.tabletId);
                         feed.forget();
                     }
                     if (failure != null || chunksLeft == 1 || !step(scan, chunksLeft - 1, next.orElse(null))) {
@@ -193,18 +201,16 @@ final class Backfill {
     }
 
     private Reading read(Feed feed, Feed.Source source, KeyRange keys) {
-        TabletView view = source.tablet().view();
+        SettledRows rows = SettledRows.of(source.tablet(), feed.hashes());
         int maxBytes = chunkSize.bytes();
-        return new Reading(keys, source.tablet().lineage(), reader.call(() -> {
-            try (view) {
-                return RowChunk.read(view, keys, feed.hashes(), maxBytes);
-            }
-        }));
+        return new Reading(
+                keys, rows.lineage(), reader.call(() -> rows.read(keys, Long.MAX_VALUE, maxBytes, MAX_WOUND_BYTES)));
     }
 
     private Optional<Reading> readAhead(Feed feed, KeyRange keys) {
         return feed.source(context.tablets())
-                .filter(source -> source.keys().encloses(keys))
+                .filter(source ->
+                        source.keys().encloses(keys) && SettledRows.areAvailable(source.tablet(), feed.hashes()))
                 .map(source -> read(feed, source, keys));
     }
 

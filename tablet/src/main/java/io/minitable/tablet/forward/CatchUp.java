@@ -34,13 +34,15 @@ final class CatchUp {
     private boolean running;
 
     /** The bands of one tablet, shard and sampling that are equally far behind, which share one pass over its log. */
-    private record Step(List<Feed> feeds, Feed.Source source, long from) {
-        boolean isSharedBy(Feed feed, long itsFrom) {
+    private record Step(List<Feed> feeds, Feed.Source source, KeyRange keys, long from) {
+        boolean isSharedBy(Feed feed, Feed.Source itsSource, long itsFrom) {
             Feed.Id first = feeds.getFirst().id();
             return itsFrom == from
                     && feed.id().tabletId() == first.tabletId()
                     && feed.id().shardId() == first.shardId()
-                    && feed.hashes().by().equals(feeds.getFirst().hashes().by());
+                    && feed.hashes().by().equals(feeds.getFirst().hashes().by())
+                    && itsSource.end() == source.end()
+                    && feed.keysFromFirstAt(itsSource, from).equals(keys);
         }
 
         HashBand hashes() {
@@ -66,7 +68,7 @@ final class CatchUp {
         TabletView view = step.source.tablet().view();
         Lineage lineage = step.source.tablet().lineage();
         ClockEra era = step.source.tablet().era();
-        long end = view.at();
+        long end = step.source.end();
         int maxBytes = size.bytes();
         context.reader()
                 .call(() -> read(view, lineage, era, step, maxBytes))
@@ -90,8 +92,9 @@ final class CatchUp {
             if (source != null) {
                 long from = feed.catchUpFrom(source).orElse(Long.MAX_VALUE);
                 if (from < (furthest == null ? Long.MAX_VALUE : furthest.from)) {
-                    furthest = new Step(new ArrayList<>(List.of(feed)), source, from);
-                } else if (furthest != null && furthest.isSharedBy(feed, from)) {
+                    furthest =
+                            new Step(new ArrayList<>(List.of(feed)), source, feed.keysFromFirstAt(source, from), from);
+                } else if (furthest != null && furthest.isSharedBy(feed, source, from)) {
                     furthest.feeds.add(feed);
                 }
             }
@@ -101,20 +104,9 @@ final class CatchUp {
 
     private DeliveryDraft read(TabletView view, Lineage lineage, ClockEra era, Step step, int maxBytes) {
         try (view) {
-            KeyRange keys = step.source.keys();
-            Changes all = view.changes(keys, step.hashes(), step.from, maxBytes);
+            Changes all = view.changes(step.keys, step.hashes(), step.from, step.source.end(), maxBytes);
             DeliveryDraft draft = new DeliveryDraft();
-            if (all.to() > step.from) {
-                step.feeds.forEach(feed -> draft.add(feed, keys, within(all, feed.hashes()), lineage, era));
-                return draft;
-            }
-            // A timestamp that is too large for the bands together may still fit for one.
-            Feed feed = step.feeds.getFirst();
-            Changes changes = view.changes(keys, feed.hashes(), step.from, maxBytes);
-            if (changes.to() == step.from && step.from < view.at()) {
-                feed.cannotSend(step.from + 1);
-            }
-            draft.add(feed, keys, changes, lineage, era);
+            step.feeds.forEach(feed -> draft.add(feed, within(all, feed.hashes()), lineage, era));
             return draft;
         }
     }
@@ -122,6 +114,7 @@ final class CatchUp {
     private static Changes within(Changes all, HashBand hashes) {
         var band = new BandFilter(hashes);
         return new Changes(
+                all.keys(),
                 all.from(),
                 all.to(),
                 all.changes().stream()

@@ -33,7 +33,8 @@ final class DeliveryDraft {
     }
 
     /** Bands of one tablet that cover the same time share a segment. */
-    void add(Feed feed, KeyRange keys, Changes changes, Lineage lineage, ClockEra era) {
+    void add(Feed feed, Changes changes, Lineage lineage, ClockEra era) {
+        KeyRange keys = changes.keys();
         Feed.Advance sent = new Feed.Advance(keys, changes.from(), changes.to());
         if (entries.isEmpty()
                 || !entries.getLast().sent.equals(sent)

@@ -29,9 +29,6 @@ final class Feed {
     /** Bulk messages acknowledged since the live one was sent, of which its answer may know nothing. */
     private final List<Advance> overtaking = new ArrayList<>();
 
-    /** The changes at this timestamp are too large to send, so a frontier below it needs a snapshot. */
-    private volatile long unsendable = NOTHING;
-
     /** That of the latest live message, which the replica has taken if there are frontiers. */
     private @Nullable Branch sentBranch;
 
@@ -43,8 +40,9 @@ final class Feed {
      * @param keys those that the tablet and the shard share
      * @param storedFrom a segment may start here or later
      * @param recentFrom a segment that starts here or later is read from memory
+     * @param end a segment may go up to here
      */
-    record Source(LocalTablet tablet, KeyRange keys, long storedFrom, long recentFrom) {}
+    record Source(LocalTablet tablet, KeyRange keys, long storedFrom, long recentFrom, long end) {}
 
     /** Frontiers of these keys that were at {@code from} or later have reached {@code to}. */
     record Advance(KeyRange keys, long from, long to) {}
@@ -67,30 +65,41 @@ final class Feed {
         return hashes;
     }
 
-    /** Empty if the tablet has left, or has split away from the shard, or does not capture the band yet. */
+    /** Empty if the tablet has left, or has split away from the shard, or has no settled time at which it captures the band. */
     Optional<Source> source(LocalTablets tablets) {
         LocalTablet tablet = tablets.find(id.tableId, firstKeys.start());
         if (tablet == null || tablet.id() != id.tabletId || !tablet.isConfirmed()) {
             return Optional.empty();
         }
-        OptionalLong completeFrom = tablet.completeFrom(hashes);
-        if (completeFrom.isEmpty()) {
+        long storedFrom = tablet.completeFrom(hashes).orElse(Long.MAX_VALUE);
+        long end = tablet.settled();
+        if (storedFrom > end) {
             return Optional.empty();
         }
-        long storedFrom = Math.max(completeFrom.getAsLong(), Math.min(unsendable, tablet.last()));
-        long recentFrom = Math.clamp(tablet.tailFrom(), storedFrom, tablet.last());
-        return tablet.range().intersection(firstKeys).map(keys -> new Source(tablet, keys, storedFrom, recentFrom));
+        long recentFrom = Math.clamp(tablet.tailFrom(), storedFrom, end);
+        return tablet.range()
+                .intersection(firstKeys)
+                .map(keys -> new Source(tablet, keys, storedFrom, recentFrom, end));
     }
 
     /** The lowest frontier that memory reaches back to. With none, an empty segment at the tablet's end asks for them. */
     long liveFrom(Source source) {
-        return lowestFrontier(source.keys, source.recentFrom, source.tablet.last())
-                .orElse(source.tablet.last());
+        return lowestFrontier(source.keys, source.recentFrom, source.end).orElse(source.end);
     }
 
     /** The lowest frontier that only the stored log reaches back to. */
     OptionalLong catchUpFrom(Source source) {
         return lowestFrontier(source.keys, source.storedFrom, source.recentFrom);
+    }
+
+    /** The source's keys from the first that has this frontier on. A timestamp that goes in chunks is taken up there. */
+    KeyRange keysFromFirstAt(Source source, long frontier) {
+        for (Part<Long> part : frontiers.within(source.keys)) {
+            if (part.value() == frontier) {
+                return new KeyRange(part.range().start(), source.keys.end());
+            }
+        }
+        return source.keys;
     }
 
     /** Whether the log could still bring some keys up from a frontier below this time. */
@@ -139,11 +148,6 @@ final class Feed {
         return lowest < below ? OptionalLong.of(lowest) : OptionalLong.empty();
     }
 
-    /** Any thread may call this. */
-    void cannotSend(long timestamp) {
-        unsendable = timestamp;
-    }
-
     /** Gives as much of the tablet's lineage as the replica needs. */
     Lineage liveSent(Lineage lineage) {
         overtaking.clear();
@@ -153,8 +157,9 @@ final class Feed {
     }
 
     void liveAnswered(Advance sent, List<Gap> gaps) {
-        forget();
-        if (gaps.stream().noneMatch(Gap::getDeclined)) {
+        if (gaps.stream().anyMatch(Gap::getDeclined)) {
+            forget();
+        } else {
             frontiers.put(sent.keys, sent.to);
             for (Gap gap : gaps) {
                 frontiers.put(Messages.range(gap.getKeys()), gap.hasFrontier() ? gap.getFrontier() : NOTHING);

@@ -114,7 +114,7 @@ public final class Forwarder {
         if (!links.isEmpty()) {
             long oldest = Long.MAX_VALUE;
             for (LocalTablet tablet : leading) {
-                oldest = Math.min(oldest, tablet.last());
+                oldest = Math.min(oldest, tablet.settled());
             }
             cluster.clock().maxAgeMicros(oldest).ifPresent(lag::record);
         }

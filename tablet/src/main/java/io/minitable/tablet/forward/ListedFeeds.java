@@ -83,7 +83,7 @@ final class ListedFeeds {
             Member member = members.get(position);
             boolean hadEntry = member.tablet.appliedIndex() != member.appliedIndex;
             member.appliedIndex = member.tablet.appliedIndex();
-            member.sentFrontier = member.tablet.last();
+            member.sentFrontier = member.tablet.settled();
             if (hadEntry || member.frontier != message.getFrom() || member.sentFrontier != message.getTo()) {
                 ListedStep.Builder step = ListedStep.newBuilder()
                         .setPosition(position)
@@ -111,9 +111,9 @@ final class ListedFeeds {
         long time = commonFrontier;
         int lead = 0;
         for (int position = nextResting(-1); position < members.size(); position = nextResting(position)) {
-            long last = members.get(position).tablet.last();
-            time = lead == 0 ? last : time;
-            lead += last == time ? 1 : -1;
+            long settled = members.get(position).tablet.settled();
+            time = lead == 0 ? settled : time;
+            lead += settled == time ? 1 : -1;
         }
         return time;
     }
@@ -126,11 +126,12 @@ final class ListedFeeds {
         }
         for (Feed feed : member.feeds) {
             Feed.Source source = sourceOf(member, feed).orElse(null);
-            if (source == null || source.recentFrom() > member.frontier || draftedBytes >= context.messageBytes()) {
+            if (source == null || !isInReach(member.frontier, source) || draftedBytes >= context.messageBytes()) {
                 return false;
             }
-            Changes changes = tablet.changes(member.keys, feed.hashes(), member.frontier, context.messageBytes());
-            if (changes.to() != member.sentFrontier) {
+            Changes changes = tablet.changes(
+                    member.keys, feed.hashes(), member.frontier, member.sentFrontier, context.messageBytes());
+            if (!changes.reach(member.keys, member.sentFrontier)) {
                 return false;
             }
             if (!changes.changes().isEmpty()) {
@@ -209,18 +210,18 @@ final class ListedFeeds {
 
     /** The feed's source, if the peer has one frontier for all its keys, and memory reaches back to that. */
     private Optional<Feed.Source> inStep(Feed feed) {
-        return feed.source(context.tablets()).filter(source -> {
-            long frontier = feed.onlyFrontier(source);
-            return source.recentFrom() <= frontier
-                    && frontier <= source.tablet().last();
-        });
+        return feed.source(context.tablets()).filter(source -> isInReach(feed.onlyFrontier(source), source));
+    }
+
+    private static boolean isInReach(long frontier, Feed.Source source) {
+        return Math.max(source.storedFrom(), source.tablet().tailFrom()) <= frontier
+                && frontier <= source.tablet().settled();
     }
 
     private void rest(Feed feed, Feed.Source source, DeliveryDraft draft) {
         LocalTablet tablet = source.tablet();
         long frontier = feed.onlyFrontier(source);
-        Changes none = new Changes(frontier, frontier, List.of());
-        draft.add(feed, source.keys(), none, Lineages.abridge(tablet.lineage(), 1), tablet.era());
+        draft.add(feed, Changes.none(source.keys(), frontier), Lineages.abridge(tablet.lineage(), 1), tablet.era());
         if (draft.segmentCount() > members.size()) {
             members.add(new Member(source, frontier));
         }

@@ -1,5 +1,6 @@
 package io.minitable.tablet.forward;
 
+import io.minitable.core.KeyRange;
 import io.minitable.core.MinitableException;
 import io.minitable.protocol.Delivery;
 import io.minitable.protocol.Gap;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Sends one peer the newest segments of all its feeds, in one message a tick, read from memory. */
 final class LiveStream {
@@ -145,9 +147,21 @@ final class LiveStream {
 
     private void add(DeliveryDraft draft, Feed feed, Feed.Source source) {
         LocalTablet tablet = source.tablet();
-        Changes changes = tablet.changes(source.keys(), feed.hashes(), feed.liveFrom(source), context.messageBytes());
-        due |= changes.to() < tablet.last();
-        draft.add(feed, source.keys(), changes, feed.liveSent(tablet.lineage()), tablet.era());
+        Changes changes = newest(feed, source);
+        due |= !changes.reach(source.keys(), source.end());
+        draft.add(feed, changes, feed.liveSent(tablet.lineage()), tablet.era());
+    }
+
+    private Changes newest(Feed feed, Feed.Source source) {
+        long from = feed.liveFrom(source);
+        if (from == source.end()) {
+            // The tail may begin later, if a commit has held the tablet back for long.
+            return Changes.none(source.keys(), from);
+        }
+        Function<KeyRange, Changes> read =
+                keys -> source.tablet().changes(keys, feed.hashes(), from, source.end(), context.messageBytes());
+        Changes changes = read.apply(source.keys());
+        return changes.keys().equals(source.keys()) ? changes : read.apply(feed.keysFromFirstAt(source, from));
     }
 
     private void answered(Feed feed, Feed.Advance sent, List<Gap> gaps) {

@@ -3,13 +3,10 @@ package io.minitable.tablet.forward;
 import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
-import io.minitable.protocol.Lineage;
 import io.minitable.protocol.SnapshotChunk;
 import io.minitable.protocol.SourceRowsRequest;
 import io.minitable.rpc.Messages;
-import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.LocalTablet;
-import io.minitable.tablet.api.TabletView;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives an auditing replica the source's rows, wound back through the change log to the timestamp of the audit. */
@@ -39,26 +36,17 @@ final class SourceRows {
         }
         KeyRange keys = asked.intersection(tablet.range()).orElseThrow();
         HashBand hashes = Messages.band(request.getHashes());
-        boolean reachable = tablet.completeFrom(hashes).orElse(Long.MAX_VALUE) <= request.getTimestamp();
-        long at = reachable ? Math.min(request.getTimestamp(), tablet.last()) : tablet.last();
-        TabletView view = tablet.view();
-        Lineage lineage = tablet.lineage();
+        SettledRows rows = SettledRows.of(tablet, hashes);
         running++;
         return context.reader()
-                .call(() -> read(view, lineage, keys, hashes, at))
+                .call(() -> read(rows, keys, request.getTimestamp()))
                 .whenComplete((_, _) -> running--);
     }
 
-    private SnapshotChunk read(TabletView view, Lineage lineage, KeyRange keys, HashBand hashes, long at) {
+    private SnapshotChunk read(SettledRows rows, KeyRange keys, long at) {
         int maxBytes = context.messageBytes() * CHUNK_MESSAGES;
-        try (view) {
-            RowChunk chunk = RowChunk.read(view, keys, hashes, maxBytes);
-            if (at < view.at()) {
-                Changes since = view.changes(chunk.keys(), hashes, at, maxBytes);
-                chunk = since.to() == view.at() ? chunk.undo(since) : chunk;
-            }
-            traffic.sent(chunk.bytes());
-            return chunk.message(chunk.keys(), lineage).build();
-        }
+        RowChunk chunk = rows.read(keys, at, maxBytes, maxBytes);
+        traffic.sent(chunk.bytes());
+        return chunk.message(chunk.keys(), rows.lineage()).build();
     }
 }

@@ -80,7 +80,7 @@ final class PinnedView implements TabletView {
     }
 
     @Override
-    public Changes changes(KeyRange keys, HashBand band, long from, int maxBytes) {
+    public Changes changes(KeyRange keys, HashBand band, long from, long to, int maxBytes) {
         throw new UnsupportedOperationException("a pin keeps rows, and no change log");
     }
 

@@ -397,6 +397,11 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     }
 
     @Override
+    public long settled() {
+        return tablet.settled();
+    }
+
+    @Override
     public OptionalLong completeFrom(HashBand band) {
         return tablet.completeFrom(band);
     }
@@ -427,8 +432,8 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     }
 
     @Override
-    public Changes changes(KeyRange keys, HashBand band, long from, int maxBytes) {
-        return tablet.changes(keys, band, from, maxBytes);
+    public Changes changes(KeyRange keys, HashBand band, long from, long to, int maxBytes) {
+        return tablet.changes(keys, band, from, to, maxBytes);
     }
 
     @Override

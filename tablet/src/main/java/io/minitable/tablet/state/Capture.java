@@ -98,13 +98,15 @@ final class Capture {
     }
 
     /** A collector for changes that the tablet has in full. Asking for others is a bug that would corrupt a sample. */
-    ChangeCollector collector(TabletRecord tablet, long last, KeyRange keys, HashBand band, long from, int maxBytes) {
+    ChangeCollector collector(
+            TabletRecord tablet, long last, KeyRange keys, HashBand band, long from, long to, int maxBytes) {
         if (from < completeFrom(tablet, band).orElse(Long.MAX_VALUE)
-                || from > last
+                || from > to
+                || to > last
                 || !Messages.range(tablet.getKeys()).encloses(keys)) {
             throw new IllegalArgumentException("tablet %d does not have all changes to %s in %s after %d"
                     .formatted(tablet.getTabletId(), keys, band, from));
         }
-        return new ChangeCollector(keys, band, from, last, maxBytes);
+        return new ChangeCollector(keys, band, from, to, maxBytes);
     }
 }

@@ -23,7 +23,8 @@ import java.util.Arrays;
  * How captured changes lie in the store: under their table, a short period of time, their key and their timestamp.
  *
  * <p>With the period before the key, the oldest changes are dropped as one span. With the key before the exact time, a
- * key range is read with one seek a period, and the log splits with its tablet without being copied.
+ * key range is read with one seek a period, and the log splits with its tablet without being copied. The order in which
+ * changes are written does not matter. A commit may even be drained into a period that was dropped, and goes with the next cut.
  */
 public final class ChangeLog {
     /** A period is 2^16 microseconds, about 66 ms. */
@@ -87,9 +88,15 @@ public final class ChangeLog {
     static Changes read(StoreReader reader, TabletRecord tablet, ChangeCollector collector) {
         try (Walk walk = new Walk(reader, tablet.getTableId(), collector.keys(), collector.from())) {
             for (; walk.valid() && periodStart(walk.timestamp()) <= collector.to(); walk.next()) {
-                ChangeRecord record = Formats.parse(ChangeRecord.parser(), walk.value());
-                if (record.getHistory() == history(tablet, walk.rowKey())) {
-                    collector.offer(decode(walk.rowKey(), walk.timestamp(), record));
+                Key key = walk.rowKey();
+                if (collector.endsBefore(key)) {
+                    break;
+                }
+                if (collector.wants(walk.timestamp())) {
+                    ChangeRecord record = Formats.parse(ChangeRecord.parser(), walk.value());
+                    if (record.getHistory() == history(tablet, key)) {
+                        collector.offer(decode(key, walk.timestamp(), record));
+                    }
                 }
             }
         }

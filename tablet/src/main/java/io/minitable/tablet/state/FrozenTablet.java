@@ -75,8 +75,8 @@ public final class FrozenTablet implements TabletView {
     }
 
     @Override
-    public Changes changes(KeyRange keys, HashBand band, long from, int maxBytes) {
-        return ChangeLog.read(snapshot, record, capture.collector(record, at(), keys, band, from, maxBytes));
+    public Changes changes(KeyRange keys, HashBand band, long from, long to, int maxBytes) {
+        return ChangeLog.read(snapshot, record, capture.collector(record, at(), keys, band, from, to, maxBytes));
     }
 
     /** With the {@link #parts}, all that another node needs to hold the same tablet. */

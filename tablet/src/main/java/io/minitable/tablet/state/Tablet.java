@@ -555,8 +555,8 @@ public final class Tablet {
         return tail.from();
     }
 
-    public Changes changes(KeyRange keys, HashBand band, long from, int maxBytes) {
-        ChangeCollector collector = capture.collector(record, last(), keys, band, from, maxBytes);
+    public Changes changes(KeyRange keys, HashBand band, long from, long to, int maxBytes) {
+        ChangeCollector collector = capture.collector(record, last(), keys, band, from, to, maxBytes);
         return from >= tail.from() ? tail.read(collector) : ChangeLog.read(store, record, collector);
     }
 

@@ -148,7 +148,7 @@ class SiteScanTest {
         }
 
         @Override
-        public Changes changes(KeyRange keys, HashBand band, long from, int maxBytes) {
+        public Changes changes(KeyRange keys, HashBand band, long from, long to, int maxBytes) {
             throw new UnsupportedOperationException();
         }
 

@@ -118,7 +118,7 @@ class TabletQueryTest {
         }
 
         @Override
-        public Changes changes(KeyRange keys, HashBand band, long from, int maxBytes) {
+        public Changes changes(KeyRange keys, HashBand band, long from, long to, int maxBytes) {
             throw new UnsupportedOperationException();
         }
 

@@ -62,7 +62,7 @@ class AbsorptionTest {
         assertThat(merged.valueOf(MIDDLE)).isEqualTo(value("r"));
         assertThat(merged.write(200, request(2, 2, put(MIDDLE, "s")))).containsExactly(5_001L);
         assertThat(merged.tablet
-                        .changes(KeyRange.ALL, HashBand.ALL, 10, 1 << 20)
+                        .changes(KeyRange.ALL, HashBand.ALL, 10, merged.tablet.last(), 1 << 20)
                         .changes())
                 .extracting(Change::timestamp)
                 .containsExactlyInAnyOrder(100L, 5_000L, 5_001L);

@@ -19,6 +19,7 @@ import io.minitable.tablet.storage.MemoryStore;
 import io.minitable.tablet.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,14 +104,7 @@ class LargeRowsTest {
     void theChangesOfOneRequestAreReadInPartsOfBoundedSize() {
         driver.apply(TabletCommand.newBuilder().setTimestampBytes(1 << 20).addWrites(request(2, 1, updates("new"))));
 
-        List<Change> all = new ArrayList<>();
-        for (long from = NOW; from < driver.tablet.last(); ) {
-            Changes part = driver.tablet.changes(KeyRange.ALL, HashBand.ALL, from, 1 << 20);
-            assertThat(part.changes()).hasSizeBetween(1, 2);
-            all.addAll(part.changes());
-            from = part.to();
-        }
-        assertThat(all).hasSize(ROWS).allSatisfy(change -> {
+        assertThat(readInParts()).hasSize(ROWS).allSatisfy(change -> {
             assertThat(ByteString.copyFrom(change.before().value())).isEqualTo(value("old", BODY));
             assertThat(ByteString.copyFrom(change.after().value())).isEqualTo(value("new", BODY));
         });
@@ -120,7 +114,22 @@ class LargeRowsTest {
     void anEntryOfFormatOneKeepsItsOneTimestampWhoseChangesAreNeverHeldTogether() {
         assertThat(driver.write(NOW, request(2, 1, updates("new")))).containsOnly(NOW + 1);
 
-        assertThat(driver.tablet.changes(KeyRange.ALL, HashBand.ALL, NOW, 1 << 20))
-                .isEqualTo(new Changes(NOW, NOW, List.of()));
+        assertThat(readInParts()).extracting(Change::key).hasSize(ROWS).doesNotHaveDuplicates();
+    }
+
+    private List<Change> readInParts() {
+        List<Change> all = new ArrayList<>();
+        KeyRange keys = KeyRange.ALL;
+        for (long from = NOW; from < driver.tablet.last(); ) {
+            // The rest of a timestamp's keys are read no further than the first ones were.
+            long to = keys.equals(KeyRange.ALL) ? driver.tablet.last() : from + 1;
+            Changes part = driver.tablet.changes(keys, HashBand.ALL, from, to, 1 << 20);
+            assertThat(part.changes()).hasSizeBetween(1, 2);
+            all.addAll(part.changes());
+            Optional<KeyRange> rest = keys.after(part.keys());
+            keys = rest.orElse(KeyRange.ALL);
+            from = rest.isPresent() ? from : part.to();
+        }
+        return all;
     }
 }

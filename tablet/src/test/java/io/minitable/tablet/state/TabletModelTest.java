@@ -139,12 +139,13 @@ class TabletModelTest {
                 .intersection(new KeyRange(key(random.nextInt(KEYS)).successor(), Key.EMPTY))
                 .orElse(tablet.range());
         long from = random.nextLong(tablet.completeFrom(CAPTURED).orElseThrow(), tablet.last() + 1);
-        Changes changes = tablet.changes(keys, CAPTURED, from, random.nextBoolean() ? 200 : Integer.MAX_VALUE);
+        Changes changes =
+                tablet.changes(keys, CAPTURED, from, tablet.last(), random.nextBoolean() ? 200 : Integer.MAX_VALUE);
         assertThat(changes.to()).isBetween(Math.min(from + 1, tablet.last()), tablet.last());
         assertThat(changes.changes()).isSortedAccordingTo(Comparator.comparingLong(Change::timestamp));
         assertThat(changes.changes().stream().map(Requests::describe).sorted().toList())
                 .isEqualTo(history.stream()
-                        .filter(change -> keys.contains(change.key()) && CAPTURED.contains(change.hash()))
+                        .filter(change -> changes.keys().contains(change.key()) && CAPTURED.contains(change.hash()))
                         .filter(change -> change.timestamp() > from && change.timestamp() <= changes.to())
                         .map(Requests::describe)
                         .sorted()

@@ -240,8 +240,8 @@ class TabletTest {
         driver.capture(1, -1L);
         assertThat(driver.write(10, request(1, 1, put(1, "a"), put(2, "x"), delete(1), put(1, "b"))))
                 .containsExactly(10L, 10L, 11L, 12L);
-        List<Change> changes =
-                tablet.changes(KeyRange.only(key(1)), HashBand.ALL, 0, 1 << 20).changes();
+        List<Change> changes = tablet.changes(KeyRange.only(key(1)), HashBand.ALL, 0, tablet.last(), 1 << 20)
+                .changes();
         assertThat(changes).extracting(Change::timestamp).containsExactly(10L, 11L, 12L);
         assertThat(changes).extracting(change -> change.before() != null).containsExactly(false, true, false);
         assertThat(driver.valueOf(1)).isEqualTo(value("b"));
@@ -492,7 +492,7 @@ class TabletTest {
         driver.capture(4, HALF);
         assertThat(tablet.completeFrom(HashBand.upTo(HALF / 2))).hasValue(100);
         assertThat(tablet.completeFrom(HashBand.upTo(HALF))).hasValue(300);
-        assertThatThrownBy(() -> tablet.changes(KeyRange.ALL, HashBand.upTo(HALF), 299, 1))
+        assertThatThrownBy(() -> tablet.changes(KeyRange.ALL, HashBand.upTo(HALF), 299, tablet.last(), 1))
                 .isInstanceOf(IllegalArgumentException.class);
     }
 
@@ -539,7 +539,7 @@ class TabletTest {
         assertThat(known.hasValue()).isFalse();
         driver.capture(1, -1L);
         driver.apply(TabletCommand.newBuilder().addKnownRows(known).addWrites(request(1, 2, delete(1))));
-        assertThat(tablet.changes(KeyRange.ALL, HashBand.ALL, 10, 1000)
+        assertThat(tablet.changes(KeyRange.ALL, HashBand.ALL, 10, tablet.last(), 1000)
                         .changes()
                         .getFirst()
                         .before()
