@@ -3,16 +3,22 @@ package io.minitable.control;
 import static io.minitable.control.Requests.ATTEMPT_TIMEOUT;
 import static io.minitable.control.Requests.TIMEOUT;
 
+import io.minitable.control.state.BlockChanges;
 import io.minitable.control.state.DefaultCalls;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.Column;
 import io.minitable.core.Key;
 import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.AbortCommitRequest;
 import io.minitable.protocol.AddColumn;
 import io.minitable.protocol.AlterSettings;
 import io.minitable.protocol.AlterTable;
+import io.minitable.protocol.BlockChange;
 import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.CommitId;
+import io.minitable.protocol.CommitOutcome;
 import io.minitable.protocol.CreateTable;
 import io.minitable.protocol.CreateView;
 import io.minitable.protocol.DropViews;
@@ -32,6 +38,7 @@ import io.minitable.protocol.MergeKeys;
 import io.minitable.protocol.MoveTablet;
 import io.minitable.protocol.NodeListing;
 import io.minitable.protocol.OperationRequest;
+import io.minitable.protocol.OperationResponse;
 import io.minitable.protocol.PlannedTables;
 import io.minitable.protocol.RecoverTable;
 import io.minitable.protocol.Rename;
@@ -51,6 +58,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -68,41 +76,45 @@ public final class ControlClient {
     /** What each change to the catalog carries beside the change itself. */
     private final CatalogChange conditions;
 
-    private final LongConsumer tableIds;
+    private final Consumer<OperationResponse> answers;
 
     public ControlClient(Environment environment, Cluster cluster) {
         this.cluster = cluster;
         this.controllers = new ControllerChannel(environment, cluster);
         this.requests = new Requests(environment, cluster, controllers);
         this.conditions = CatalogChange.getDefaultInstance();
-        this.tableIds = _ -> {};
+        this.answers = _ -> {};
     }
 
-    private ControlClient(ControlClient shared, CatalogChange.Builder conditions, LongConsumer tableIds) {
+    private ControlClient(ControlClient shared, CatalogChange.Builder conditions, Consumer<OperationResponse> answers) {
         this.cluster = shared.cluster;
         this.controllers = shared.controllers;
         this.requests = shared.requests;
         this.conditions = conditions.build();
-        this.tableIds = tableIds;
+        this.answers = answers;
     }
 
     /** This client, for changes to the catalog that are to be made only while that user has the right. */
     public ControlClient onBehalfOf(Issuer user) {
-        return new ControlClient(this, conditions.toBuilder().setIssuer(user), tableIds);
+        return new ControlClient(this, conditions.toBuilder().setIssuer(user), answers);
     }
 
     /** This client, for changes that are to fail with 40001 once the table has been renamed, altered, truncated or dropped. */
     public ControlClient meaning(Catalog.Table table) {
-        MeantTable.Builder meant = MeantTable.newBuilder()
+        return new ControlClient(this, conditions.toBuilder().setMeantTable(meant(table)), answers);
+    }
+
+    public static MeantTable meant(Catalog.Table table) {
+        return MeantTable.newBuilder()
                 .setName(table.name())
                 .setId(table.id())
-                .setAlteredVersion(table.descriptor().getAlteredVersion());
-        return new ControlClient(this, conditions.toBuilder().setMeantTable(meant), tableIds);
+                .setAlteredVersion(table.descriptor().getAlteredVersion())
+                .build();
     }
 
     /** This client, for a drop or a truncation by which a temporary table takes the other's place, with its rows. */
     public ControlClient succeededBy(long tableId) {
-        return new ControlClient(this, conditions.toBuilder().setSuccessorId(tableId), tableIds);
+        return new ControlClient(this, conditions.toBuilder().setSuccessorId(tableId), answers);
     }
 
     /**
@@ -110,6 +122,10 @@ public final class ControlClient {
      * then.
      */
     public ControlClient tellingIds(LongConsumer listener) {
+        return tellingAnswers(answer -> listener.accept(answer.getTableId()));
+    }
+
+    ControlClient tellingAnswers(Consumer<OperationResponse> listener) {
         return new ControlClient(this, conditions.toBuilder(), listener);
     }
 
@@ -125,17 +141,24 @@ public final class ControlClient {
 
     /** As {@link #outcomes}, of those that change what this table or view is. */
     public CompletableFuture<Long> outcomesFor(String relation) {
-        return requests.outcomes(change -> switch (change.getChangeCase()) {
+        return requests.outcomes(
+                change -> BlockChanges.stepsOf(change).stream().anyMatch(step -> concerns(step, relation)));
+    }
+
+    private static boolean concerns(CatalogChange change, String relation) {
+        return switch (change.getChangeCase()) {
             case DROP_TABLE -> change.getDropTable().equals(relation);
             case DROP_TABLE_AND_VIEWS -> change.getDropTableAndViews().equals(relation);
             case TRUNCATE_TABLE -> change.getTruncateTable().equals(relation);
             case ADD_COLUMN -> change.getAddColumn().getTable().equals(relation);
             case ALTER_TABLE -> change.getAlterTable().getTable().equals(relation);
-            case RENAME -> change.getRename().getName().equals(relation);
+            case RENAME ->
+                change.getRename().getName().equals(relation)
+                        || change.getRename().getNewName().equals(relation);
             case CREATE_VIEW -> change.getCreateView().getView().getName().equals(relation);
             case DROP_VIEWS -> change.getDropViews().getNamesList().contains(relation);
             default -> false;
-        });
+        };
     }
 
     /** Fails with 42P07 if the name is taken. The keys say where the first tablets and sample shards meet. */
@@ -165,6 +188,35 @@ public final class ControlClient {
     /** Fails as making the tables would for want of servers or room. It changes nothing. */
     public CompletableFuture<String> checkRoom(PlannedTables tables) {
         return operate(OperationRequest.newBuilder().setCheckRoom(tables));
+    }
+
+    /** Makes all the changes of a block that has no rows, or none. */
+    public CompletableFuture<String> changeBlock(BlockChange block) {
+        return change(CatalogChange.newBuilder().setBlock(block));
+    }
+
+    /** The home for the commit of a block's rows, which makes these changes with it. */
+    public BlockCommand homeOf(BlockChange block) {
+        return new BlockCommand(this, cluster, block);
+    }
+
+    CompletableFuture<String> prepareBlock(BlockChange block) {
+        return operate(OperationRequest.newBuilder().setPrepareBlock(block));
+    }
+
+    /** Aborts a commit whose home is the controllers, unless it is decided. Gives the outcome that stands, or fails with 40003. */
+    CompletableFuture<CommitOutcome> abortCommit(CommitId commit, long deadline) {
+        AbortCommitRequest request = AbortCommitRequest.newBuilder()
+                .setCommit(commit)
+                .setDeadline(deadline)
+                .setCatalogVersion(cluster.catalog().version())
+                .build();
+        return controllers
+                .call(ControlMethods.ABORT_COMMIT, request, ATTEMPT_TIMEOUT, TIMEOUT)
+                .exceptionally(_ -> {
+                    throw SqlState.OUTCOME_UNKNOWN.error(
+                            "the controllers cannot be reached, so all of the commit or none may take effect");
+                });
     }
 
     /** Makes a table for a restore to fill, and has the cluster's clock reach the backup's timestamp. */
@@ -308,7 +360,7 @@ public final class ControlClient {
                         MergeKeys.Builder keys = MergeKeys.newBuilder()
                                 .setTableId(tableId)
                                 .setKeys(found.getRoutes(0).getKeys());
-                        requests.send(OperationRequest.newBuilder().setMergeTablets(keys), result, tableIds);
+                        requests.send(OperationRequest.newBuilder().setMergeTablets(keys), result, answers);
                     } else {
                         result.completeExceptionally(failure);
                     }
@@ -410,7 +462,7 @@ public final class ControlClient {
 
     CompletableFuture<String> operate(OperationRequest.Builder request) {
         CompletableFuture<String> result = new CompletableFuture<>();
-        requests.send(request, result, tableIds);
+        requests.send(request, result, answers);
         return result;
     }
 }

@@ -62,6 +62,7 @@ public final class ControllerRole implements Role {
         leadership.serve(ControlMethods.HEARTBEAT, request -> leader.get().heartbeat(request), callers::note);
         leadership.serve(ControlMethods.READ_CATALOG, request -> leader.get().readCatalog(request));
         leadership.serve(ControlMethods.OPERATE, request -> leader.get().operate(request));
+        leadership.serve(ControlMethods.ABORT_COMMIT, request -> leader.get().abortCommit(request));
         leadership.serve(ControlMethods.LIST_TABLETS, request -> leader.get().listTablets(request));
         leadership.serve(ControlMethods.LIST_NODES, _ -> leader.get().listNodes());
         leadership.serve(ControlMethods.LIST_KEPT_DATA, _ -> leader.get().listKeptData());

@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -56,9 +56,10 @@ final class Requests {
         this.controllers = controllers;
     }
 
-    /** Before the result completes with success, {@code tableId} is given that field of the answer. */
-    void send(OperationRequest.Builder request, CompletableFuture<String> result, LongConsumer tableId) {
-        loop.execute(() -> new Exchange(request, result, tableId).start());
+    /** Before the result completes with success, the listener is given the answer. */
+    void send(
+            OperationRequest.Builder request, CompletableFuture<String> result, Consumer<OperationResponse> listener) {
+        loop.execute(() -> new Exchange(request, result, listener).start());
     }
 
     /** The version of the catalog that shows all such requests that were given up, once it is known. Any thread may ask. */
@@ -81,7 +82,7 @@ final class Requests {
     private final class Exchange {
         private final OperationRequest.Builder request;
         private final CompletableFuture<String> result;
-        private final LongConsumer tableId;
+        private final Consumer<OperationResponse> listener;
         private CompletableFuture<?> call = Futures.done();
         private long progressNanos = loop.nanoTime();
         private long permittedNanos;
@@ -89,10 +90,13 @@ final class Requests {
         private long appliedVersion;
         private boolean ended;
 
-        Exchange(OperationRequest.Builder request, CompletableFuture<String> result, LongConsumer tableId) {
+        Exchange(
+                OperationRequest.Builder request,
+                CompletableFuture<String> result,
+                Consumer<OperationResponse> listener) {
             this.request = request;
             this.result = result;
-            this.tableId = tableId;
+            this.listener = listener;
         }
 
         void start() {
@@ -132,7 +136,7 @@ final class Requests {
         private void hear(OperationResponse response) {
             appliedVersion = appliedVersion == 0 ? response.getAppliedVersion() : appliedVersion;
             if (response.getDone()) {
-                tableId.accept(response.getTableId());
+                listener.accept(response);
                 succeed(response.getDetail());
                 return;
             }

@@ -2,10 +2,12 @@ package io.minitable.control.leader;
 
 import io.minitable.control.placement.Server;
 import io.minitable.control.placement.ShardPlacer;
+import io.minitable.control.state.BlockChanges;
 import io.minitable.control.state.Restores;
 import io.minitable.control.state.SplitKeys;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.BlockChange;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ColumnDescriptor;
 import io.minitable.protocol.ControlCommand;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /** Checks and commits changes to the catalog. */
 final class CatalogOperations {
@@ -102,21 +105,23 @@ final class CatalogOperations {
                     .toList();
             requireWitnesses(requestId, change.getAlterTable().getTable(), added);
         }
-        boolean renamesNothing =
-                change.hasRename() && !isInUse(change.getRename().getName());
-        if (CatalogWaits.freesName(change) && !renamesNothing) {
-            requireGatewaysUp();
+        requireNoStaleUse(requestId, change);
+        if (change.hasBlock()) {
+            return behindFences(
+                    requestId,
+                    change,
+                    fencedAt -> commit(command.setProposedMicros(
+                            // No watermark has passed the clock, so the names' watermarks do not go back.
+                            Math.max(
+                                    change.getBlock().getDecision().getCommitTimestamp(),
+                                    Math.max(fencedAt, time.nowMicros()) + 1))));
         }
-        if (redefines(change) && !renamesNothing) {
-            requireInTouch(requestId);
-        }
-        takenNames(change).forEach(name -> requireOutOfUse(requestId, name));
         if (Fences.erases(change)) {
             // The command names its table, and by its turn in the log the name must still mean the one that was fenced.
             if (undecidedNamings > 0) {
                 throw term.tryAgain();
             }
-            return fences.behindFence(requestId, change, () -> commit(command));
+            return fences.behindFences(requestId, change, _ -> commit(command));
         }
         if (!change.hasCreateTable()) {
             return commit(command);
@@ -132,6 +137,34 @@ final class CatalogOperations {
                 place(change.getCreateTable(), command).thenCompose(this::commit);
         placing.add(requestId);
         return created.whenComplete((_, _) -> placing.remove(requestId));
+    }
+
+    /** Takes the slow steps of {@link #begin} for a block, before its parts are held. */
+    CompletableFuture<Operation> prepare(long requestId, BlockChange block) {
+        CatalogChange change = CatalogChange.newBuilder().setBlock(block).build();
+        requireNoStaleUse(requestId, change);
+        return behindFences(requestId, change, _ -> Operation.of(Operation::done));
+    }
+
+    /** A block that is bound to fail stops no reads or writes. */
+    private CompletableFuture<Operation> behindFences(
+            long requestId, CatalogChange block, LongFunction<CompletableFuture<Operation>> then) {
+        BlockChanges.requireOpen(block.getBlock(), term.state().catalog());
+        return fences.behindFences(requestId, block, then);
+    }
+
+    /** Fails, or has the caller wait, while a gateway or a tablet could go on with what a name meant before the change. */
+    private void requireNoStaleUse(long requestId, CatalogChange change) {
+        long waiterId = Fences.waiterOf(requestId, change);
+        boolean renamesNothing =
+                change.hasRename() && !isInUse(change.getRename().getName());
+        if (CatalogWaits.freesName(change) && !renamesNothing) {
+            requireGatewaysUp();
+        }
+        if (redefines(change) && !renamesNothing) {
+            requireInTouch(waiterId);
+        }
+        BlockChanges.stepsOf(change).forEach(step -> takenNames(step).forEach(name -> requireOutOfUse(waiterId, name)));
     }
 
     /** Meets the obstacles that {@link #begin} would, before the caller has erased the tables that these are to replace. */
@@ -188,7 +221,13 @@ final class CatalogOperations {
     }
 
     /** Such a change is better not made than made for some gateways. One that takes a table or a right away is made regardless. */
-    private static boolean redefines(CatalogChange change) {
+    private boolean redefines(CatalogChange change) {
+        if (change.hasBlock()) {
+            return CatalogWaits.freesName(change)
+                    || BlockChanges.stepsOf(change).stream()
+                            .anyMatch(step -> step.hasTruncateTable()
+                                    || isInUse(step.getRename().getNewName()));
+        }
         return change.hasAlterTable()
                 || change.hasRename()
                 || change.hasDropViews()

@@ -1,5 +1,6 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.state.BlockChanges;
 import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.MinitableException;
@@ -17,12 +18,15 @@ import io.minitable.protocol.TabletEntry;
 import io.minitable.protocol.TabletReport;
 import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.TemporaryName;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Waits for a committed change to take full effect: for the tablets that it starts or seals, and for the nodes that must know. */
 final class CatalogWaits {
@@ -82,6 +86,12 @@ final class CatalogWaits {
 
     /** Whether a column or a relation loses a name, which another can then take. */
     static boolean freesName(CatalogChange change) {
+        if (change.hasBlock()) {
+            // No other gateway can spell the name of a hidden table.
+            return BlockChanges.stepsOf(change).stream()
+                    .anyMatch(step -> step.hasRename()
+                            && !TemporaryName.is(step.getRename().getName()));
+        }
         List<ColumnDescriptor> before = change.getAlterTable().getBefore().getColumnsList();
         List<ColumnDescriptor> after = change.getAlterTable().getAfter().getColumnsList();
         return change.hasRename()
@@ -93,7 +103,7 @@ final class CatalogWaits {
 
     /** Whether it may give a name to a table that has rows. */
     static boolean namesFilledTable(CatalogChange change) {
-        return change.hasRename() || change.hasFinishRestore() || change.getSuccessorId() != 0;
+        return change.hasRename() || change.hasFinishRestore() || change.hasBlock() || change.getSuccessorId() != 0;
     }
 
     static boolean addsColumn(CatalogChange change) {
@@ -115,7 +125,7 @@ final class CatalogWaits {
         }
         OperationResponse ofTablets = change.hasAlterTable()
                 ? awaitTabletServers(requestId, change)
-                : awaitTablets(requestId, change, tableId);
+                : change.hasBlock() ? awaitBlock(requestId, change) : awaitTablets(requestId, change, tableId);
         // Both are looked at each time, so that the two waits overlap.
         OperationResponse ofGateways = awaitGateways(requestId, freesName(change));
         if (!ofTablets.getDone()
@@ -263,6 +273,21 @@ final class CatalogWaits {
         return before.equals(change.getAfter())
                 || (before.hasExpiry()
                         && !before.getExpiry().equals(change.getAfter().getExpiry()));
+    }
+
+    /** The old tables are sealed side by side. */
+    private OperationResponse awaitBlock(long requestId, CatalogChange change) {
+        Catalog catalog = term.state().catalog();
+        List<OperationResponse> ofTables = change.getBlock().getMeantTablesList().stream()
+                .flatMap(meant -> Stream.concat(
+                        Stream.of(meant.getId()),
+                        catalog.table(meant.getName()).stream().map(Catalog.Table::id)))
+                .map(tableId -> awaitTablets(requestId, change, tableId))
+                .toList();
+        return ofTables.stream()
+                .min(Comparator.comparing(OperationResponse::getDone)
+                        .thenComparing(response -> response.getDetail().isEmpty()))
+                .orElseGet(Operation::done);
     }
 
     private OperationResponse awaitTablets(long requestId, CatalogChange change, long tableId) {

@@ -1,7 +1,9 @@
 package io.minitable.control.leader;
 
+import io.minitable.control.state.BlockChanges;
 import io.minitable.control.state.Restores;
 import io.minitable.control.state.TableTablets;
+import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.CatalogChange;
 import io.minitable.protocol.ColumnDescriptor;
@@ -9,20 +11,26 @@ import io.minitable.protocol.FenceIds;
 import io.minitable.protocol.FenceTabletRequest;
 import io.minitable.protocol.InspectReplicaRequest;
 import io.minitable.protocol.OperationResponse;
+import io.minitable.protocol.TabletAdminResponse;
 import io.minitable.protocol.TabletDescriptor;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops a table's writes before a command that erases them is proposed. Such a command can lie in the log undecided for as long as the
  * controllers have no majority, while writes need no controllers. Without a fence, its commit would erase all that was written meanwhile.
+ *
+ * <p>The fences of a block stop reads too, and its commit gets a timestamp above theirs. So nobody reads an old table beside the block's rows.
  *
  * <p>Fences are not in the controllers' log, since a command is proposed only by the leadership that raised its fence. A later leader
  * has either applied that command or never will, so it needs none of the earlier fences, and says so when their tablets ask.
@@ -31,10 +39,12 @@ final class Fences {
     /** After so long without a tablet's answer, the command fails. */
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
+    private record Purpose(long tableId, boolean stopsReads) {}
+
     private final Term term;
     private final TabletTracker tablets;
     private final TabletCommands commands;
-    private final Map<Long, Fence> byTableId = new LinkedHashMap<>();
+    private final Map<Purpose, Fence> standing = new LinkedHashMap<>();
     private final ByRequest<Long> arrivalNanos = new ByRequest<>();
 
     Fences(Term term, TabletTracker tablets, TabletCommands commands) {
@@ -67,24 +77,38 @@ final class Fences {
         return columns.stream().filter(ColumnDescriptor::getDropped).count();
     }
 
-    /** Proposes the change if it can erase no later write. Otherwise it goes on fencing, and the caller repeats its request. */
-    CompletableFuture<Operation> behindFence(
-            long requestId, CatalogChange change, Supplier<CompletableFuture<Operation>> propose) {
-        Optional<TableTablets> table = term.state()
-                .catalog()
-                .table(erasedTable(change))
-                .flatMap(listed -> term.directory().table(listed.id()).filter(placed -> mayBeInUse(listed, placed)));
-        if (table.isEmpty()) {
-            return propose.get();
-        }
+    /** What the requests for the change wait under. A block prepares and decides its commit with two of them. */
+    static long waiterOf(long requestId, CatalogChange change) {
+        return change.getBlock().hasCommit() ? change.getBlock().getCommit().getHigh() : requestId;
+    }
+
+    /**
+     * Proposes the change if it can erase no later write. Otherwise it goes on fencing, and the caller repeats its request.
+     *
+     * @param propose is given, for a block, a time after which its old tables have been neither written nor read
+     */
+    CompletableFuture<Operation> behindFences(
+            long requestId, CatalogChange change, LongFunction<CompletableFuture<Operation>> propose) {
+        long waiterId = waiterOf(requestId, change);
         review();
-        Fence fence = byTableId.computeIfAbsent(table.get().id(), _ -> new Fence(table.get()));
-        fence.askedNanos.put(requestId, term.nowNanos());
-        if (!fence.stands()) {
-            return Operation.of(() -> await(requestId, fence));
+        List<Fence> needed = BlockChanges.stepsOf(change).stream()
+                .flatMap(step -> term.state().catalog().table(erasedTable(step)).stream())
+                .flatMap(listed ->
+                        term.directory().table(listed.id()).filter(placed -> mayBeInUse(listed, placed)).stream())
+                .map(table -> standing.computeIfAbsent(
+                        new Purpose(table.id(), change.hasBlock()), purpose -> new Fence(purpose, table)))
+                .toList();
+        needed.forEach(fence -> fence.askedNanos.put(waiterId, term.nowNanos()));
+        if (!needed.stream().allMatch(Fence::stands)) {
+            var _ = Futures.all(
+                            needed.stream().map(fence -> fence.sounding.done()).toList())
+                    .thenRun(() -> needed.forEach(Fence::raise));
+            return Operation.of(() -> await(waiterId, needed));
         }
-        fence.proposals++;
-        return propose.get().whenComplete((_, _) -> fence.proposals--);
+        needed.forEach(fence -> fence.proposals++);
+        return propose.apply(
+                        needed.stream().mapToLong(fence -> fence.fencedAt).max().orElse(0))
+                .whenComplete((_, _) -> needed.forEach(fence -> fence.proposals--));
     }
 
     /** A table that has not started, or is still being restored, may have gone into service in a history that is forgotten. */
@@ -101,21 +125,25 @@ final class Fences {
     }
 
     /** The caller's permit may lapse during the wait, so it has to fetch another before the command is proposed. */
-    private OperationResponse await(long requestId, Fence fence) {
-        if (fence.sweep.done().isDone()) {
+    private OperationResponse await(long waiterId, List<Fence> needed) {
+        Optional<TableSweep> unfinished = needed.stream()
+                .map(Fence::sweep)
+                .filter(sweep -> !sweep.done().isDone())
+                .min(Comparator.comparingLong(TableSweep::progressNanos));
+        if (unfinished.isEmpty()) {
             return Operation.unpermitted();
         }
-        String obstacle = fence.sweep
-                .slowest()
+        String obstacle = unfinished
+                .flatMap(TableSweep::slowest)
                 .map(tablet -> "tablet " + tablet.getTabletId() + " has not been fenced " + tablets.troubles(tablet))
                 .orElse("the tablets are being fenced");
         long waitedNanos = Math.min(
-                term.nowNanos() - arrivalNanos.of(requestId, term::nowNanos),
-                term.nowNanos() - fence.sweep.progressNanos());
+                term.nowNanos() - arrivalNanos.of(waiterId, term::nowNanos),
+                term.nowNanos() - unfinished.get().progressNanos());
         if (waitedNanos < PATIENCE.toNanos()) {
             return Operation.waiting(obstacle);
         }
-        fence.askedNanos.remove(requestId);
+        needed.forEach(fence -> fence.askedNanos.remove(waiterId));
         throw SqlState.OUTCOME_UNKNOWN.error(
                 "the command was given up, since " + obstacle,
                 "Bring the tablet's servers back, or call minitable.force_tablet. Then run the statement again.");
@@ -126,52 +154,78 @@ final class Fences {
         review();
         return FenceIds.newBuilder()
                 .addAllIds(asked.getIdsList().stream()
-                        .filter(id -> byTableId.values().stream().noneMatch(fence -> fence.id == id))
+                        .filter(id -> standing.values().stream().noneMatch(fence -> fence.id == id))
                         .toList())
                 .build();
     }
 
     /** Gives up the fences for which nobody waits. Their ids are never used again, so a caller that comes back starts afresh. */
     void review() {
-        for (Fence fence : List.copyOf(byTableId.values())) {
+        for (Fence fence : List.copyOf(standing.values())) {
             fence.askedNanos
                     .entrySet()
-                    .removeIf(asked -> term.state().resultOf(asked.getKey()).isPresent()
-                            || term.nowNanos() - asked.getValue() > Permits.LIFE.toNanos());
+                    .removeIf(asked ->
+                            isDecided(asked.getKey()) || term.nowNanos() - asked.getValue() > Permits.LIFE.toNanos());
             if (fence.proposals == 0 && (fence.askedNanos.isEmpty() || fence.isBreached())) {
-                fence.sweep.done().cancel(false);
-                byTableId.remove(fence.tableId);
+                fence.giveUp();
+                standing.remove(fence.purpose);
             }
         }
     }
 
-    void close() {
-        byTableId.values().forEach(fence -> fence.sweep.done().cancel(false));
+    private boolean isDecided(long waiterId) {
+        return term.state().resultOf(waiterId).isPresent()
+                || term.state().catalog().state().getCommitsList().stream()
+                        .anyMatch(decided -> decided.getId().getHigh() == waiterId);
     }
 
-    /** One table's, which all the requests for that table share. */
+    void close() {
+        standing.values().forEach(Fence::giveUp);
+    }
+
+    /** One table's, which all the requests for that table and purpose share. */
     private final class Fence {
         final long id = term.environment().entropy();
-        final long tableId;
+        final Purpose purpose;
 
         /** When each request that waits for it was last repeated. */
         final Map<Long, Long> askedNanos = new LinkedHashMap<>();
-
-        private final int abandonedTablets;
-        TableSweep sweep;
-
-        /** The commands that are in the log, and not applied yet. */
-        int proposals;
 
         /**
          * It first waits until every tablet's majority has answered, so that a command which cannot succeed stops no writes, and until its servers
          * have confirmed what the table is.
          */
-        Fence(TableTablets table) {
-            tableId = table.id();
+        final TableSweep sounding;
+
+        private final int abandonedTablets;
+        private @Nullable TableSweep raising;
+        private boolean isGivenUp;
+
+        /** The commands that are in the log, and not applied yet. */
+        int proposals;
+
+        /** The highest time at which a tablet has raised it, if it stops reads. */
+        long fencedAt;
+
+        Fence(Purpose purpose, TableTablets table) {
+            this.purpose = purpose;
             abandonedTablets = table.abandonedIds().size();
-            sweep = new TableSweep(term, tableId, this::sound);
-            sweep.done().thenRun(() -> sweep = new TableSweep(term, tableId, this::raiseAt));
+            sounding = new TableSweep(term, purpose.tableId(), KeyRange.ALL, this::sound);
+        }
+
+        TableSweep sweep() {
+            return raising == null ? sounding : raising;
+        }
+
+        void raise() {
+            if (raising == null && !isGivenUp) {
+                raising = new TableSweep(term, purpose.tableId(), KeyRange.ALL, this::raiseAt);
+            }
+        }
+
+        void giveUp() {
+            isGivenUp = true;
+            sweep().done().cancel(false);
         }
 
         private CompletableFuture<Optional<TabletDescriptor>> sound(TabletDescriptor tablet) {
@@ -188,20 +242,26 @@ final class Fences {
             FenceTabletRequest request = FenceTabletRequest.newBuilder()
                     .setTabletId(tablet.getTabletId())
                     .setFenceId(id)
+                    .setStopsReads(purpose.stopsReads())
                     .build();
             return tablets.leader(tablet)
-                    .map(leader -> commands.send(leader, TabletAdminMethods.FENCE, request))
-                    .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+                    .map(leader -> commands.ask(leader, TabletAdminMethods.FENCE, request))
+                    .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
+                    .thenApply(answer -> answer.filter(TabletAdminResponse::hasTablet)
+                            .map(fenced -> {
+                                fencedAt = Math.max(fencedAt, fenced.getFencedAt());
+                                return fenced.getTablet();
+                            }));
         }
 
         boolean stands() {
-            return sweep.done().isDone() && !isBreached();
+            return raising != null && raising.done().isDone() && !isBreached();
         }
 
         /** A force may have replaced a fenced tablet with a replica from before the fence. */
         boolean isBreached() {
             return term.directory()
-                    .table(tableId)
+                    .table(purpose.tableId())
                     .filter(table -> table.abandonedIds().size() == abandonedTablets)
                     .isEmpty();
         }

@@ -6,12 +6,14 @@ import io.minitable.control.state.NodeRegistry;
 import io.minitable.control.state.TableTablets;
 import io.minitable.core.ClusterVersion;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.AbortCommitRequest;
 import io.minitable.protocol.AttendRequest;
 import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.CatalogState;
 import io.minitable.protocol.CheckLeadersRequest;
 import io.minitable.protocol.CheckLeadersResponse;
 import io.minitable.protocol.ClockReading;
+import io.minitable.protocol.CommitOutcome;
 import io.minitable.protocol.ControlCommand;
 import io.minitable.protocol.ControlResult;
 import io.minitable.protocol.CountCopiesRequest;
@@ -84,6 +86,7 @@ public final class Leader {
     private final TabletMerges merges;
 
     private final Fences fences;
+    private final CommitOutcomes outcomes;
     private final CatalogOperations catalogOperations;
     private final PlacementOperations placementOperations;
     private final Drains drains;
@@ -134,6 +137,7 @@ public final class Leader {
         PlacementDriver placement = new PlacementDriver(term, planner, survey, nodes, tablets, changes, merges);
         TableLifecycle lifecycle = new TableLifecycle(term, nodes, tablets, commands, placement);
         fences = new Fences(term, tablets, commands);
+        outcomes = new CommitOutcomes(term, nodes, tablets, commands);
         catalogOperations = new CatalogOperations(term, time, nodes, tablets, placement, lifecycle, spread, fences);
         placementOperations = new PlacementOperations(term, risks, nodes, tablets, changes, merges);
         drains = new Drains(term, nodes, tablets, commands);
@@ -170,6 +174,7 @@ public final class Leader {
         changes.pursueMoves();
         merges.pursueAll();
         fences.review();
+        outcomes.review();
         reminders.announceForce();
         mandate.renew();
         var _ = spread.hasForceSpread();
@@ -207,6 +212,7 @@ public final class Leader {
 
     public void afterApply() {
         polls.wake();
+        outcomes.tell();
     }
 
     public void close() {
@@ -214,6 +220,7 @@ public final class Leader {
         timer.cancel();
         survey.close();
         fences.close();
+        outcomes.close();
         listingSurvey.close();
         routeSurvey.close();
         polls.close();
@@ -336,6 +343,11 @@ public final class Leader {
         return read(() -> fences.unneeded(asked));
     }
 
+    public CompletableFuture<CommitOutcome> abortCommit(AbortCommitRequest request) {
+        mandate.require();
+        return outcomes.abort(request);
+    }
+
     public CompletableFuture<ReadCatalogResponse> readCatalog(ReadCatalogRequest request) {
         nodes.noteCatalog(request.getNodeId(), request.getKnownVersion(), request.getSavedVersion());
         if (!request.getWait() && request.getNodeId() != 0) {
@@ -419,6 +431,8 @@ public final class Leader {
             return response.toBuilder()
                     .setPermit(permits.give())
                     .setAppliedVersion(applied.isPresent() ? catalog.version() : 0)
+                    .setCommitTimestamp(
+                            applied.map(ControlResult::getCommitTimestamp).orElse(0L))
                     .setTableId(applied.filter(_ -> request.hasChangeCatalog())
                             .map(ControlResult::getId)
                             .orElse(0L))
@@ -498,6 +512,7 @@ public final class Leader {
         return switch (request.getOperationCase()) {
             case CHANGE_CATALOG -> catalogOperations.begin(requestId, request.getChangeCatalog());
             case CHECK_ROOM -> catalogOperations.checkRoom(requestId, request.getCheckRoom());
+            case PREPARE_BLOCK -> catalogOperations.prepare(requestId, request.getPrepareBlock());
             case SPLIT_TABLET -> Operation.of(() -> placementOperations.split(request.getSplitTablet()));
             case MERGE_TABLETS -> Operation.of(() -> merges.merge(request));
             case MOVE_TABLET -> Operation.of(() -> placementOperations.move(request.getMoveTablet()));

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Takes a step at the tablets of a table until it has succeeded for every key. It counts keys, since tablets split and merge meanwhile:
+ * Takes a step at the tablets of a table until it has succeeded for every key of a range. It counts keys, since tablets split and merge meanwhile:
  * if the tablet that was listed with [a, z) answers for [a, m), then [m, z) is still to do.
  *
  * <p>A few hundred ranges are under way at a time, and no task of the loop is longer for a larger table.
@@ -28,16 +28,20 @@ final class TableSweep {
     private final Function<TabletDescriptor, CompletableFuture<Optional<TabletDescriptor>>> step;
     private final CompletableFuture<Void> done = new CompletableFuture<>();
     private final SequencedSet<KeyRange> underWay = new LinkedHashSet<>();
-    private Optional<KeyRange> notBegun = Optional.of(KeyRange.ALL);
+    private Optional<KeyRange> notBegun;
     private long progressNanos;
 
     /** The step completes with the tablet as it was when the step succeeded, or with nothing if it is to be repeated. */
     TableSweep(
-            Term term, long tableId, Function<TabletDescriptor, CompletableFuture<Optional<TabletDescriptor>>> step) {
+            Term term,
+            long tableId,
+            KeyRange keys,
+            Function<TabletDescriptor, CompletableFuture<Optional<TabletDescriptor>>> step) {
         this.term = term;
         this.loop = term.environment().loop();
         this.tableId = tableId;
         this.step = step;
+        this.notBegun = Optional.of(keys);
         this.progressNanos = term.nowNanos();
         loop.execute(this::beginMore);
     }

@@ -17,6 +17,7 @@ import io.minitable.protocol.PlannedTables;
 import io.minitable.protocol.SampleOfTable;
 import io.minitable.protocol.TableDescriptor;
 import io.minitable.rpc.Messages;
+import io.minitable.rpc.cluster.Catalog;
 import io.minitable.rpc.cluster.Views;
 import java.util.List;
 import java.util.Optional;
@@ -52,7 +53,7 @@ final class CatalogChanges {
             roles.requireEntitled(change.getIssuer());
         }
         if (change.hasMeantTable()) {
-            requireUnchanged(change.getMeantTable());
+            requireUnchanged(change.getMeantTable(), store.catalog());
         }
         ownerOf(change).ifPresent(user -> new Ownership(store.catalog(), user).require(change));
         switch (change.getChangeCase()) {
@@ -96,13 +97,13 @@ final class CatalogChanges {
             case DROP_ROLE -> roles.drop(change.getDropRole());
             case ALTER_SETTINGS -> SettingChanges.apply(change.getAlterSettings(), store);
             case FINISH_RESTORE -> Restores.finish(change.getFinishRestore(), store, directory);
-            case CHANGE_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown change to the catalog");
+            case BLOCK, CHANGE_NOT_SET -> throw SqlState.FEATURE_NOT_SUPPORTED.error("unknown change to the catalog");
         }
         return 0;
     }
 
-    private void requireUnchanged(MeantTable meant) {
-        if (store.catalog().table(meant.getName()).stream()
+    static void requireUnchanged(MeantTable meant, Catalog catalog) {
+        if (catalog.table(meant.getName()).stream()
                 .noneMatch(table -> table.id() == meant.getId()
                         && table.descriptor().getAlteredVersion() == meant.getAlteredVersion())) {
             throw SqlState.SERIALIZATION_FAILURE.error(

@@ -48,6 +48,15 @@ final class CatalogStore implements CatalogEditor {
         annals = new Annals(recorder);
     }
 
+    /** One on which changes can be tried, and then dropped. */
+    CatalogStore trialCopy() {
+        var copy = new CatalogStore(new ChangeRecorder());
+        copy.catalog = catalog;
+        copy.nextId = nextId;
+        copy.beginCommand(rules, 0);
+        return copy;
+    }
+
     /** The command's first id, and its first version, come after a gap of this size. */
     void beginCommand(Release release, long gap) {
         rules = release;

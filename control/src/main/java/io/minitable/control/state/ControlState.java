@@ -87,6 +87,8 @@ public final class ControlState {
     private final TabletDirectory directory = new TabletDirectory(recorder);
     private final NodeRegistry nodes = new NodeRegistry();
     private final CatalogChanges changes = new CatalogChanges(catalog, directory);
+    private final DecidedCommits commits = new DecidedCommits(catalog, () -> clock().getCeilingMicros());
+    private final BlockChanges blocks = new BlockChanges(catalog, directory, commits);
     private final Forces forces = new Forces(catalog, directory);
     private final ForgottenHistory forgotten = new ForgottenHistory(catalog, directory, forces);
     private final Orders orders = new Orders(catalog, directory);
@@ -313,10 +315,9 @@ public final class ControlState {
         } catch (MinitableException refusal) {
             result.setFailure(Messages.of(refusal));
         }
-        forgotten.holdBack(
-                name -> name.equals(droppedName(command.getChangeCatalog().getChange()))
-                        || catalog().table(name).isPresent()
-                        || catalog().views().named(name).isPresent());
+        forgotten.holdBack(name -> drops(command.getChangeCatalog().getChange(), name)
+                || catalog().table(name).isPresent()
+                || catalog().views().named(name).isPresent());
         if (catalog().version() != catalogVersion) {
             pluginStates.values().forEach(plugin -> plugin.catalogChanged(catalog()));
         }
@@ -338,9 +339,10 @@ public final class ControlState {
         return result.build();
     }
 
-    /** The table that the change drops if it exists, or the empty string. */
-    private static String droppedName(CatalogChange change) {
-        return change.hasDropTableAndViews() ? change.getDropTableAndViews() : change.getDropTable();
+    /** Whether the change drops the table if it exists. */
+    private static boolean drops(CatalogChange change, String name) {
+        return BlockChanges.stepsOf(change).stream()
+                .anyMatch(step -> name.equals(step.getDropTableAndViews()) || name.equals(step.getDropTable()));
     }
 
     private void carryOut(ControlCommand command, Release rules, ControlResult.Builder result)
@@ -375,7 +377,18 @@ public final class ControlState {
                 nodes.forget(command.getForgetNodeId());
                 catalog.dismissWholly(command.getForgetNodeId());
             }
-            case CHANGE_CATALOG -> result.setId(changes.apply(command.getChangeCatalog()));
+            case CHANGE_CATALOG -> {
+                if (command.getChangeCatalog().getChange().hasBlock()) {
+                    result.setCommitTimestamp(blocks.apply(command.getChangeCatalog()));
+                } else {
+                    result.setId(changes.apply(command.getChangeCatalog()));
+                }
+            }
+            case ABORT_COMMIT ->
+                commits.abortIfOpen(
+                        command.getAbortCommit().getCommit(),
+                        command.getAbortCommit().getDeadline());
+            case FORGET_COMMITS -> commits.forget(command.getForgetCommits().getIdsList());
             case RECORD_TABLETS -> record(command.getRecordTablets().getTabletsList(), rules);
             case PLAN_SPLIT -> result.setId(directory.planSplit(command.getPlanSplit(), rules, catalog::nextId));
             case FORCE_TABLET ->

@@ -113,6 +113,7 @@ final class ForgottenHistory {
                         both, older.map(LongDivergence::doubts).orElse(List.of())),
                 () -> recallAllRolesAndViews(reminder));
         store.listChanges(remembered.state().getChanges());
+        DecidedCommits.recall(store, remembered);
         store.listScheduleChanges(remembered.state().getScheduleChangesList());
     }
 

@@ -1,6 +1,8 @@
 package io.minitable.rpc.methods;
 
+import io.minitable.protocol.AbortCommitRequest;
 import io.minitable.protocol.CatalogState;
+import io.minitable.protocol.CommitOutcome;
 import io.minitable.protocol.CountCopiesRequest;
 import io.minitable.protocol.CountCopiesResponse;
 import io.minitable.protocol.Empty;
@@ -34,6 +36,8 @@ public final class ControlMethods {
 
     public static final Method<OperationRequest, OperationResponse> OPERATE =
             Method.live("control.operate", OperationRequest.parser(), OperationResponse.parser());
+    public static final Method<AbortCommitRequest, CommitOutcome> ABORT_COMMIT =
+            Method.live("control.abort_commit", AbortCommitRequest.parser(), CommitOutcome.parser());
     public static final Method<ListTabletsRequest, ListTabletsResponse> LIST_TABLETS =
             Method.bulk("control.list_tablets", ListTabletsRequest.parser(), ListTabletsResponse.parser());
     public static final Method<Empty, ListNodesResponse> LIST_NODES =

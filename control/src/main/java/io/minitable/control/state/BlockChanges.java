@@ -1,0 +1,92 @@
+package io.minitable.control.state;
+
+import io.minitable.core.SqlState;
+import io.minitable.protocol.BlockChange;
+import io.minitable.protocol.CatalogChange;
+import io.minitable.protocol.ControlCommand;
+import io.minitable.protocol.DecidedCommit;
+import io.minitable.protocol.MeantTable;
+import io.minitable.rpc.cluster.Catalog;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Makes all the changes of a transaction block to the catalog, or none, and decides the commit of its rows with them. For example, a block that
+ * reloads {@code a} and makes {@code b} has two steps: truncate {@code a} with a hidden table as its successor, and rename another to {@code b}.
+ *
+ * <p>A change that is refused leaves the state as it was, but the changes before it would stay. So the steps are first tried on a copy.
+ */
+public final class BlockChanges {
+    private final CatalogStore store;
+    private final TabletDirectory directory;
+    private final DecidedCommits commits;
+
+    BlockChanges(CatalogStore store, TabletDirectory directory, DecidedCommits commits) {
+        this.store = store;
+        this.directory = directory;
+        this.commits = commits;
+    }
+
+    /** The steps of a block, or else the change itself. */
+    public static List<CatalogChange> stepsOf(CatalogChange change) {
+        return change.hasBlock() ? change.getBlock().getStepsList() : List.of(change);
+    }
+
+    /** Fails with 40001 if a table is no longer as the block saw it, and with 57014 if its commit has been aborted. */
+    public static void requireOpen(BlockChange block, Catalog catalog) {
+        block.getMeantTablesList().forEach(meant -> CatalogChanges.requireUnchanged(meant, catalog));
+        if (block.hasCommit()) {
+            DecidedCommits.requireUndecided(catalog, block.getCommit());
+        }
+    }
+
+    /** Returns the commit's timestamp. */
+    long apply(ControlCommand.ChangeCatalog command) {
+        BlockChange block = command.getChange().getBlock();
+        requireOpen(block, store.catalog());
+        requireFenceable(block);
+        Optional<DecidedCommit> decided = block.hasCommit()
+                ? Optional.of(commits.checked(block.getCommit(), block.getDecision(), command.getProposedMicros()))
+                : Optional.empty();
+        TabletDirectory withoutTablets = new TabletDirectory(new ChangeRecorder());
+        withoutTablets.restore(
+                directory.tables().stream().map(TableTablets::header).toList());
+        takeSteps(command, store.trialCopy(), withoutTablets);
+        takeSteps(command, store, directory);
+        decided.ifPresent(commits::add);
+        return command.getProposedMicros();
+    }
+
+    /** The leader has fenced the tables that had the erased names before the block, so those names must still mean them at their steps. */
+    private static void requireFenceable(BlockChange block) {
+        List<String> meantNames =
+                block.getMeantTablesList().stream().map(MeantTable::getName).toList();
+        boolean hasRenamed = false;
+        for (CatalogChange step : block.getStepsList()) {
+            hasRenamed |= step.hasRename();
+            String erased = step.hasDropTable() ? step.getDropTable() : step.getTruncateTable();
+            if (!step.hasRename() && (hasRenamed || !meantNames.contains(erased))) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.error(
+                        "a block can only drop and truncate tables that it has seen, and then rename tables");
+            }
+        }
+    }
+
+    private static void takeSteps(ControlCommand.ChangeCatalog block, CatalogStore store, TabletDirectory directory) {
+        var changes = new CatalogChanges(store, directory);
+        for (CatalogChange step : block.getChange().getBlock().getStepsList()) {
+            CatalogChange.Builder issued = step.toBuilder();
+            if (block.getChange().hasIssuer()) {
+                issued.setIssuer(block.getChange().getIssuer());
+            }
+            long id = changes.apply(block.toBuilder().setChange(issued).build());
+            if (step.hasTruncateTable()) {
+                // An earlier watermark lacks the block's rows in other tables, so it must not be read with this one
+                // empty.
+                store.put(store.catalog().table(id).orElseThrow().descriptor().toBuilder()
+                        .setRenamedMicros(block.getProposedMicros())
+                        .build());
+            }
+        }
+    }
+}
