@@ -43,7 +43,7 @@ public final class Engine implements AutoCloseable {
     }
 
     /**
-     * Opens an engine that owns {@code directory}, the only place where it may spill or attach files.
+     * Opens an engine that owns {@code directory}, the only place where it may spill or write files.
      *
      * @param threads how many threads may work on one query, the caller's included
      */
@@ -126,20 +126,12 @@ public final class Engine implements AutoCloseable {
             session.execute("SET allowed_directories = [" + Sql.text(directory.toString()) + "]");
             session.execute("SET allowed_paths = "
                     + files.stream().map(file -> Sql.text(file.toString())).toList());
-            session.execute("SET allowed_configs = ['memory_limit', 'operator_memory_limit']");
             session.execute("SET enable_external_access = false");
             session.execute("SET lock_configuration = true");
         }
     }
 
-    /** Changes the memory limit. Fails with 53200, and changes nothing, if running statements hold more. */
-    public void limitMemory(long bytes) {
-        try (EngineSession session = session()) {
-            session.execute("SET memory_limit = '" + bytes + "B'");
-        }
-    }
-
-    /** The real path of the directory in which databases may be attached. */
+    /** The real path of the directory in which SQL may read and write files. */
     public Path directory() {
         return directory;
     }

@@ -1,6 +1,5 @@
 package io.minitable.duckdb;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.RowBatch;
@@ -10,7 +9,6 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -28,12 +26,9 @@ import org.jspecify.annotations.Nullable;
  * One connection to an {@link Engine}. One thread at a time uses it; any thread may cancel it.
  *
  * <p>A session has at most one open cursor: the next statement ends it. Once cancelled,
- * a session can only be closed. Closing drops its temporary tables and rolls back.
+ * a session can only be closed. Closing drops its temporary tables.
  */
 public final class EngineSession implements QuerySession {
-    private static final int MAX_ROLLBACK_ATTEMPTS = 100;
-    private static final Duration ROLLBACK_PAUSE = Duration.ofMillis(20);
-
     private static final AtomicLong LAST_NUMBER = new AtomicLong();
 
     /** No other session has it. */
@@ -42,7 +37,6 @@ public final class EngineSession implements QuerySession {
     private final DuckDBConnection connection;
     private final Interrupter interrupter;
     private final Set<String> relations = new HashSet<>();
-    private boolean inTransaction;
     private @Nullable DuckDBPreparedStatement prepared;
 
     /** A call into the driver. */
@@ -68,8 +62,7 @@ public final class EngineSession implements QuerySession {
     }
 
     /**
-     * Starts a query. Its rows are computed as they are read, so reading them can fail too. A failure ends any open
-     * transaction.
+     * Starts a query. Its rows are computed as they are read, so reading them can fail too.
      */
     public ResultCursor query(String sql) {
         return query(sql, List.of(), () -> open(sql));
@@ -80,22 +73,11 @@ public final class EngineSession implements QuerySession {
             try {
                 return opener.run();
             } catch (SQLException e) {
-                rollBack();
                 throw String.valueOf(e.getMessage()).matches("([A-Za-z ]+ Error: )?Invalid result set")
                         ? recoverFailure(sql, parameters)
                         : e;
             }
         });
-    }
-
-    /**
-     * As {@link #query}, for tables that others are writing. A plan depends on the tables' statistics, so this plans and
-     * runs the statement in one new transaction, which lasts until {@link #rollBack}.
-     */
-    public ResultCursor querySnapshot(String sql) {
-        rollBack();
-        begin();
-        return query(sql);
     }
 
     /**
@@ -196,72 +178,18 @@ public final class EngineSession implements QuerySession {
         if (relations.add(relation)) {
             staging.definitions().forEach(this::execute);
         }
-        append(TableName.temporary(staging.name()), rows);
+        append(staging.name(), rows);
     }
 
-    /**
-     * Appends rows to a table. Outside a transaction a failure may leave some of them stored, so use
-     * one unless the table is discarded on failure.
-     */
-    public void append(TableName table, Consumer<TableWriter> rows) {
+    /** Appends rows to a temporary table. A failure may leave some of them stored. */
+    void append(String table, Consumer<TableWriter> rows) {
         call(() -> {
-            try (var appender = connection.createAppender(table.database(), "main", table.name())) {
+            try (var appender = connection.createAppender("temp", "main", table)) {
                 rows.accept(new TableWriter(appender));
                 // Closing flushes too, but hides its errors.
                 return appender.flush();
             }
         });
-    }
-
-    /** Runs {@code work} in a transaction, which commits unless it throws. */
-    public void inTransaction(Runnable work) {
-        begin();
-        try {
-            work.run();
-            commit();
-        } finally {
-            rollBack();
-        }
-    }
-
-    /** Starts a transaction. It sees each database as of the first statement that touches it. */
-    public void begin() {
-        // Set first: when memory is short, a statement can take effect and still fail.
-        inTransaction = true;
-        call(() -> run("BEGIN"));
-    }
-
-    /**
-     * Commits. If that fails, the outcome is unknown, and the tables that were written must never be used again: a commit
-     * that runs out of memory half way can give later rows each other's values.
-     */
-    public void commit() {
-        execute("COMMIT");
-        inTransaction = false;
-    }
-
-    /** Ends the open transaction, if there is one. It works on a cancelled session too. */
-    public void rollBack() {
-        for (int attempt = 1; inTransaction; attempt++) {
-            try {
-                run("ROLLBACK");
-                inTransaction = false;
-            } catch (SQLException failure) {
-                if (String.valueOf(failure.getMessage()).contains("no transaction is active")) {
-                    inTransaction = false;
-                } else if (attempt == MAX_ROLLBACK_ATTEMPTS) {
-                    interrupter.throwIfStopped();
-                    throw new MinitableException(SqlState.IO_ERROR, "a transaction could not be ended", null, failure);
-                } else {
-                    Uninterruptibles.sleepUninterruptibly(ROLLBACK_PAUSE);
-                }
-            }
-        }
-    }
-
-    /** Makes this session's groupings and sorts spill at this size, however high the engine's limit is. */
-    public void spillBeyond(long bytes) {
-        execute("SET operator_memory_limit = '" + bytes + "B'");
     }
 
     @Override

@@ -10,7 +10,6 @@ import io.minitable.core.Key;
 import io.minitable.core.RowValue;
 import io.minitable.core.TableSchema;
 import io.minitable.protocol.RowBatch;
-import io.minitable.sql.function.Sql;
 import io.minitable.types.batch.CellSink;
 import io.minitable.types.batch.CellType;
 import io.minitable.types.batch.JavaValues;
@@ -24,7 +23,6 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,26 +118,6 @@ public final class RowLayout {
         return Stream.concat(Stream.of(keyFields), Stream.of(valueFields))
                 .filter(Field::kept)
                 .toList();
-    }
-
-    /** The statements that give a table with all the columns of an older layout those added since, with their defaults. */
-    public List<String> widen(TableName table, RowLayout older) {
-        return IntStream.range(older.valueFields.length, valueFields.length)
-                .mapToObj(i -> valueFields[i])
-                .map(field -> "ALTER TABLE %s ADD COLUMN %s %s DEFAULT %s"
-                        .formatted(table, field.name, field.type, defaultOf(field)))
-                .toList();
-    }
-
-    private static String defaultOf(Field field) {
-        String text = switch (field.raw(field.column.defaultValue())) {
-            case null -> "NULL";
-            case byte[] bytes -> Sql.bytes(bytes);
-            case Long micros when field.cell == CellType.TIMESTAMP -> Sql.timestamp(micros);
-            case Integer days when field.cell == CellType.DATE -> "DATE '1970-01-01' + (" + days + ")";
-            case Object other -> Sql.text(other.toString());
-        };
-        return "CAST(" + text + " AS " + field.type + ")";
     }
 
     /** Adds a row's cells. Cells that the row lacks are their defaults, and any beyond the schema are left out. */

@@ -29,7 +29,7 @@ record StagingTable(String relation, List<String> types) {
         return List.of(
                 table,
                 "CREATE OR REPLACE TEMP VIEW %s AS SELECT %s FROM %s"
-                        .formatted(Sql.identifier(relation), restored, TableName.temporary(name())));
+                        .formatted(Sql.identifier(relation), restored, "temp.main." + Sql.identifier(name())));
     }
 
     private boolean needsView() {

@@ -43,16 +43,6 @@ public final class TableWriter implements CellSink {
         }
     }
 
-    /** Adds a BIGINT. */
-    public void add(long value) {
-        addRaw(CellType.BIGINT, value);
-    }
-
-    /** Adds a BLOB. */
-    public void add(byte[] value) {
-        addRaw(CellType.BLOB, value);
-    }
-
     @Override
     public void addRaw(CellType type, @Nullable Object raw) {
         try {

@@ -144,27 +144,6 @@ class EngineTest {
     }
 
     @Test
-    void aFailedTransactionStoresNoneOfItsAppends() {
-        TableName table = TableName.inMemory("t");
-        session.execute("CREATE TABLE " + table + " (n BIGINT)");
-
-        assertFails(
-                "22012",
-                () -> session.inTransaction(() -> {
-                    session.append(table, writer -> {
-                        for (long n = 0; n < 5000; n++) {
-                            writer.beginRow();
-                            writer.add(n);
-                            writer.endRow();
-                        }
-                    });
-                    session.execute("INSERT INTO " + table + " SELECT 1 / n FROM " + table);
-                }));
-
-        assertThat(session.queryAll("SELECT count(*) FROM " + table).getFirst()).containsExactly(0L);
-    }
-
-    @Test
     void sessionsDoNotShareLoadedRelations() {
         session.load("mine", List.of("INTEGER"), List.<Object[]>of(new Object[] {1}));
 

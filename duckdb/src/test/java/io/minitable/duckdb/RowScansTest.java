@@ -83,7 +83,7 @@ class RowScansTest {
             new RowScans(engine).open(1, scan);
             session.execute("CREATE TEMP TABLE twin (" + layout.definitions() + ")");
             session.append(
-                    TableName.temporary("twin"),
+                    "twin",
                     writer -> IntStream.range(0, PIECES * ROWS_A_PIECE).forEach(id -> {
                         writer.beginRow();
                         layout.write(

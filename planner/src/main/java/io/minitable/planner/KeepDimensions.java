@@ -2,7 +2,7 @@ package io.minitable.planner;
 
 import io.minitable.estimate.Formula;
 import io.minitable.sql.function.Scalars;
-import io.minitable.sql.lower.Lowering;
+import io.minitable.sql.lower.LowerForDuckDb;
 import io.minitable.sql.rewrite.Trees;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Table;
@@ -64,7 +64,7 @@ final class KeepDimensions {
         if (!dimensions.containsAll(leaves)
                 || relation.columns().isEmpty()
                 || !SideDrafts.canComeFirst(relation)
-                || Lowering.hasOrder(relation)
+                || LowerForDuckDb.hasOrder(relation)
                 || Trees.containsScalar(
                         relation, scalar -> Scalars.isVolatile(scalar) || Formula.needsGateway(scalar))) {
             return Trees.mapChildren(relation, child -> extract(child, reads, dimensions, sides));

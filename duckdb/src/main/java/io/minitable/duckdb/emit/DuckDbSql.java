@@ -1,7 +1,7 @@
 package io.minitable.duckdb.emit;
 
 import io.minitable.sql.function.Literals;
-import io.minitable.sql.lower.Lowering;
+import io.minitable.sql.lower.LowerForDuckDb;
 import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Scalar;
 import io.minitable.sql.tree.Scalar.Variable;
@@ -14,7 +14,7 @@ public final class DuckDbSql {
 
     /** A query whose columns are the relation's, in order. One with no columns gets a single NULL column. */
     public static String query(Relation relation) {
-        return new ScalarPrinter(DuckDbSql::name).relations().print(Lowering.of(relation));
+        return new ScalarPrinter(DuckDbSql::name).relations().print(LowerForDuckDb.of(relation));
     }
 
     /** An expression or aggregate, with {@code names} giving the SQL of each variable that it uses. */

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The functions of this module that DuckDB calls, in its worker. Each takes and gives text, and gives NULL if an argument is NULL. */
+/** Families of functions that DuckDB calls in its worker, through {@link JavaFunction#PROVIDED}. Each takes and gives text, and gives NULL if an argument is NULL. */
 @SuppressWarnings("ImmutableEnumChecker") // The bodies have no state.
 public enum InWorker {
     READ_TIME(given -> ComputedTimes.read(given.get(0), given.get(1), given.get(2))),
@@ -42,12 +42,9 @@ public enum InWorker {
         return call.fill(isList ? ArrayFunctions.ofStrings(result, "item") : Literals.cast(result, call.type()));
     }
 
-    /** Found by the engine as a service. */
-    public static final class Provider implements ProvidedFunctions {
-        @Override
-        public @Nullable String apply(String name, List<String> arguments) {
-            Object result = valueOf(name).body.apply(arguments);
-            return result == null ? null : result.toString();
-        }
+    @Nullable
+    String apply(List<String> arguments) {
+        Object result = body.apply(arguments);
+        return result == null ? null : result.toString();
     }
 }

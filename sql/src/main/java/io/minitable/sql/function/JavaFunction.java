@@ -44,10 +44,8 @@ public enum JavaFunction {
 
     /** The {@linkplain ZoneFunction#numberOf number} of a named time zone. */
     ZONE_NUMBER(given -> Integer.toString(ZoneFunction.numberOf(given[0]))),
-    /** One of the {@link ProvidedFunctions}, whose name comes first. */
-    PROVIDED(given -> ProvidedFunctions.PROVIDED
-            .get()
-            .apply(given[0], Arrays.asList(given).subList(1, given.length))),
+    /** One of the {@link InWorker} functions, whose name comes first. */
+    PROVIDED(given -> InWorker.valueOf(given[0]).apply(Arrays.asList(given).subList(1, given.length))),
     /** The digits of a {@linkplain Recipes recipe}. */
     NUMERIC(given -> Recipes.evaluate(given[0]).toPlainString()),
     NUMERIC_SCALE(given -> Integer.toString(Recipes.evaluate(given[0]).scale())),

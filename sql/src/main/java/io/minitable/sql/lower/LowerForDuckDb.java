@@ -6,8 +6,8 @@ import io.minitable.sql.tree.Relation;
 import io.minitable.sql.tree.Variables;
 
 /** The rewrites of this package, in the order in which they apply. */
-public final class Lowering {
-    private Lowering() {}
+public final class LowerForDuckDb {
+    private LowerForDuckDb() {}
 
     /** A relation with the same columns, for which DuckDB gives the rows that PostgreSQL would give for this one. */
     public static Relation of(Relation relation) {
