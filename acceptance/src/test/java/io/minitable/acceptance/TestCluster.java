@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.client.MinitableClient;
-import io.minitable.core.Folders;
+import io.minitable.duckdb.Folders;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.Layout;
 import io.minitable.node.local.LocalCluster;

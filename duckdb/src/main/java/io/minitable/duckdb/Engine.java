@@ -1,6 +1,5 @@
 package io.minitable.duckdb;
 
-import io.minitable.core.Folders;
 import io.minitable.sql.function.Sql;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package io.minitable.acceptance.dialect;
 
 import io.minitable.acceptance.TestCluster;
-import io.minitable.core.Folders;
+import io.minitable.duckdb.Folders;
 import io.minitable.workload.servers.PostgresServer;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -3,7 +3,7 @@ package io.minitable.acceptance.promises;
 import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.TestCluster;
-import io.minitable.core.Folders;
+import io.minitable.duckdb.Folders;
 import io.minitable.node.RoleName;
 import io.minitable.node.local.LocalNode;
 import java.io.IOException;

@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Streams;
 import io.minitable.core.DurableFiles;
-import io.minitable.core.Folders;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
+import io.minitable.duckdb.Folders;
 import io.minitable.sql.function.Sql;
 import java.io.IOException;
 import java.io.PrintWriter;

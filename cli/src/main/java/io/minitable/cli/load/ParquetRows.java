@@ -3,10 +3,10 @@ package io.minitable.cli.load;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
-import io.minitable.core.Folders;
 import io.minitable.core.MinitableException;
 import io.minitable.duckdb.Engine;
 import io.minitable.duckdb.EngineSession;
+import io.minitable.duckdb.Folders;
 import io.minitable.duckdb.ResultCursor;
 import io.minitable.sql.function.Sql;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.minitable.duckdb.worker;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.minitable.core.Folders;
+import io.minitable.duckdb.Folders;
 import io.minitable.rpc.Futures;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

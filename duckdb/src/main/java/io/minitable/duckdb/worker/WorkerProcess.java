@@ -1,8 +1,8 @@
 package io.minitable.duckdb.worker;
 
-import io.minitable.core.Folders;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.duckdb.Folders;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.FromWorker;
 import io.minitable.protocol.ToWorker;

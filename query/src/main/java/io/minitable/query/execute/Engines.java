@@ -1,9 +1,9 @@
 package io.minitable.query.execute;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.minitable.core.Folders;
 import io.minitable.core.Settings;
 import io.minitable.duckdb.Engine;
+import io.minitable.duckdb.Folders;
 import io.minitable.duckdb.worker.EngineSetup;
 import io.minitable.duckdb.worker.EngineWorkers;
 import io.minitable.duckdb.worker.WorkerOptions;

@@ -2,8 +2,8 @@ package io.minitable.sample.files;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.DurableFiles;
-import io.minitable.core.Folders;
 import io.minitable.core.MinitableException;
+import io.minitable.duckdb.Folders;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import io.minitable.sample.replica.ShardFiles;
 import java.io.IOException;

@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import com.google.protobuf.ByteString;
 import io.minitable.core.DurableFiles;
-import io.minitable.core.Folders;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.duckdb.Folders;
 import io.minitable.protocol.ExportedFile;
 import io.minitable.sample.replica.StoreImport;
 import java.io.IOException;

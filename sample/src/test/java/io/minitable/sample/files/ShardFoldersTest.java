@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.minitable.core.Folders;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.duckdb.Folders;
 import io.minitable.protocol.ShardHistoryRecord.Defect;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,10 +2,10 @@ package io.minitable.workload.run;
 
 import com.google.common.base.Stopwatch;
 import io.minitable.client.MinitableClient;
-import io.minitable.core.Folders;
 import io.minitable.core.Rate;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.duckdb.Folders;
 import io.minitable.workload.corpus.Corpus;
 import io.minitable.workload.corpus.Evidence;
 import io.minitable.workload.corpus.Judge;
