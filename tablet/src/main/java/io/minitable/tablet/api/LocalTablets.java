@@ -1,6 +1,7 @@
 package io.minitable.tablet.api;
 
 import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.protocol.PinRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,11 +17,11 @@ public interface LocalTablets {
     LocalTablet find(long tableId, Key key);
 
     /**
-     * A view of the tablet that holds a key, with every write acknowledged before this call. The
-     * caller closes it. It completes on the loop, and fails with {@link io.minitable.rpc.NotLeaderException} if this
+     * A view of the tablet that holds the first of the keys, which has every write and commit to them that was acknowledged before this call.
+     * The caller closes it. It completes on the loop, and fails with {@link io.minitable.rpc.NotLeaderException} if this
      * node does not lead such a tablet.
      */
-    CompletableFuture<TabletView> linearizableView(long tableId, Key key);
+    CompletableFuture<TabletView> linearizableView(long tableId, KeyRange keys);
 
     /** A view of a pin on this node, leader or not. The caller closes it. Fails with 40001 if the pin is not here. */
     TabletView pinnedView(PinRef pin);

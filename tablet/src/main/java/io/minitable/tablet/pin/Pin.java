@@ -4,7 +4,9 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.TableCells;
 import io.minitable.tablet.api.Change;
+import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.FrozenTablet;
+import io.minitable.tablet.state.Parts;
 import io.minitable.tablet.state.Tablet;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,17 +15,28 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** One tablet's part of a pin. It is open, and keeps the tablet's changes, until it is fixed at a timestamp. */
+/**
+ * One tablet's share of a pin. It is <em>open</em>, and keeps the tablet's changes, until it is <em>fixed</em> at a timestamp. In between
+ * it is <em>aimed</em> at that timestamp, for as long as a commit may still change its keys at or below it.
+ *
+ * <p>Its base may have half of a commit. The other half then comes as changes, so the pin has the whole once it is fixed.
+ */
 public final class Pin {
     private static final long CHANGE_OVERHEAD_BYTES = 150;
 
     private final long id;
     private final FrozenTablet base;
+    private final ReadKeys keys;
     private final List<Change> kept = new ArrayList<>();
     /** Of the base: each pin that shares it since a split, and each view that is being read. */
     private final AtomicInteger users;
 
     private KeyRange range;
+    /** The commits that may have been acknowledged before it was held, until they have ended. */
+    private @Nullable AwaitedParts awaited;
+
+    private boolean aimsItself;
+    private boolean isAimed;
 
     private @Nullable NavigableMap<Key, Change> overlay;
 
@@ -36,11 +49,12 @@ public final class Pin {
     /** It lacks changes above this timestamp, and keeps no more. */
     private long completeTo = Long.MAX_VALUE;
 
-    Pin(long id, FrozenTablet base) {
-        this(id, base, base.range(), new AtomicInteger());
+    Pin(long id, FrozenTablet base, ReadKeys keys) {
+        this(id, base, keys, base.range(), new AtomicInteger());
     }
 
-    private Pin(long id, FrozenTablet base, KeyRange range, AtomicInteger users) {
+    private Pin(long id, FrozenTablet base, ReadKeys keys, KeyRange range, AtomicInteger users) {
+        this.keys = keys;
         this.range = range;
         this.users = users;
         users.incrementAndGet();
@@ -58,7 +72,7 @@ public final class Pin {
         return range;
     }
 
-    /** Its timestamp once it is fixed, and until then the tablet's time when it was held. */
+    /** Its timestamp once it is aimed. Until then, a time that no write exceeds which was acknowledged before it was held. */
     public long at() {
         return at;
     }
@@ -68,8 +82,47 @@ public final class Pin {
         return unchangedSince;
     }
 
-    boolean canBeFixedAt(long timestamp) {
-        return unchangedSince() <= timestamp && timestamp <= completeTo;
+    /** Has it wait for the commits that are under way, and then perhaps aim at the tablet's time. */
+    void await(Parts parts, boolean thenAims) {
+        List<CommitPart> pending = keys.pending(parts);
+        awaited = pending.isEmpty() ? null : new AwaitedParts(keys, pending);
+        aimsItself = thenAims;
+    }
+
+    /** The tablet's time must have reached the timestamp. Only the first call counts. */
+    void aimAt(long timestamp) {
+        if (!isAimed) {
+            isAimed = true;
+            awaited = null;
+            at = timestamp;
+            keepNoneAbove(timestamp);
+        }
+    }
+
+    /** Takes the tablet's state after an entry, and says whether the pin is now to be fixed. */
+    boolean advance(Tablet tablet) {
+        if (awaited != null && awaited.haveEnded(tablet.parts())) {
+            awaited = null;
+            at = tablet.lastEntry();
+        }
+        if (aimsItself && awaited == null) {
+            aimAt(at);
+        }
+        return isAimed && keys.pendingUpTo(tablet.parts(), at).isEmpty();
+    }
+
+    /** Whether it is aimed at a timestamp that it cannot show. */
+    boolean isLost() {
+        return isAimed && !canBeFixedAt(at);
+    }
+
+    private boolean canBeFixedAt(long timestamp) {
+        return unchangedSince <= timestamp && timestamp <= completeTo;
+    }
+
+    /** Whether the answer to its last step has to wait for a commit. */
+    boolean isWaiting() {
+        return !isFixed() && (isAimed || awaited != null);
     }
 
     boolean isFixed() {
@@ -84,38 +137,48 @@ public final class Pin {
     /** Keeps an entry's changes, in at most this many more bytes. */
     void keep(Tablet.Applied entry, long roomBytes) {
         long maxBytes = bytes + roomBytes;
+        keepNoneAbove(entry.changesCompleteTo());
         for (Change change : entry.changes()) {
             if (bytes + sizeOf(change) > maxBytes) {
-                completeTo = Math.min(completeTo, change.timestamp() - 1);
+                keepNoneAbove(change.timestamp() - 1);
             }
-            if (change.timestamp() > completeTo) {
-                break;
+            if (change.timestamp() <= completeTo) {
+                kept.add(new Change(change.key(), change.hash(), change.timestamp(), null, change.after()));
+                bytes += sizeOf(change);
             }
-            kept.add(new Change(change.key(), change.hash(), change.timestamp(), null, change.after()));
-            bytes += sizeOf(change);
         }
-        completeTo = Math.min(completeTo, entry.changesCompleteTo());
+    }
+
+    private void keepNoneAbove(long timestamp) {
+        if (timestamp < completeTo) {
+            completeTo = timestamp;
+            kept.removeIf(change -> change.timestamp() > timestamp);
+            bytes = kept.stream().mapToLong(Pin::sizeOf).sum();
+        }
     }
 
     /** Leaves this open pin with the left half of its keys, and gives one for the right. Their bytes add up to what it had. */
     Pin split(KeyRange left, KeyRange right) {
-        var child = new Pin(id, base, right, users);
+        var child = new Pin(id, base, keys, right, users);
         kept.stream().filter(change -> right.contains(change.key())).forEach(child.kept::add);
         kept.removeIf(change -> right.contains(change.key()));
         child.completeTo = completeTo;
+        child.awaited = awaited == null ? null : awaited.copy();
+        child.aimsItself = aimsItself;
+        child.isAimed = isAimed;
+        child.at = at;
         child.bytes = child.kept.stream().mapToLong(Pin::sizeOf).sum();
         bytes -= child.bytes;
         range = left;
         return child;
     }
 
-    void fix(long timestamp, TableCells present) {
+    void fix(TableCells present) {
         cells = present;
         NavigableMap<Key, Change> latest = new TreeMap<>();
-        kept.stream().filter(change -> change.timestamp() <= timestamp).forEach(each -> latest.put(each.key(), each));
+        kept.forEach(each -> latest.put(each.key(), each));
         kept.clear();
         overlay = latest;
-        at = timestamp;
         unchangedSince = latest.values().stream().mapToLong(Change::timestamp).reduce(unchangedSince, Math::max);
         bytes = latest.values().stream().mapToLong(Pin::sizeOf).sum();
     }

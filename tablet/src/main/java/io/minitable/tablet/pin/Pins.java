@@ -2,6 +2,7 @@ package io.minitable.tablet.pin;
 
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.core.LiveSettings;
+import io.minitable.core.MinitableException;
 import io.minitable.core.Settings;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.PinLease;
@@ -9,9 +10,11 @@ import io.minitable.protocol.PinRef;
 import io.minitable.protocol.PinStep;
 import io.minitable.protocol.TabletCommand;
 import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
 import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.LoggedCells;
 import io.minitable.tablet.state.Tablet;
 import java.time.Duration;
@@ -24,16 +27,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The pins on this node, bounded in number, in memory and by their leases. On the loop only. */
+/** The pins on this node, bounded in number, in memory and by their leases, and the reads that wait for commits. On the loop only. */
 public final class Pins {
     private static final int MAX_RELEASED_IDS = 16_384;
+    /** A pin is not held while a part of more rows is under way, since it would have to keep them all. */
+    private static final int MAX_KEPT_PART_ROWS = 20_000;
 
     private final Environment environment;
     private final Loop loop;
     private final Settings settings;
     private final long maxBytes;
+    private final WaitingReads waiting;
     private final SequencedMap<Long, Lease> leases = new LinkedHashMap<>();
     private final Map<Long, List<Pin>> openByTablet = new HashMap<>();
     /** A release can overtake the entry that a follower has yet to apply. */
@@ -53,6 +60,7 @@ public final class Pins {
         this.environment = environment;
         this.loop = environment.loop();
         this.settings = environment.settings();
+        this.waiting = new WaitingReads(environment);
         this.maxBytes = environment.settings().bytes("tablet.pin_bytes", 64L << 20);
         Gauge.builder("minitable.tablet.pins", () -> count)
                 .description("Replicas kept at an earlier timestamp for exact queries, counted once for each query")
@@ -84,20 +92,25 @@ public final class Pins {
             }
         }
         for (PinStep step : command.getPinStepsList()) {
-            if (step.hasFixAt()) {
-                fix(step.getPinId(), tablet, step.getFixAt());
-            } else if (isCurrent && hold(step.getPinId(), tablet) && step.hasHoldAndFix()) {
-                fix(step.getPinId(), tablet, tablet.last());
+            Pin pin = find(step.getPinId(), tablet.id());
+            if (pin != null && step.hasFixAt()) {
+                aim(pin, step.getFixAt());
+            } else if (pin == null && !step.hasFixAt() && isCurrent) {
+                hold(step, tablet);
             }
+        }
+        advance(tablet);
+        if (child != null) {
+            advance(child);
         }
     }
 
-    private boolean hold(long pinId, Tablet tablet) {
-        if (isFullFor(pinId) || releasedIds.contains(pinId) || find(pinId, tablet.id()) != null) {
-            return false;
+    private void hold(PinStep step, Tablet tablet) {
+        if (!isFullFor(step.getPinId()) && !releasedIds.contains(step.getPinId())) {
+            var pin = new Pin(step.getPinId(), tablet.freeze(), ReadKeys.all());
+            pin.await(tablet.parts(), step.hasHoldAndFix());
+            open(pin, tablet.id());
         }
-        open(new Pin(pinId, tablet.freeze()), tablet.id());
-        return true;
     }
 
     private void open(Pin pin, long tabletId) {
@@ -108,20 +121,83 @@ public final class Pins {
         count++;
     }
 
-    private void fix(long pinId, Tablet tablet, long timestamp) {
-        long tabletId = tablet.id();
-        Pin pin = find(pinId, tabletId);
-        if (pin == null || pin.isFixed()) {
-            return;
-        }
-        if (!pin.canBeFixedAt(timestamp)) {
-            drop(pinId, tabletId);
-            return;
-        }
-        stopKeeping(pin, tabletId);
+    private void aim(Pin pin, long timestamp) {
         bytes -= pin.bytes();
-        pin.fix(timestamp, LoggedCells.of(tablet.record()));
+        pin.aimAt(timestamp);
         bytes += pin.bytes();
+    }
+
+    private void advance(Tablet tablet) {
+        for (Pin pin : openOf(tablet.id())) {
+            bytes -= pin.bytes();
+            if (pin.advance(tablet) && !pin.isLost()) {
+                stopKeeping(pin, tablet.id());
+                pin.fix(LoggedCells.of(tablet.record()));
+            }
+            bytes += pin.bytes();
+            if (pin.isLost()) {
+                drop(pin.id(), tablet.id());
+            }
+        }
+        waiting.recheck(tablet.id());
+    }
+
+    /** Completes once these parts have been dropped, or have put their rows of the keys into place. */
+    public CompletableFuture<Void> awaitParts(Tablet tablet, ReadKeys keys, List<CommitPart> parts) {
+        var awaited = new AwaitedParts(keys, parts);
+        return waiting.until(tablet.id(), () -> awaited.haveEnded(tablet.parts()));
+    }
+
+    /** Completes once the step should go into the log. */
+    public CompletableFuture<Void> awaitTurn(Tablet tablet, PinStep step) {
+        if (step.hasFixAt() || find(step.getPinId(), tablet.id()) != null) {
+            return Futures.done();
+        }
+        List<CommitPart> large = ReadKeys.all().pending(tablet.parts()).stream()
+                .filter(part -> part.size() > MAX_KEPT_PART_ROWS)
+                .toList();
+        return awaitParts(tablet, ReadKeys.all(), large);
+    }
+
+    /** Completes once the pin's last step has taken effect, or the pin is gone. */
+    public CompletableFuture<Void> awaitStep(long pinId, long tabletId) {
+        return waiting.until(tabletId, () -> {
+            Pin pin = find(pinId, tabletId);
+            return pin == null || !pin.isWaiting();
+        });
+    }
+
+    /**
+     * The keys as of the tablet's present time, with all the commits that get a timestamp up to it. If any is still under way, a pin that
+     * only this replica knows collects its rows. The caller closes the view.
+     */
+    public CompletableFuture<TabletView> viewOfNow(Tablet tablet, ReadKeys keys) {
+        long at = tablet.last();
+        if (keys.pendingUpTo(tablet.parts(), at).isEmpty()) {
+            return CompletableFuture.completedFuture(tablet.freeze());
+        }
+        long pinId = environment.entropy();
+        if (isFullFor(pinId)) {
+            return CompletableFuture.failedFuture(noRoomBesideCommits());
+        }
+        var pin = new Pin(pinId, tablet.freeze(), keys);
+        pin.aimAt(at);
+        open(pin, tablet.id());
+        return awaitStep(pinId, tablet.id())
+                .<TabletView>thenApply(_ -> {
+                    TabletView view = find(pinId, tablet.id()) == null ? null : pin.viewAt(at);
+                    if (view == null) {
+                        throw noRoomBesideCommits();
+                    }
+                    return view;
+                })
+                .whenComplete((_, _) -> dropEverywhere(pinId));
+    }
+
+    private MinitableException noRoomBesideCommits() {
+        return SqlState.OVERLOADED.error(
+                environment.self().getName() + " has no room to keep a tablet for a read while commits end",
+                "Try again.");
     }
 
     /** The oldest reader may pass the bound, or one that needs more replicas than that would wait for itself. */
@@ -178,15 +254,23 @@ public final class Pins {
         if (releasedIds.size() > MAX_RELEASED_IDS) {
             releasedIds.removeFirst();
         }
+        dropEverywhere(pinId);
+    }
+
+    private void dropEverywhere(long pinId) {
         Lease lease = leases.get(pinId);
         if (lease != null) {
-            List.copyOf(lease.byTablet.keySet()).forEach(tabletId -> drop(pinId, tabletId));
+            for (long tabletId : List.copyOf(lease.byTablet.keySet())) {
+                drop(pinId, tabletId);
+                waiting.recheck(tabletId);
+            }
         }
     }
 
     /** For a replica that will not see all the changes to its keys from here on. */
     public void dropOpen(long tabletId) {
         openOf(tabletId).forEach(pin -> drop(pin.id(), tabletId));
+        waiting.turnAway(tabletId);
     }
 
     /** For a store that is about to be emptied. */

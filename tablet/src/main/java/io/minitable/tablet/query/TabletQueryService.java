@@ -71,7 +71,7 @@ public final class TabletQueryService {
                 request.getTimeoutMillis(),
                 () -> (request.hasPin()
                                 ? CompletableFuture.completedFuture(tablets.pinnedView(request.getPin()))
-                                : tablets.linearizableView(request.getTableId(), keys.start()))
+                                : tablets.linearizableView(request.getTableId(), keys))
                         .thenApply(view -> new TabletQuery(
                                 request.getQuery(),
                                 schema,

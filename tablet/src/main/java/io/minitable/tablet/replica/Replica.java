@@ -25,6 +25,9 @@ import io.minitable.rpc.NotLeaderException;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.Changes;
 import io.minitable.tablet.api.LocalTablet;
+import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.pin.ReadKeys;
+import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.Rows;
 import io.minitable.tablet.state.TableFences;
@@ -148,6 +151,20 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
                 .thenCompose(_ -> leading() ? group().readBarrier() : CompletableFuture.failedFuture(notLeader()))
                 .thenCompose(_ -> loaded)
                 .thenRun(this::requireReadable);
+    }
+
+    /**
+     * For a replica that has become readable: a view of the keys as of one timestamp, with every commit that was acknowledged by now, and
+     * no half of any. The caller closes it.
+     */
+    public CompletableFuture<TabletView> wholeView(ReadKeys keys) {
+        return awaitParts(keys, keys.pending(tablet.parts()))
+                .thenCompose(_ -> replicas.pins().viewOfNow(tablet, keys));
+    }
+
+    /** Completes once these parts have ended for the keys, and the replica is still readable. */
+    public CompletableFuture<Void> awaitParts(ReadKeys keys, List<CommitPart> parts) {
+        return replicas.pins().awaitParts(tablet, keys, parts).thenRun(this::requireReadable);
     }
 
     private void requireReadable() {

@@ -8,6 +8,7 @@ import io.minitable.tablet.api.LocalTablet;
 import io.minitable.tablet.api.LocalTablets;
 import io.minitable.tablet.api.TabletView;
 import io.minitable.tablet.api.TickRates;
+import io.minitable.tablet.pin.ReadKeys;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import java.util.List;
@@ -46,14 +47,17 @@ public final class CommittedTablets implements LocalTablets {
     }
 
     @Override
-    public CompletableFuture<TabletView> linearizableView(long tableId, Key key) {
-        return holder(tableId, key)
-                .map(replica -> replica.awaitReadable().<TabletView>thenApply(_ -> {
-                    if (!replica.range().contains(key)) {
-                        throw new NotLeaderException(null);
-                    }
-                    return replica.view();
-                }))
+    public CompletableFuture<TabletView> linearizableView(long tableId, KeyRange keys) {
+        return holder(tableId, keys.start())
+                .map(replica -> replica.awaitReadable()
+                        .thenCompose(_ -> replica.wholeView(new ReadKeys.Range(keys)))
+                        .thenApply(view -> {
+                            if (!view.range().contains(keys.start())) {
+                                view.close();
+                                throw new NotLeaderException(null);
+                            }
+                            return view;
+                        }))
                 .orElseGet(() -> CompletableFuture.failedFuture(new NotLeaderException(null)));
     }
 

@@ -55,7 +55,10 @@ public final class PinService {
             return CompletableFuture.completedFuture(redirect(request));
         }
         requireRoom(request.getStep());
-        return replica.commit(request.getStep())
+        return replicas.pins()
+                .awaitTurn(replica.tablet(), request.getStep())
+                .thenCompose(_ -> replica.commit(request.getStep()))
+                .thenCompose(_ -> replicas.pins().awaitStep(request.getStep().getPinId(), replica.id()))
                 .thenApply(_ -> answer(request, replica))
                 .exceptionally(failure -> {
                     MinitableException error = MinitableException.from(failure);

@@ -37,8 +37,10 @@ import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.api.RowCursor;
 import io.minitable.tablet.api.StoredRow;
 import io.minitable.tablet.api.TabletView;
+import io.minitable.tablet.pin.ReadKeys;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.LoggedCells;
 import io.minitable.tablet.state.Overrun;
 import io.minitable.tablet.storage.RowLoader;
@@ -102,9 +104,17 @@ public final class ReadService {
                 KeyRange.only(Key.from(request.getKey())),
                 List.of(),
                 replica -> replica.last() >= request.getCompleteTo()
-                        ? CompletableFuture.completedFuture(replica.tablet().version())
+                        ? completeVersion(replica, request.getCompleteTo())
                         : raiseTime(replica, request.getCompleteTo()).thenCompose(_ -> version(request)),
                 redirect -> TabletVersion.newBuilder().setRedirect(redirect).build());
+    }
+
+    /** A reader at a watermark has no use for the commits above it, and does not wait for them. */
+    private static CompletableFuture<TabletVersion> completeVersion(Replica replica, long completeTo) {
+        List<CommitPart> pending =
+                ReadKeys.all().pendingUpTo(replica.tablet().parts(), completeTo == 0 ? Long.MAX_VALUE : completeTo);
+        return replica.awaitParts(ReadKeys.all(), pending)
+                .thenApply(_ -> replica.tablet().version());
     }
 
     /** Fixing a pin does that, also one that nobody holds. */
@@ -127,6 +137,7 @@ public final class ReadService {
             return pinned(request.getPin(), Redirects.around(keys), ofView);
         }
         boolean few = keys.size() <= MAX_KEYS_ON_LOOP;
+        var points = new ReadKeys.Points(keys);
         return read(
                 request.getTableId(),
                 request.getTabletId(),
@@ -134,14 +145,15 @@ public final class ReadService {
                 few ? keys : List.of(),
                 withColumns(
                         request.getColumnsMark(),
-                        replica -> few
-                                ? CompletableFuture.completedFuture(rows(
-                                        request,
-                                        keys,
-                                        replica.tablet()::get,
-                                        LoggedCells.of(replica.tablet().record()),
-                                        reply))
-                                : offLoop(replica::view, ofView)),
+                        replica ->
+                                few && points.pending(replica.tablet().parts()).isEmpty()
+                                        ? CompletableFuture.completedFuture(rows(
+                                                request,
+                                                keys,
+                                                replica.tablet()::get,
+                                                LoggedCells.of(replica.tablet().record()),
+                                                reply))
+                                        : unpinned(replica, points, Redirects.around(keys), ofView)),
                 redirect -> GetResponse.newBuilder().setRedirect(redirect).build());
     }
 
@@ -179,7 +191,11 @@ public final class ReadService {
                 List.of(),
                 withColumns(
                         request.getColumnsMark(),
-                        replica -> offLoop(replica::view, view -> page(view, request, reply))),
+                        replica -> unpinned(
+                                replica,
+                                new ReadKeys.Range(keys),
+                                KeyRange.only(keys.start()),
+                                view -> page(view, request, reply))),
                 redirect -> ScanResponse.newBuilder().setRedirect(redirect).build());
     }
 
@@ -290,8 +306,20 @@ public final class ReadService {
                 });
     }
 
+    private <R> CompletableFuture<R> unpinned(
+            Replica replica, ReadKeys keys, KeyRange needed, Function<TabletView, R> reader) {
+        return replica.wholeView(keys).thenCompose(view -> {
+            // The tablet may have split while the read waited.
+            if (!view.range().encloses(needed)) {
+                view.close();
+                throw replica.notLeader();
+            }
+            return offLoop(view, reader);
+        });
+    }
+
     private <R> CompletableFuture<R> pinned(PinRef pin, KeyRange needed, Function<TabletView, R> reader) {
-        return offLoop(() -> replicas.pinnedView(pin), view -> {
+        return offLoop(replicas.pinnedView(pin), view -> {
             if (!view.range().encloses(needed)) {
                 throw SqlState.INVALID_PARAMETER_VALUE.error(needed + " reaches outside the pin's " + view.range());
             }
@@ -303,11 +331,11 @@ public final class ReadService {
         });
     }
 
-    private <R> CompletableFuture<R> offLoop(Supplier<TabletView> viewer, Function<TabletView, R> reader) {
+    private <R> CompletableFuture<R> offLoop(TabletView frozen, Function<TabletView, R> reader) {
         if (readsOffLoop.get() >= MAX_READS_OFF_LOOP) {
+            frozen.close();
             throw tooManyReads();
         }
-        TabletView frozen = viewer.get();
         readsOffLoop.incrementAndGet();
         return worker.call(() -> {
             try (frozen) {

@@ -168,7 +168,7 @@ final class TableTails {
         List<TailReport.Part> parts = new ArrayList<>();
         for (Replica replica : led) {
             scanFor(replica, request.getWantedSince())
-                    .ifPresent(scan -> parts.add(new TailReport.Part(scan, replica.range(), replica.last())));
+                    .ifPresent(scan -> parts.add(new TailReport.Part(scan, replica.range(), wholeThrough(replica))));
         }
         parts.forEach(part -> part.scan().fold(folder));
         boolean isScanning = parts.size() < led.size();
@@ -176,6 +176,13 @@ final class TableTails {
             report.loose().forEach(scan -> scan.isWorn = true);
             return report.reply().setIsScanning(isScanning).build();
         });
+    }
+
+    /** The watcher hears of a commit's rows only as they are drained, which is after their timestamp. */
+    private static long wholeThrough(Replica replica) {
+        return replica.tablet().parts().all().stream()
+                .mapToLong(part -> part.earliest() - 1)
+                .reduce(replica.last(), Math::min);
     }
 
     /** The newest that reaches back to the timestamp, or else the oldest. */
