@@ -32,10 +32,14 @@ public final class ColumnMarks {
                 .build();
     }
 
-    /** Having fewer columns than the mark contradicts it only if these are of a later alteration. */
-    public boolean contradict(ColumnsMark mark, long alteredVersion) {
-        return mark.getCount() > hashes.length
-                ? alteredVersion > mark.getAlteredVersion()
+    public boolean areFewerThan(ColumnsMark mark) {
+        return mark.getCount() > hashes.length;
+    }
+
+    /** Having fewer columns than the mark contradicts it only if these are from a catalog that would have had its alteration. */
+    public boolean contradict(ColumnsMark mark, long catalogVersion) {
+        return areFewerThan(mark)
+                ? catalogVersion >= mark.getAlteredVersion()
                 : mark.getCount() > 0 && hashes[mark.getCount() - 1] != mark.getHash();
     }
 

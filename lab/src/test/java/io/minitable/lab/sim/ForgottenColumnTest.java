@@ -12,11 +12,9 @@ import io.minitable.core.Column;
 import io.minitable.core.ColumnType;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.core.MinitableException;
 import io.minitable.protocol.GroupBatch;
 import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogResponse;
-import io.minitable.testing.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -90,14 +88,21 @@ class ForgottenColumnTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a leader cannot tell a forgotten column from one that it has yet to hear of",
-            failsWith = "Expecting code to raise a throwable")
     void aPutWithAForgottenColumnIsRefusedThoughNoneHasTakenItsPlace() {
-        Table table = openWithForgotten(List.of(), SALARY);
+        assertRefused(openWithForgotten(List.of(), SALARY));
+    }
 
-        assertThatThrownBy(() -> scene.world.await(table.put(List.of(KEY, 1L, 7L))))
-                .isInstanceOf(MinitableException.class);
+    @Test
+    void aPutWaitsUntilItsTabletHasHeardOfTheColumn() {
+        addOutOfTheServersHearing(SALARY);
+        CompletableFuture<?> put = open(witness).put(List.of(KEY, 1L, 7L));
+        scene.runSeconds(2);
+        assertThat(put).isNotDone();
+
+        scene.network.release();
+
+        scene.world.await(put);
+        assertThat(row()).containsExactly(KEY, 1L, 7L);
     }
 
     @Test
@@ -173,16 +178,22 @@ class ForgottenColumnTest {
         return new ControlClient(witness.process(), witness.agent()).addColumn(SampleScene.TABLE, column);
     }
 
-    /** None of the tablet's servers hears of the column. */
-    private void writeASalaryAndForgetItsColumn() {
-        List<SimulatedNode.Backup> backups =
-                controllers.stream().map(SimulatedNode::backUp).toList();
+    private void addOutOfTheServersHearing(Column column) {
         scene.network.hold(packet -> packet.message() instanceof ReadCatalogResponse answer
                 && answer.hasCatalog()
                 && !packet.to().equals(witness.name()));
-        var _ = addThroughWitness(SALARY);
+        var _ = addThroughWitness(column);
         scene.runSeconds(1);
-        scene.world.await(open(witness).put(List.of(KEY, 1L, 7L)));
+    }
+
+    /** None of the tablet's servers hears of the column. Only a gateway, which would remind the controllers, can write it then. */
+    private void writeASalaryAndForgetItsColumn() {
+        List<SimulatedNode.Backup> backups =
+                controllers.stream().map(SimulatedNode::backUp).toList();
+        addOutOfTheServersHearing(SALARY);
+        scene.world.await(MinitableClient.on(witness.process(), SimulatedCluster.CONTROLLERS, ClientOptions.DEFAULTS)
+                .table(witness.agent().catalog().requireTable(SampleScene.TABLE))
+                .put(List.of(KEY, 1L, 7L)));
 
         witness.crash();
         controllers.forEach(SimulatedNode::crash);

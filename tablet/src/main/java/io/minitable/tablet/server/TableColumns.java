@@ -17,7 +17,6 @@ import io.minitable.rpc.Messages;
 import io.minitable.rpc.cluster.Catalog;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a leader knows of its table's columns. A node forgets its catalog when it stops, and takes writes before the controllers
@@ -44,20 +43,30 @@ final class TableColumns {
 
     /** Whether those show that the cluster has forgotten one of a client's columns. */
     static boolean contradict(ColumnsMark mark, TabletRecord tablet, Catalog catalog) {
-        KnownColumns logged = tablet.getColumns();
-        return listed(tablet, catalog)
-                .map(Catalog.Table::descriptor)
-                .map(table -> MARKS.getUnchecked(table.getSchema()).contradict(mark, table.getAlteredVersion()))
-                .orElseGet(() -> MARKS.getUnchecked(logged.getSchema()).contradict(mark, logged.getAlteredVersion()));
+        long version = listed(tablet, catalog).isPresent()
+                ? catalog.version()
+                : tablet.getColumns().getCatalogVersion();
+        return marks(tablet, catalog).contradict(mark, version);
+    }
+
+    private static ColumnMarks marks(TabletRecord tablet, Catalog catalog) {
+        return MARKS.getUnchecked(listed(tablet, catalog)
+                .map(table -> table.descriptor().getSchema())
+                .orElse(tablet.getColumns().getSchema()));
     }
 
     /**
-     * Whether a write would clear a column that a rollback has brought back. A tablet is fenced from before a drop until it has logged
-     * that, so while it takes writes it has missed none. Fails with 53000, after which writers try again, if the columns are not known.
+     * Whether a write is for a column that the cluster has forgotten, or would clear one that a rollback has brought back. A tablet is fenced
+     * from before a drop until it has logged that, so while it takes writes it has missed none. Fails with 53000, after which writers try
+     * again, while the server cannot tell: a column that it has not heard of may be new, or may never come.
      */
-    static boolean haveRegained(ColumnsMark mark, @Nullable TableSchema columns) {
+    static boolean refuse(ColumnsMark mark, TabletRecord tablet, Catalog catalog) {
+        if (contradict(mark, tablet, catalog)) {
+            return true;
+        }
+        TableSchema columns = of(tablet, catalog).orElse(null);
         var dropped = new CellSet(mark.getDroppedCells());
-        if (columns == null && !dropped.isEmpty()) {
+        if (marks(tablet, catalog).areFewerThan(mark) || (columns == null && !dropped.isEmpty())) {
             throw SqlState.OVERLOADED.error(
                     "the tablet's server has not yet heard which columns the table has",
                     "Nothing was written. Check that most of the controllers are up, and try again.");

@@ -108,9 +108,8 @@ public final class WriteService {
         Catalog catalog = cluster.catalog();
         TabletRecord tablet = replica.tablet().record();
         TableSchema schema = TableColumns.of(tablet, catalog).orElse(null);
-        WriteRequest unmarked = Screening.forForgottenColumns(
-                request,
-                mark -> TableColumns.haveRegained(mark, schema) || TableColumns.contradict(mark, tablet, catalog));
+        WriteRequest unmarked =
+                Screening.forForgottenColumns(request, mark -> TableColumns.refuse(mark, tablet, catalog));
         if (diskFull.getAsBoolean()) {
             return propose(request, Screening.forFullDisk(unmarked), replica);
         }
