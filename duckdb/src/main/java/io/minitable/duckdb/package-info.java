@@ -2,7 +2,8 @@
  * DuckDB, as sample servers, tablet servers and gateways use it. They run it in a {@code worker} process.
  *
  * <p>An {@link io.minitable.duckdb.Engine} is one locked-down instance with bounded memory and
- * threads. Work runs in an {@link io.minitable.duckdb.EngineSession}, which can be cancelled. Results travel between engines as row batches, without loss.
+ * threads. Work runs in an {@link io.minitable.duckdb.EngineSession}, which can be cancelled. It holds only temporary tables, and
+ * results travel between engines as {@linkplain io.minitable.types.batch row batches}.
  *
  * <p>Invariants: SQL reaches no file outside the engine's directory and changes no setting; every
  * failure is a {@code MinitableException} with PostgreSQL's SQLSTATE; nothing depends on the
