@@ -37,6 +37,9 @@ record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implement
     /** Their time is for connecting, and for the store's own work. */
     private static final int SPARE_MEGABYTES = 4;
 
+    /** How many attempts of a request may time out. */
+    private static final int SLOW_ATTEMPTS = 8;
+
     private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final int DELETES_AT_ONCE = 16;
 
@@ -147,10 +150,11 @@ record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implement
                 delete -> delete.bucket(path.bucket()).key(key).overrideConfiguration(options));
     }
 
-    /** The limit of one attempt to move so many bytes. */
+    /** The limits of a request that moves so many bytes, and of each of its attempts. */
     private AwsRequestOverrideConfiguration timeFor(int bytes) {
+        Duration attempt = timeAMegabyte.multipliedBy(SPARE_MEGABYTES + (bytes >> 20));
         return AwsRequestOverrideConfiguration.builder()
-                .apiCallAttemptTimeout(timeAMegabyte.multipliedBy(SPARE_MEGABYTES + (bytes >> 20)))
+                .apiCallAttemptTimeout(attempt).apiCallTimeout(attempt.multipliedBy(SLOW_ATTEMPTS))
                 .build();
     }
 

@@ -3,7 +3,9 @@ package io.minitable.tablet.backup;
 import io.minitable.core.SqlState;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -30,7 +32,12 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 final class S3Clients {
     private static final Pattern ENDPOINT = Pattern.compile("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?/?");
-    private static final int MAX_ATTEMPTS = 8;
+
+    /** With their pauses they outlast an outage of about 100 s, so a backup of many hours need not start over. */
+    private static final int MAX_ATTEMPTS = 32;
+
+    private static final BackoffStrategy BACKOFF =
+            BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(100), Duration.ofSeconds(5));
 
     /** Beyond those that the SDK retries: an upload that was altered on its way, and one that met another to its name. */
     private static final Set<String> PASSING_REFUSALS =
@@ -59,7 +66,7 @@ final class S3Clients {
                 .overrideConfiguration(
                         options -> options.retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .circuitBreakerEnabled(false)
-                                .maxAttempts(MAX_ATTEMPTS)
+                                .maxAttempts(MAX_ATTEMPTS).backoffStrategy(BACKOFF)
                                 .retryOnException(S3Clients::mayPass)
                                 .build()))
                 // The JDK's URL connection cannot be aborted while it writes, so its attempts would never time out.

@@ -103,6 +103,23 @@ class VerifiedUploadsTest {
     }
 
     @Test
+    void aRequestOutlastsAnOutage() {
+        store.errorsToCome.add("/bucket/nightly/manifest", 8);
+
+        assertThat(files.archive().create("manifest", ByteString.copyFromUtf8("text"))).isTrue();
+    }
+
+    @Test
+    void anOutageThatLastsFailsTheRequest() {
+        store.errorsToCome.add("/bucket/nightly/manifest", Integer.MAX_VALUE);
+
+        assertThatThrownBy(() -> filesWithin(Duration.ofMillis(100)).archive().exists("manifest"))
+                .isInstanceOfSatisfying(
+                        MinitableException.class,
+                        error -> assertThat(error.state()).isEqualTo(SqlState.IO_ERROR));
+    }
+
+    @Test
     void aDeleteWhoseConnectionBrokeMayYetLand() {
         assertThat(files.archive().delete("manifest"))
                 .as("settled by one attempt")
