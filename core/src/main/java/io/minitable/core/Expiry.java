@@ -10,7 +10,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table's rule that rows are deleted once {@code column < now() - ttl} holds in UTC. NULL never expires.
+ * A table's rule that rows are deleted once {@code column < now() - ttl} holds. NULL never expires.
+ *
+ * <p>A date or a time without a zone may have been written in any zone, so it expires only once that holds in all of them.
  *
  * @param column the position of a date or timestamp column
  * @param months the part of the ttl whose length depends on the calendar
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record Expiry(int column, int months, Duration time, Duration every) {
     public static final Duration DEFAULT_EVERY = Duration.ofHours(1);
 
+    private static final ZoneOffset WESTERNMOST = ZoneOffset.ofHours(-12);
     private static final int MAX_YEARS = 1_000;
     private static final Duration LONGEST = ChronoUnit.YEARS.getDuration().multipliedBy(MAX_YEARS);
 
@@ -46,13 +49,13 @@ public record Expiry(int column, int months, Duration time, Duration every) {
     public Predicate<@Nullable Object> expiredAt(Instant now) {
         Instant cutoff =
                 now.atOffset(ZoneOffset.UTC).minusMonths(months).minus(time).toInstant();
-        return value -> value != null && instantOf(value).isBefore(cutoff);
+        return value -> value != null && latestInstantOf(value).isBefore(cutoff);
     }
 
-    private static Instant instantOf(Object value) {
+    private static Instant latestInstantOf(Object value) {
         return switch (value) {
-            case LocalDate date -> date.atStartOfDay().toInstant(ZoneOffset.UTC);
-            case LocalDateTime local -> local.toInstant(ZoneOffset.UTC);
+            case LocalDate date -> date.atStartOfDay().toInstant(WESTERNMOST);
+            case LocalDateTime local -> local.toInstant(WESTERNMOST);
             default -> (Instant) value;
         };
     }
