@@ -105,7 +105,7 @@ class RestoreTest {
     }
 
     @Test
-    void aRestoredTableKeepsItsExpiry() throws Exception {
+    void aRestoredTableKeepsItsExpiryAndACopyHasNone() throws Exception {
         backup = folder.resolve("expiring");
         cluster.execute(
                 "CREATE TABLE other (id int PRIMARY KEY, day date) WITH (ttl_column = 'day', ttl = '9 days', ttl_every = '1 s')",
@@ -113,8 +113,11 @@ class RestoreTest {
                 "CALL minitable.backup('" + backup + "')",
                 "DROP TABLE other",
                 restore(),
+                "CALL minitable.restore('" + backup + "', table_name => 'other', new_name => 'earlier')",
                 "INSERT INTO other VALUES (2, current_date - 10)");
 
+        assertThat(cluster.query("SELECT relname FROM pg_class WHERE reloptions IS NOT NULL"))
+                .containsExactly(List.of("other"));
         await().atMost(TestCluster.PATIENCE)
                 .until(() -> cluster.value("SELECT sum(id) FROM other").equals("1"));
     }

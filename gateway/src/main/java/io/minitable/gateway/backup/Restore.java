@@ -59,8 +59,11 @@ final class Restore implements Work {
 
     /** A table in the backup, and the name that it has here until it is whole. */
     private record Source(TableDescriptor saved, BackupTable data, String stagingName) {
-        Source renamed(String name) {
-            return new Source(saved.toBuilder().setName(name).build(), data, stagingName);
+        /** A copy is made to look at old rows, which its table's expiry would delete. */
+        Source copiedAs(String name) {
+            TableDescriptor.Builder copy = saved.toBuilder().setName(name);
+            copy.getSchemaBuilder().clearExpiry();
+            return new Source(copy.build(), data, stagingName);
         }
     }
 
@@ -209,7 +212,13 @@ final class Restore implements Work {
             return all;
         }
         Source only = named(all, job.getTable());
-        return List.of(job.hasNewName() ? only.renamed(job.getNewName()) : only);
+        if (!job.hasNewName()) {
+            return List.of(only);
+        }
+        if (only.saved().getSchema().hasExpiry()) {
+            run.notice("table \"" + job.getNewName() + "\" has no ttl, so its rows do not expire until you set one");
+        }
+        return List.of(only.copiedAs(job.getNewName()));
     }
 
     @Override
