@@ -60,6 +60,12 @@ public record Program(Process process, Path outputFile) implements AutoCloseable
         return Files.readString(outputFile);
     }
 
+    /** Sends it {@code SIGTERM}. */
+    public Program terminate() {
+        process.destroy();
+        return this;
+    }
+
     /** Waits for it to end with this status, and gives what it printed. */
     public String awaitExit(int status) throws IOException, InterruptedException {
         try (Program _ = this) {

@@ -72,6 +72,7 @@ final class Node {
         }
         DataFolder folder = DataFolder.open(
                 options.dataDir(), options.name(), options.address().toString());
+        NativeLibraries.chooseFolder(folder.path());
         PrometheusMeterRegistry meters = newMeters(folder.path());
         ProcessEnvironment environment =
                 ProcessEnvironment.start(folder.self(), options.settings(), meters, Node::halt);
@@ -165,8 +166,8 @@ final class Node {
                 || (cause instanceof StoreException failure && failure.kind() == StoreException.Kind.UNREADABLE);
     }
 
-    /** Stops the roles in the order in which they depend on each other: gateway first, agent last. */
-    void shutDown() {
+    /** Stops the roles in the order in which they depend on each other: gateway first, agent last. Says whether all stopped cleanly. */
+    boolean shutDown() {
         health.noteStopping();
         LOG.info("Stopping, and handing over what it leads");
         boolean clean = true;
@@ -177,6 +178,7 @@ final class Node {
             var _ = succeeds(agent.sayFarewell(), "The controllers were not told that this gateway has stopped");
         }
         LOG.info("Stopped. The data is in {}", folder.path());
+        return clean;
     }
 
     private static boolean succeeds(CompletableFuture<Void> step, String complaint) {

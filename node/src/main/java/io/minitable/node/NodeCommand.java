@@ -93,9 +93,16 @@ public final class NodeCommand implements Callable<Integer> {
         if (roles.contains(RoleName.SAMPLE) || roles.contains(RoleName.GATEWAY)) {
             ThreadPriority.lowerCompiler();
         }
-        Runtime.getRuntime().addShutdownHook(new Thread(node::shutDown, "minitable-shutdown"));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "minitable-shutdown"));
         Thread.currentThread().join();
         return 0;
+    }
+
+    /** Left to itself, the JVM gives a signal's status, which supervisors such as systemd count as a failure. */
+    private static void stop(Node node) {
+        if (node.shutDown()) {
+            Runtime.getRuntime().halt(0);
+        }
     }
 
     private Node start() throws IOException {

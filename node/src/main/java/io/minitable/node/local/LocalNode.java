@@ -184,7 +184,7 @@ public final class LocalNode {
             command.addAll(jvmOptions("queries"));
             command.add("-Xmx" + (queryHeapBytes() >> 20) + "m");
         } else {
-            command.addAll(List.of("-XX:+UseG1GC", "-Xmx512m"));
+            command.add("-Xmx512m");
         }
         if (slot.role() == RoleName.TABLET) {
             command.addAll(jvmOptions("tablet"));
