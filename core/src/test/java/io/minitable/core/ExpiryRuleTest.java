@@ -13,7 +13,9 @@ class ExpiryRuleTest {
     private static final Instant WRITTEN = Instant.parse("2027-01-10T03:00:00Z");
 
     private static boolean hasExpired(Object value, Duration ttl, Duration age) {
-        return new Expiry(0, 0, ttl, Expiry.DEFAULT_EVERY).expiredAt(WRITTEN.plus(age)).test(value);
+        return new Expiry(0, 0, ttl, Expiry.DEFAULT_EVERY)
+                .expiredAt(WRITTEN.plus(age))
+                .test(value);
     }
 
     @Test
@@ -22,9 +24,12 @@ class ExpiryRuleTest {
         for (String name : ZoneId.getAvailableZoneIds()) {
             ZoneId zone = ZoneId.of(name);
             LocalDate day = LocalDate.ofInstant(WRITTEN, zone);
-            Duration restOfDay = Duration.between(WRITTEN, day.atStartOfDay(zone).toInstant().plus(ttl));
+            Duration restOfDay =
+                    Duration.between(WRITTEN, day.atStartOfDay(zone).toInstant().plus(ttl));
 
-            assertThat(hasExpired(LocalDateTime.ofInstant(WRITTEN, zone), ttl, ttl)).as(name).isFalse();
+            assertThat(hasExpired(LocalDateTime.ofInstant(WRITTEN, zone), ttl, ttl))
+                    .as(name)
+                    .isFalse();
             assertThat(hasExpired(day, ttl, restOfDay)).as(name).isFalse();
         }
     }
@@ -35,6 +40,7 @@ class ExpiryRuleTest {
         Duration justOver = ttl.plusSeconds(1);
 
         assertThat(hasExpired(WRITTEN, ttl, justOver)).isTrue();
-        assertThat(hasExpired(LocalDateTime.parse("2027-01-10T03:00"), ttl, justOver.plusHours(12))).isTrue();
+        assertThat(hasExpired(LocalDateTime.parse("2027-01-10T03:00"), ttl, justOver.plusHours(12)))
+                .isTrue();
     }
 }

@@ -32,7 +32,9 @@ final class NativeLibraries {
     private static boolean canRunTemporaryFiles() {
         try {
             Path probe = Files.createTempFile(
-                    "minitable-", null, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+                    "minitable-",
+                    null,
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             boolean isExecutable = Files.isExecutable(probe);
             Files.delete(probe);
             return isExecutable;

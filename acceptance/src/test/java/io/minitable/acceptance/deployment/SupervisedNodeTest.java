@@ -45,7 +45,8 @@ class SupervisedNodeTest {
 
     /** The rows go through RocksDB, and their sum through DuckDB. */
     private static long writeAndSum(int port) throws SQLException {
-        try (Connection connection = DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/minitable?user=minitable");
+        try (Connection connection = DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:" + port + "/minitable?user=minitable");
                 Statement statement = connection.createStatement()) {
             statement.execute("CREATE TABLE IF NOT EXISTS numbers (n int PRIMARY KEY)");
             statement.execute("INSERT INTO numbers VALUES (1), (2), (3) ON CONFLICT DO NOTHING");

@@ -167,7 +167,7 @@ final class CatalogFollower {
         }
         if (response.getCatalog().getVersion() > current.version()) {
             Versions.requireAdmitted(response.getCatalog().getClusterVersion());
-            Catalog newer = new Catalog(response.getCatalog());
+            Catalog newer = current.followedBy(response.getCatalog());
             if (!newer.accountsFor(remembered.getVersion())) {
                 throw new NoAnswerException("the controllers", "they have forgotten this node's catalog", false);
             }

@@ -406,7 +406,8 @@ final class CatalogStore implements CatalogEditor {
             }
             versionGap = 0;
             CatalogState before = catalog.state();
-            catalog = new Catalog(next.setVersion(version).setNextId(nextId).build());
+            catalog = catalog.followedBy(
+                    next.setVersion(version).setNextId(nextId).build());
             annals.noteChange(before, catalog.state());
         }
     }

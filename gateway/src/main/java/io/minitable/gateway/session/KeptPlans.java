@@ -26,6 +26,7 @@ import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Table;
+import java.lang.ref.WeakReference;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.IdentityHashMap;
@@ -53,8 +54,8 @@ final class KeptPlans {
     private final Claim claim;
     private long claimedBytes;
 
-    /** As the session's block saw it. */
-    private Catalog boundIn = Catalog.EMPTY;
+    /** As the session's block saw it. An idle session must not keep an old catalog alive. */
+    private WeakReference<Catalog> boundIn = new WeakReference<>(Catalog.EMPTY);
 
     private SessionSettings.@Nullable Snapshot settings;
     private long temporariesVersion;
@@ -105,14 +106,14 @@ final class KeptPlans {
     /** Also gives the session its role's present ceilings, since what is kept runs without the {@link Dispatcher}. */
     void dropIfStale(Catalog catalog) {
         Catalog seen = session.transaction().held().definitions().applyTo(catalog);
-        if (!seen.equals(boundIn)) {
+        if (!boundIn.refersTo(seen)) {
             Users.find(catalog, session.user()).ifPresent(session.settings()::follow);
         }
-        if (!seen.equals(boundIn)
+        if (!boundIn.refersTo(seen)
                 || !session.settings().snapshot().equals(settings)
                 || session.temporaries().version() != temporariesVersion) {
             clear();
-            boundIn = seen;
+            boundIn = new WeakReference<>(seen);
             temporariesVersion = session.temporaries().version();
             settings = session.settings().snapshot();
         }

@@ -1,6 +1,7 @@
 package io.minitable.query.execute;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.collect.Maps;
 import io.minitable.core.Rate;
@@ -25,11 +26,12 @@ import org.jspecify.annotations.Nullable;
  * @param dimensions the scans that read a sample of 100%, whatever the query's rate
  */
 record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
-    static Origins choose(Relation query, ReadSettings settings, Catalog catalog) {
+    /** {@code sampled} has the ids of the tables that have a sample. */
+    static Origins choose(Relation query, ReadSettings settings, Set<Long> sampled) {
         Map<Scan, Origin> byScan = new LinkedHashMap<>();
         for (Scan scan : Trees.scans(query)) {
             if (scan.table() instanceof Table.Stored table) {
-                byScan.put(scan, originOf(scan, table, settings.sample(), catalog));
+                byScan.put(scan, originOf(scan, table, settings.sample(), sampled));
             } else if (scan.samplePercent() != null) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.error(
                         "TABLESAMPLE cannot be applied to \"" + scan.table().name() + "\"");
@@ -38,7 +40,7 @@ record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
         return new Origins(byScan, Set.of());
     }
 
-    private static Origin originOf(Scan scan, Table.Stored table, @Nullable Rate setting, Catalog catalog) {
+    private static Origin originOf(Scan scan, Table.Stored table, @Nullable Rate setting, Set<Long> sampled) {
         BigDecimal percent = scan.samplePercent();
         if (percent != null) {
             if (setting != null && !setting.isWhole()) {
@@ -51,7 +53,7 @@ record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
         if (setting == null) {
             return new Origin.Source();
         }
-        if (hasSample(table, catalog)) {
+        if (sampled.contains(table.id())) {
             return new Origin.Sample(setting);
         }
         return setting.isWhole() ? new Origin.Source() : new Origin.SmallTable();
@@ -64,6 +66,14 @@ record Origins(Map<Scan, Origin> byScan, Set<Scan> dimensions) {
                 .map(Table.Stored.class::cast)
                 .distinct()
                 .toList();
+    }
+
+    /** The ids of the scanned tables that have a sample. That is all that a plan needs of the catalog. */
+    static Set<Long> sampledIds(List<Scan> scans, Catalog catalog) {
+        return storedTables(scans).stream()
+                .filter(table -> hasSample(table, catalog))
+                .map(Table.Stored::id)
+                .collect(toUnmodifiableSet());
     }
 
     static boolean hasSample(Table.Stored table, Catalog catalog) {

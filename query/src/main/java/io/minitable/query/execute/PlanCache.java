@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * The {@linkplain GenericPlan generic plans} of the sample queries that a gateway is asked again and again. Any thread may call.
  *
  * <p>Nothing is ever invalidated. The key has all that planning reads: the bound tree, in which tables, views, rights and the time zone
- * have had their effect; the settings; the catalog's version; and which tables are small enough to be read whole.
+ * have had their effect; the settings; which tables have samples; and which are small enough to be read whole. So a plan outlasts the changes
+ * to other tables, and holds no catalog.
  */
 final class PlanCache {
     /** About what the key and the stages of a plan take, for each part of the bound expressions and each column of a scan. */
@@ -52,7 +54,7 @@ final class PlanCache {
     private record Key(
             QueryShape shape,
             ReadSettings settings,
-            long catalogVersion,
+            Set<Long> sampledIds,
             List<Table.Stored> dimensions,
             @Nullable Map<Survey, Long> fewValues) {
         Dimensions asDimensions() {
@@ -99,8 +101,9 @@ final class PlanCache {
             // A virtual table belongs to its session.
             return PreparedQuery.of(bound, settings, catalog, dimensions, false);
         }
+        Set<Long> sampledIds = Origins.sampledIds(query.shape().scans(), catalog);
         List<Table.Stored> sampled = Origins.storedTables(query.shape().scans()).stream()
-                .filter(table -> Origins.hasSample(table, catalog))
+                .filter(table -> sampledIds.contains(table.id()))
                 .toList();
         List<Table.Stored> small = sampled.stream()
                 .filter(table -> sampled.size() > 1 && dimensions.rowsOf(table).isPresent())
@@ -108,22 +111,21 @@ final class PlanCache {
                                 (Table.Stored table) -> dimensions.rowsOf(table).orElseThrow())
                         .thenComparing(Table.Stored::name))
                 .toList();
-        Function<QueryShape.Instance, Key> keys =
-                each -> new Key(each.shape(), settings, catalog.version(), small, null);
+        Function<QueryShape.Instance, Key> keys = each -> new Key(each.shape(), settings, sampledIds, small, null);
         // If the planner has made use of some filter's value, each set of filters gets a plan of its own.
         QueryShape.Instance shared = query.withoutFilters();
         Optional<GenericPlan> ofAll = plans.getIfPresent(keys.apply(shared));
         QueryShape.Instance chosen =
                 (ofAll == null || ofAll.map(GenericPlan::plan).isPresent()) ? shared : query;
-        return prepare(keys.apply(chosen), bound, chosen.literals(), catalog, Findings.NONE);
+        return prepare(keys.apply(chosen), bound, chosen.literals(), Findings.NONE);
     }
 
-    private PreparedQuery prepare(Key key, BoundQuery bound, Literals literals, Catalog catalog, Findings findings) {
+    private PreparedQuery prepare(Key key, BoundQuery bound, Literals literals, Findings findings) {
         BiFunction<Relation, Findings, PreparedQuery> anew = (relation, known) -> PreparedQuery.of(
                 new BoundQuery(
                         relation, bound.parameterTypes(), bound.variables().copy()),
                 key.settings,
-                catalog,
+                key.sampledIds,
                 key.asDimensions(),
                 false,
                 known);
@@ -133,15 +135,9 @@ final class PlanCache {
                         && found.histograms().isEmpty()
                         && found.rowSamples().isEmpty()
                 ? prepare(
-                        new Key(
-                                key.shape,
-                                key.settings,
-                                key.catalogVersion,
-                                key.dimensions,
-                                Map.copyOf(found.fewValues())),
+                        new Key(key.shape, key.settings, key.sampledIds, key.dimensions, Map.copyOf(found.fewValues())),
                         bound,
                         literals,
-                        catalog,
                         found)
                 : anew.apply(bound.relation(), found);
 

@@ -76,13 +76,14 @@ record PreparedQuery(
     /** A query that follows one whose sum of floats was not finite tests each of its addends. */
     static PreparedQuery of(
             BoundQuery query, ReadSettings settings, Catalog catalog, Dimensions dimensions, boolean testsAddends) {
-        return of(query, settings, catalog, dimensions, testsAddends, Findings.NONE);
+        Set<Long> sampledIds = Origins.sampledIds(Trees.scans(query.relation()), catalog);
+        return of(query, settings, sampledIds, dimensions, testsAddends, Findings.NONE);
     }
 
     static PreparedQuery of(
             BoundQuery query,
             ReadSettings settings,
-            Catalog catalog,
+            Set<Long> sampledIds,
             Dimensions dimensions,
             boolean testsAddends,
             Findings findings) {
@@ -93,7 +94,7 @@ record PreparedQuery(
                 rate));
         Dimensions.Choice choice = dimensions.choose(
                 relation,
-                Origins.choose(relation, settings, catalog),
+                Origins.choose(relation, settings, sampledIds),
                 origins -> Estimates.of(
                         relation, query.variables(), rate, origins::isScaled, findings, settings.auto() != null));
         Function<Estimates, PreparedQuery> withDigits = estimates -> new PreparedQuery(
@@ -105,7 +106,7 @@ record PreparedQuery(
                 query.variables(),
                 choice.origins(),
                 query.relation().columns(),
-                answers -> of(query, settings, catalog, dimensions, testsAddends, answers));
+                answers -> of(query, settings, sampledIds, dimensions, testsAddends, answers));
         try {
             return withDigits.apply(choice.estimates());
         } catch (MinitableException refusal) {

@@ -218,6 +218,11 @@ final class LocalTables implements AutoCloseable {
         });
     }
 
+    /** As a change to some other table does. */
+    void raiseCatalogVersion() {
+        catalog.setVersion(catalog.getVersion() + 1);
+    }
+
     /** The kinds of samples that were chosen last, such as {@code host rows}. */
     String samplesRead() {
         return samplesRead;

@@ -121,6 +121,16 @@ class PlanCacheTest {
     }
 
     @Test
+    void aPlanOutlastsChangesToOtherTables() {
+        String panel = PANELS.getFirst().replace("#", FILTERS.getFirst());
+        thirdRefresh(panel, "50%");
+
+        tables.raiseCatalogVersion();
+
+        assertThat(tables.surveyed(plans, at(panel, 180), "50%").reused()).isNotNull();
+    }
+
+    @Test
     void ordinaryPanelsAreNotPlannedAgain() {
         for (String panel : PANELS.subList(0, 9)) {
             for (String filter : FILTERS.subList(0, 4)) {

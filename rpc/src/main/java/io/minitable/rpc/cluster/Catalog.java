@@ -11,6 +11,7 @@ import io.minitable.protocol.Dismissal;
 import io.minitable.protocol.KeptTable;
 import io.minitable.protocol.Skipped;
 import io.minitable.protocol.TableDescriptor;
+import io.minitable.protocol.ViewDescriptor;
 import io.minitable.rpc.Messages;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** One version of the catalog, indexed for look-up. Immutable. */
 public final class Catalog {
@@ -63,13 +65,40 @@ public final class Catalog {
     }
 
     public Catalog(CatalogState state) {
+        this(state, Table::of);
+    }
+
+    private Catalog(CatalogState state, Function<TableDescriptor, Table> decoder) {
         this.state = state;
         this.views = new Views(state.getViewsList());
         for (TableDescriptor descriptor : state.getTablesList()) {
-            Table table = Table.of(descriptor);
+            Table table = decoder.apply(descriptor);
             byId.put(table.id(), table);
             byName.put(table.name(), table);
         }
+    }
+
+    /**
+     * A later version, which shares this one's objects for the tables and views that have not changed. So an old version that a cursor or a
+     * block still holds takes little room, and what was planned on a table's schema stays good while that does.
+     */
+    public Catalog followedBy(CatalogState later) {
+        CatalogState.Builder shared = later.toBuilder().clearTables().clearViews();
+        for (TableDescriptor table : later.getTablesList()) {
+            shared.addTables(table(table.getId())
+                    .map(Table::descriptor)
+                    .filter(table::equals)
+                    .orElse(table));
+        }
+        for (ViewDescriptor view : later.getViewsList()) {
+            shared.addViews(views.named(view.getName()).filter(view::equals).orElse(view));
+        }
+        return new Catalog(
+                shared.build(),
+                descriptor -> table(descriptor.getId())
+                        .filter(known -> known.descriptor().getSchema().equals(descriptor.getSchema()))
+                        .map(known -> new Table(descriptor, known.schema()))
+                        .orElseGet(() -> Table.of(descriptor)));
     }
 
     public CatalogState state() {

@@ -38,7 +38,7 @@ public sealed interface Table {
             return new Stored(name, id, schema, other);
         }
 
-        /** It outlasts a version of the catalog, which the schema's does not. */
+        /** It outlasts a change to the table's columns, which the schema's does not. */
         @Override
         public int hashCode() {
             return Long.hashCode(id);

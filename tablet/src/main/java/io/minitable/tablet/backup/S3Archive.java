@@ -154,7 +154,8 @@ record S3Archive(S3Client client, S3Path path, Duration timeAMegabyte) implement
     private AwsRequestOverrideConfiguration timeFor(int bytes) {
         Duration attempt = timeAMegabyte.multipliedBy(SPARE_MEGABYTES + (bytes >> 20));
         return AwsRequestOverrideConfiguration.builder()
-                .apiCallAttemptTimeout(attempt).apiCallTimeout(attempt.multipliedBy(SLOW_ATTEMPTS))
+                .apiCallAttemptTimeout(attempt)
+                .apiCallTimeout(attempt.multipliedBy(SLOW_ATTEMPTS))
                 .build();
     }
 

@@ -5,7 +5,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import software.amazon.awssdk.retries.api.BackoffStrategy;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -23,6 +22,7 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -66,7 +66,8 @@ final class S3Clients {
                 .overrideConfiguration(
                         options -> options.retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .circuitBreakerEnabled(false)
-                                .maxAttempts(MAX_ATTEMPTS).backoffStrategy(BACKOFF)
+                                .maxAttempts(MAX_ATTEMPTS)
+                                .backoffStrategy(BACKOFF)
                                 .retryOnException(S3Clients::mayPass)
                                 .build()))
                 // The JDK's URL connection cannot be aborted while it writes, so its attempts would never time out.

@@ -106,7 +106,8 @@ class VerifiedUploadsTest {
     void aRequestOutlastsAnOutage() {
         store.errorsToCome.add("/bucket/nightly/manifest", 8);
 
-        assertThat(files.archive().create("manifest", ByteString.copyFromUtf8("text"))).isTrue();
+        assertThat(files.archive().create("manifest", ByteString.copyFromUtf8("text")))
+                .isTrue();
     }
 
     @Test
