@@ -1,5 +1,7 @@
 package io.minitable.client;
 
+import io.minitable.core.ClusterVersion;
+import io.minitable.core.Gate;
 import io.minitable.protocol.AttendResponse;
 import io.minitable.protocol.DescribeTableRequest;
 import io.minitable.protocol.DescribeTableResponse;
@@ -43,6 +45,7 @@ public final class MinitableClient implements AutoCloseable {
     private final SendTurns turns;
     private final Servers servers;
     private final Admission admission;
+    private final Coordinator coordinator;
     private final Map<Long, TableSession> sessions = new ConcurrentHashMap<>();
 
     private MinitableClient(
@@ -61,6 +64,7 @@ public final class MinitableClient implements AutoCloseable {
         this.turns = new SendTurns(environment.loop());
         this.servers = new Servers(environment);
         this.admission = new Admission(options.maxPendingBytes());
+        this.coordinator = new Coordinator(environment, servers, writer, new Lead());
     }
 
     /** Makes a client of the cluster whose controllers are at these {@code host:port} addresses. */
@@ -120,6 +124,7 @@ public final class MinitableClient implements AutoCloseable {
     }
 
     private Table open(DescribeTableResponse response) {
+        writer.hear(ClusterVersion.stored(response.getClusterVersion()));
         TableDescriptor described = response.getTable();
         var table = new Catalog.Table(
                 described,
@@ -143,11 +148,55 @@ public final class MinitableClient implements AutoCloseable {
     }
 
     /**
+     * Applies all the writes at one timestamp, which it gives, or none of them. They may be for any of this client's tables, but for each
+     * row only once. It fails with 40001 if the condition of one does not hold. With 40003, all or none were applied.
+     *
+     * <p>It keeps its order among this client's other writes to the same rows, and like those it blocks while too many are unfinished.
+     */
+    public CompletableFuture<Long> commit(List<TableWrite> writes) {
+        var commit = new ListCommit(coordinator, writes);
+        return admission.whileOpen(() -> {
+            Runnable release =
+                    admission.admitAll(writes.stream().map(TableWrite::write).toList(), () -> {});
+            return commit.start(awaitCommits(writes), release);
+        });
+    }
+
+    /** A program hears of the cluster's version only as it opens a table, and may have done so before an upgrade. */
+    private CompletableFuture<Void> awaitCommits(List<TableWrite> writes) {
+        if (hasAtomicCommits() || writes.isEmpty()) {
+            return Futures.done();
+        }
+        return describe(writes.getFirst().table().name()).thenAccept(response -> {
+            writer.hear(ClusterVersion.stored(response.getClusterVersion()));
+            requireAtomicCommits();
+        });
+    }
+
+    /** For a gateway. Whether the cluster's version has them. */
+    public boolean hasAtomicCommits() {
+        return Gate.ATOMIC_COMMITS.isOpenAt(writer.clusterVersion());
+    }
+
+    private void requireAtomicCommits() {
+        if (!hasAtomicCommits()) {
+            throw writer.clusterVersion().refusalOf("an atomic commit", Gate.ATOMIC_COMMITS.since());
+        }
+    }
+
+    /** For a gateway. Begins a commit of any size, or throws 0A000. It costs nothing until it is given writes. */
+    public CommitAttempt beginCommit() {
+        requireAtomicCommits();
+        return new CommitAttempt(coordinator, new CommitHistory());
+    }
+
+    /**
      * For a gateway. Takes note of the forces that a new catalog tells of, and lets go of the routes of tables that it no
      * longer has. The caller opens tables anew for each statement, and its writes do not wait for lists.
      */
     public void follow(Catalog catalog) {
         writer.serveSessions();
+        writer.hear(catalog.clusterVersion());
         catalog.tables().stream()
                 .filter(table -> table.descriptor().getAbandonedTabletIdsCount() > 0)
                 .forEach(this::session);

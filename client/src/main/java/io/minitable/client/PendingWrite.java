@@ -1,14 +1,21 @@
 package io.minitable.client;
 
 import io.minitable.protocol.Mutation;
+import io.minitable.protocol.WriteRequest.Order;
+import io.minitable.rpc.Futures;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A write on its way, and the future that waits for it. */
 final class PendingWrite {
+    private static final CompletableFuture<Void> NO_WAIT = Futures.done();
+
     final Write write;
-    final CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    final CompletableFuture<WriteResult> result;
+
+    /** Its place among all the client's writes, or 0 until it is first queued. */
+    long number;
 
     /** Counts from when it was given or, if it had to wait for a chain, from its turn. */
     long deadlineNanos;
@@ -33,7 +40,26 @@ final class PendingWrite {
     /** Whether the next write of its {@link Caller} or its chain waits for it. */
     boolean isAwaited;
 
+    /** When it first had to wait for a lock. */
+    long parkedNanos;
+
+    /** For a parked copy: completes once the write ahead of it in its chain lets it go. */
+    CompletableFuture<Void> chainTurn = NO_WAIT;
+
+    private boolean isParked;
+    private @Nullable Runnable onParked;
+
     PendingWrite(Write write, WriteDeadline deadline, long deadlineNanos, @Nullable WriteChain chain) {
+        this(write, deadline, deadlineNanos, chain, new CompletableFuture<>());
+    }
+
+    private PendingWrite(
+            Write write,
+            WriteDeadline deadline,
+            long deadlineNanos,
+            @Nullable WriteChain chain,
+            CompletableFuture<WriteResult> result) {
+        this.result = result;
         this.deadline = deadline;
         this.chain = chain;
         this.isAwaited = chain != null;
@@ -55,22 +81,47 @@ final class PendingWrite {
         return taken;
     }
 
+    /** Whether it has been taken out of its request, and waits among the {@link ParkedWrites} as a copy. */
+    boolean isParked() {
+        return isParked;
+    }
+
+    /** Returns the copy, which shares its result. In a chain, that waits for the write ahead of it, and ends as the chain says. */
+    PendingWrite park(@Nullable PendingWrite ahead, Order order) {
+        isParked = true;
+        var copy = new PendingWrite(write, deadline, deadlineNanos, null, result);
+        copy.number = number;
+        copy.parkedNanos = parkedNanos;
+        if (ahead != null) {
+            CompletableFuture<Void> turn = new CompletableFuture<>();
+            copy.chainTurn = turn;
+            ahead.result.whenComplete((answer, failure) -> {
+                if (failure != null || WriteChain.stopsAt(order, answer)) {
+                    Futures.settle(result, answer, failure);
+                } else {
+                    Futures.complete(turn);
+                }
+            });
+        }
+        return copy;
+    }
+
+    /** Runs the task if it is parked, or at the {@link #announceParking} after it has been. */
+    void onParked(Runnable task) {
+        onParked = task;
+        announceParking();
+    }
+
+    void announceParking() {
+        Runnable task = onParked;
+        if (isParked && task != null) {
+            onParked = null;
+            task.run();
+        }
+    }
+
     Mutation toMutation() {
-        Mutation.Builder mutation = Mutation.newBuilder()
-                .setKind(write.kind())
-                .setKey(write.key().toByteString())
-                .setValue(write.value())
-                .setIfCommitTimestamp(write.ifCommitTimestamp())
-                .setPosition(position);
-        if (follows != null) {
-            mutation.setFollows(follows);
-        }
-        if (write.namedCells() != null) {
-            mutation.setNamedCells(write.namedCells().bits());
-        }
-        if (write.columnsMark() != null) {
-            mutation.setColumnsMark(write.columnsMark());
-        }
-        return mutation.build();
+        Mutation.Builder mutation = write.toMutation().setPosition(position);
+        return (follows == null ? mutation : mutation.setFollows(follows)).build();
     }
 }

@@ -12,6 +12,11 @@ final class Refusals {
 
     private Refusals() {}
 
+    static MinitableException lockedTooLong(Key key) {
+        return SqlState.OVERLOADED.error(
+                "row (" + key + ") stayed locked by another commit", "Nothing was written. Try again.");
+    }
+
     /** Takes a result below 0. */
     static MinitableException of(long result, Key key) {
         return switch (Mutation.Refusal.forNumber((int) -result)) {
@@ -41,6 +46,7 @@ final class Refusals {
             case GENERATED_NULL ->
                 SqlState.NOT_NULL_VIOLATION.error(
                         "a generated column that is NOT NULL would be null for the key (" + key + ")");
+            case LOCKED_KEY -> lockedTooLong(key);
             case FOREIGN_CELLS -> WriteShapes.misfit();
             case null, default -> SqlState.INTERNAL_ERROR.error("a tablet gave the unknown result " + result);
         };

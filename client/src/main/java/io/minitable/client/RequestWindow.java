@@ -9,10 +9,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The requests that one range of keys may yet apply. They may arrive in any order, and tablets may split, merge or be
@@ -22,6 +27,9 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>No other window ever sends under this one's ids, so what it says is finished is so on every tablet. A window that
  * takes over some of its keys waits until they are {@link #settled}, and takes over only what it gave up.
+ *
+ * <p>A write that meets a lock is {@linkplain #park parked}, with all that come after it. No tablet applies those while their requests
+ * are in the window, nor once they have all left it. So these requests leave together.
  */
 final class RequestWindow {
     /** Tablets remember 16 requests of a client. */
@@ -38,8 +46,14 @@ final class RequestWindow {
 
     private final QueueTime time;
     private final Writer writer;
+    private final ParkedWrites parked;
     private long clientId;
     private int bytes;
+
+    /** The first and the last request that have a parked write, or 0. */
+    private long firstParked;
+
+    private long lastParked;
 
     private record Latest(long sequence, PendingWrite write) {
         Mutation.Place toPlace() {
@@ -50,7 +64,8 @@ final class RequestWindow {
         }
     }
 
-    RequestWindow(Writer writer, QueueTime time) {
+    RequestWindow(Writer writer, QueueTime time, ParkedWrites parked) {
+        this.parked = parked;
         this.time = time;
         this.writer = writer;
         this.givenUp = new GivenUpRequests(writer);
@@ -64,7 +79,7 @@ final class RequestWindow {
         final Order order;
         final long fingerprint;
 
-        /** Completes once all the requests before this one have finished. */
+        /** Completes once all the requests before this one have finished. They may yet stay in the window for a parked write. */
         final CompletableFuture<Void> oldest = new CompletableFuture<>();
 
         private final CompletableFuture<Void> gone = new CompletableFuture<>();
@@ -81,7 +96,8 @@ final class RequestWindow {
         /** Whether a later request writes one of this one's keys. */
         boolean isFollowed() {
             return writes.stream()
-                    .anyMatch(pending -> Objects.requireNonNull(latest.get(pending.write.key())).sequence != sequence);
+                    .anyMatch(pending -> !pending.isParked()
+                            && Objects.requireNonNull(latest.get(pending.write.key())).sequence != sequence);
         }
 
         /** Notes that it has failed under this id. Even if it was refused, the network may yet deliver a copy. */
@@ -118,13 +134,55 @@ final class RequestWindow {
         return givenUp;
     }
 
-    /** Completes once each of its writes to these keys has succeeded, or is among those {@link #givenUp}. */
+    /** Completes once each of its writes to these keys has succeeded, is among those {@link #givenUp}, or is parked for good. */
     CompletableFuture<Void> settled(KeyRange keys) {
         return CompletableFuture.allOf(requests.stream()
                 .flatMap(request -> request.writes.stream()
                         .filter(pending -> keys.contains(pending.write.key()))
-                        .map(pending -> pending.result.thenRun(() -> {}).exceptionallyCompose(_ -> request.gone)))
+                        .map(pending -> CompletableFuture.anyOf(endOf(pending, request), request.gone)))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** For each of these writes, a future that completes once it has succeeded or is among those {@link #givenUp}. */
+    Stream<CompletableFuture<Void>> endsOf(Predicate<PendingWrite> wanted) {
+        return requests.stream()
+                .flatMap(request -> request.writes.stream().filter(wanted).map(pending -> endOf(pending, request)));
+    }
+
+    private static CompletableFuture<Void> endOf(PendingWrite pending, Request request) {
+        return pending.result.thenRun(() -> {}).exceptionallyCompose(_ -> request.gone);
+    }
+
+    boolean hasWriteTo(Key key) {
+        return latest.containsKey(key);
+    }
+
+    boolean hasParked() {
+        return lastParked != 0;
+    }
+
+    /** Parks writes that a tablet has refused for a lock, the later ones to their keys, and those behind any of them in a chain. */
+    void park(Set<PendingWrite> refused) {
+        Set<Key> keys = new HashSet<>();
+        latest.clear();
+        for (Request request : requests) {
+            PendingWrite ahead = null;
+            for (PendingWrite pending : request.writes) {
+                Key key = pending.write.key();
+                if (!pending.isParked()
+                        && !pending.result.isDone()
+                        && ((ahead != null && ahead.isParked()) || refused.contains(pending) || keys.contains(key))) {
+                    keys.add(key);
+                    firstParked = firstParked == 0 ? request.sequence : Math.min(firstParked, request.sequence);
+                    lastParked = Math.max(lastParked, request.sequence);
+                    parked.add(pending.park(ahead, request.order));
+                } else if (!pending.isParked()) {
+                    latest.put(key, new Latest(request.sequence, pending));
+                }
+                ahead = request.order == Order.TOGETHER ? null : pending;
+            }
+        }
+        List.copyOf(requests).forEach(request -> request.writes.forEach(PendingWrite::announceParking));
     }
 
     boolean isEmpty() {
@@ -157,7 +215,16 @@ final class RequestWindow {
 
     void finish(Request request) {
         request.finished = true;
-        while (!requests.isEmpty() && requests.getFirst().finished) {
+        Optional<Request> unfinished =
+                requests.stream().filter(each -> !each.finished).findFirst();
+        long leavingBelow = unfinished.map(each -> each.sequence).orElse(Long.MAX_VALUE);
+        if (lastParked >= leavingBelow) {
+            leavingBelow = Math.min(leavingBelow, firstParked);
+        } else {
+            firstParked = 0;
+            lastParked = 0;
+        }
+        while (!requests.isEmpty() && requests.getFirst().sequence < leavingBelow) {
             Request first = requests.removeFirst();
             first.idsGivenUp.forEach(id -> givenUp.add(id, first.sequence));
             for (PendingWrite pending : first.writes) {
@@ -166,8 +233,6 @@ final class RequestWindow {
             }
             Futures.complete(first.gone);
         }
-        if (!requests.isEmpty()) {
-            Futures.complete(requests.getFirst().oldest);
-        }
+        unfinished.ifPresent(first -> Futures.complete(first.oldest));
     }
 }

@@ -160,6 +160,22 @@ final class Routes {
         return part.range().encloses(range) ? part.range() : null;
     }
 
+    /** The routes of the tablets that are believed to have the keys, each with the replica that would be asked as its leader. */
+    List<TabletRoute> believedFor(KeyRange range) {
+        return routes.overlapping(range).stream()
+                .map(KeyRangeMap.Part::value)
+                .distinct()
+                .map(route -> route.tablet.toBuilder()
+                        .setLeaderId(route.target().getId())
+                        .build())
+                .toList();
+    }
+
+    /** Takes routes that another client believed a while ago. */
+    void hear(List<TabletRoute> tablets) {
+        learn(tablets, Source.REPLICA);
+    }
+
     /** Notes that the node did not serve the key, so that the next attempt goes somewhere better. */
     void missed(Route route, NodeRef node, Redirect redirect, MinitableException cause) {
         route.misses++;

@@ -6,6 +6,7 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.SqlState;
 import io.minitable.core.TableSchema;
+import io.minitable.protocol.BandDescriptor;
 import io.minitable.protocol.ColumnsMark;
 import io.minitable.protocol.GetRequest;
 import io.minitable.protocol.GetResponse;
@@ -160,17 +161,47 @@ public final class Table {
         return session.write(List.of(own.marked(markOfWrites)), giver).getFirst();
     }
 
+    /** The writes as their tables send them. Throws if one is not fit for its table. */
+    static List<TableWrite> checkedAll(List<TableWrite> writes) {
+        return writes.stream()
+                .map(each -> new TableWrite(each.table(), each.table().checked(each.write())))
+                .toList();
+    }
+
+    TableSession session() {
+        return session;
+    }
+
+    WriteDeadline deadline() {
+        return giver.deadline();
+    }
+
+    boolean isSampled() {
+        return table.descriptor().getBandsCount() > 0;
+    }
+
+    /** About what share of its rows tablets captured when it was opened. */
+    double sampledFraction() {
+        double fraction = 0;
+        for (BandDescriptor band : table.descriptor().getBandsList()) {
+            fraction += ((band.getHashes().getLast() - band.getHashes().getFirst()) >>> 1) / 0x1p63;
+        }
+        return fraction;
+    }
+
+    private Write checked(Write write) {
+        if (!checksShapes) {
+            return write.marked(markOfWrites);
+        }
+        WriteShapes.require(write, schema());
+        return named(write).marked(markOfWrites);
+    }
+
     private List<Write> checked(List<Write> writes) {
         List<Write> given = List.copyOf(writes);
-        if (checksShapes) {
-            given.forEach(write -> WriteShapes.require(write, schema()));
-            return given.stream()
-                    .map(write -> named(write).marked(markOfWrites))
-                    .toList();
-        }
-        return markOfWrites == null
-                ? given
-                : given.stream().map(write -> write.marked(markOfWrites)).toList();
+        return checksShapes || markOfWrites != null
+                ? given.stream().map(this::checked).toList()
+                : given;
     }
 
     /** A patch names each column that it sets, even to NULL. A whole row has to give something for every column. */
@@ -184,7 +215,7 @@ public final class Table {
 
     /** As {@link #write}, but where that would block for room, this gives nothing and writes nothing. */
     public Optional<CompletableFuture<WriteResult>> tryWrite(Write write) {
-        return session.tryWrite(checked(List.of(write)).getFirst(), giver);
+        return session.tryWrite(checked(write), giver);
     }
 
     /** Gives the writes together, so that those for one tablet share a request. Each succeeds or fails by itself. */

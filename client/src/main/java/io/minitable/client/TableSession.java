@@ -34,6 +34,7 @@ final class TableSession {
     private final Duration timeout;
     private final Routes routes;
     private final WriteQueues queues;
+    private final CommitSteps steps;
     private final SendTurns turns;
     private final Servers servers;
     private final Writer writer;
@@ -53,9 +54,24 @@ final class TableSession {
         this.timeout = timeout;
         this.routes = new Routes(tableId, environment.loop(), controllers);
         this.queues = new WriteQueues(servers, routes, writer, turns);
+        this.steps = new CommitSteps(servers, routes);
         this.turns = turns;
         this.servers = servers;
         this.writer = writer;
+    }
+
+    /** For use on the loop only. */
+    CommitSteps steps() {
+        return steps;
+    }
+
+    /** For use on the loop only. */
+    WriteQueues queues() {
+        return queues;
+    }
+
+    boolean isOf(Writer client) {
+        return writer.equals(client);
     }
 
     /** Takes the ids of the tablets that forces have given up. */

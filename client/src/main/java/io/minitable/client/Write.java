@@ -4,10 +4,13 @@ import com.google.protobuf.ByteString;
 import io.minitable.core.CellSet;
 import io.minitable.core.EncodedValues;
 import io.minitable.core.Key;
+import io.minitable.core.KeyRange;
 import io.minitable.core.RowValue;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ColumnsMark;
 import io.minitable.protocol.Mutation;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +79,21 @@ public record Write(
         return new Write(Mutation.Kind.ERASE, key, ByteString.EMPTY, 0);
     }
 
+    /** Writes nothing, and holds only if nobody has written the row since it was read with this commit timestamp. */
+    public static Write checkUnchanged(Key key, long commitTimestamp) {
+        return checkAbsent(key).ifUnchangedSince(commitTimestamp);
+    }
+
+    /** Writes nothing, and holds only if there is no such row. */
+    public static Write checkAbsent(Key key) {
+        return new Write(Mutation.Kind.CHECK, key, ByteString.EMPTY, 0);
+    }
+
+    /** One whose condition never holds. */
+    static Write missing(Key key) {
+        return checkUnchanged(key, Long.MAX_VALUE);
+    }
+
     /** This write, applied only if nobody has written the row since it was read with this commit timestamp. */
     public Write ifUnchangedSince(long commitTimestamp) {
         if (commitTimestamp <= 0) {
@@ -91,6 +109,24 @@ public record Write(
 
     Write marked(@Nullable ColumnsMark mark) {
         return mark == null ? this : new Write(tableId, kind, key, value, ifCommitTimestamp, namedCells, mark);
+    }
+
+    /** The smallest range that has the keys of all the writes, of which there is at least one. */
+    static KeyRange span(List<Write> writes) {
+        List<Key> keys = writes.stream().map(Write::key).toList();
+        return new KeyRange(Collections.min(keys), Collections.max(keys).successor());
+    }
+
+    Mutation.Builder toMutation() {
+        Mutation.Builder mutation = Mutation.newBuilder()
+                .setKind(kind)
+                .setKey(key.toByteString())
+                .setValue(value)
+                .setIfCommitTimestamp(ifCommitTimestamp);
+        if (namedCells != null) {
+            mutation.setNamedCells(namedCells.bits());
+        }
+        return columnsMark == null ? mutation : mutation.setColumnsMark(columnsMark);
     }
 
     /** About what it takes in a request. */

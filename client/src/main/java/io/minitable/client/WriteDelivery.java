@@ -2,9 +2,11 @@ package io.minitable.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.minitable.core.Gate;
 import io.minitable.core.Key;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.Mutation;
 import io.minitable.protocol.NodeRef;
 import io.minitable.protocol.Redirect;
 import io.minitable.protocol.WriteRequest;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Takes one request's writes to their tablet, exactly once. Every attempt has the same sequence number, by which a
@@ -27,6 +30,8 @@ import java.util.stream.Collectors;
  * has inherited the record of whether the whole was applied.
  */
 final class WriteDelivery {
+    private static final long LOCKED = -Mutation.Refusal.LOCKED_KEY_VALUE;
+
     private final Servers servers;
     private final Routes routes;
     private final Writer writer;
@@ -92,8 +97,9 @@ final class WriteDelivery {
                 servers, routes, Duration.ofNanos(deadlineNanos - servers.loop().nanoTime()));
     }
 
-    private void route(Part part) {
+    private void route(Part given) {
         onRouted.run();
+        Part part = withoutParked(given);
         Map<Routes.Route, List<PendingWrite>> byTablet = new LinkedHashMap<>();
         for (PendingWrite write : part.writes) {
             Routes.Route route = routes.find(write.write.key());
@@ -111,6 +117,21 @@ final class WriteDelivery {
                 (route, writes) -> send(route, byTablet.size() == 1 ? part : part.with(writes, newAttempts())));
     }
 
+    /** A write that has been parked is no longer this request's to send or to answer. */
+    private Part withoutParked(Part part) {
+        if (!window.hasParked()) {
+            return part;
+        }
+        Map<Boolean, List<PendingWrite>> byParked =
+                part.writes.stream().collect(Collectors.partitioningBy(PendingWrite::isParked));
+        finish(part.with(requireNonNull(byParked.get(true)), part.attempts));
+        List<PendingWrite> others = requireNonNull(byParked.get(false));
+        if (others.size() < part.writes.size()) {
+            part.attempts.forgetCopies();
+        }
+        return part.with(others, part.attempts);
+    }
+
     /** Keeps the order of writes that cannot go together: those from {@code cut} on wait for the ones before them. */
     private void routeInTurn(Part part, int cut) {
         List<PendingWrite> writes = part.writes;
@@ -119,7 +140,11 @@ final class WriteDelivery {
     }
 
     private void routeBehind(PendingWrite before, Part rest) {
+        before.onParked(() -> finish(rest));
         before.result.whenComplete((result, failure) -> {
+            if (before.isParked()) {
+                return;
+            }
             if (failure != null) {
                 fail(rest, MinitableException.from(failure));
             } else if (WriteChain.stopsAt(request.order, result)) {
@@ -175,6 +200,7 @@ final class WriteDelivery {
                 .setFollowsCatalog(writer.servesSessions())
                 .setDeadline(deadlineMicros)
                 .setAwaited(part.writes.getFirst().isAwaited)
+                .setParksLockedKeys(Gate.ATOMIC_COMMITS.isOpenAt(writer.clusterVersion()))
                 .setOrder(request.order);
         window.givenUp().addTo(attempt);
         for (PendingWrite write : part.writes.subList(0, Math.min(writesAnAttempt, part.writes.size()))) {
@@ -222,7 +248,7 @@ final class WriteDelivery {
                 });
     }
 
-    private static boolean leavesDoubt(MinitableException error) {
+    static boolean leavesDoubt(MinitableException error) {
         return error instanceof NoAnswerException silence
                 ? silence.mayHaveArrived()
                 : error.is(SqlState.OUTCOME_UNKNOWN) || error.is(SqlState.INTERNAL_ERROR);
@@ -263,6 +289,10 @@ final class WriteDelivery {
      * too early again, that takes the end of all earlier requests, which may be for a tablet that is down.
      */
     private void awaitTurn(Part part) {
+        if (request.oldest.isDone() && window.finishedBelow() < request.sequence) {
+            retry(part, SqlState.UNAVAILABLE.error("an earlier write to one of its keys was left in doubt"));
+            return;
+        }
         var turn = new CompletableFuture<Void>();
         turn.thenRun(() -> route(part));
         request.oldest.thenRun(() -> Futures.complete(turn));
@@ -282,10 +312,20 @@ final class WriteDelivery {
         window.time().noteServed();
         List<Long> results = response.getCommitTimestampsList();
         results.stream().filter(result -> result > 0).forEach(writer::saw);
+        if (results.contains(LOCKED)) {
+            window.park(IntStream.range(0, results.size())
+                    .filter(i -> results.get(i) == LOCKED)
+                    .mapToObj(part.writes::get)
+                    .collect(Collectors.toSet()));
+        }
         MinitableException refusal = null;
         for (int i = 0; i < results.size(); i++) {
             PendingWrite write = part.writes.get(i);
-            if (results.get(i) >= 0) {
+            if (write.isParked()) {
+                if (results.get(i) > 0) {
+                    throw new IllegalStateException("a write has overtaken one that waits for a lock");
+                }
+            } else if (results.get(i) >= 0) {
                 write.result.complete(new WriteResult(results.get(i)));
             } else {
                 if (refusal == null || request.order == WriteRequest.Order.TOGETHER) {
@@ -320,14 +360,16 @@ final class WriteDelivery {
                     "the write may or may not have been applied: " + cause.getMessage(), "Read the row to find out.");
         }
         for (PendingWrite write : part.writes) {
-            write.result.completeExceptionally(error);
+            if (!write.isParked()) {
+                write.result.completeExceptionally(error);
+            }
         }
         finish(part);
     }
 
     private void finish(Part part) {
         unfinished -= part.writes.size();
-        if (unfinished == 0) {
+        if (unfinished == 0 && !part.writes.isEmpty()) {
             onFinished.run();
         }
     }

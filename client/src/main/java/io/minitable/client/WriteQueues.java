@@ -4,6 +4,7 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.SqlState;
+import io.minitable.protocol.WriteRequest;
 import io.minitable.protocol.WriteRequest.Order;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,7 +13,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A table's writes, queued by key range. A write leaves at the next turn, unless the range's window is full, which makes
@@ -28,6 +32,7 @@ final class WriteQueues {
     private final Writer writer;
     private final SendTurns turns;
     private final KeyLines lines = new KeyLines();
+    private final ParkedWrites parked;
     private final KeyRangeMap<RangeQueue> queues = new KeyRangeMap<>();
 
     WriteQueues(Servers servers, Routes routes, Writer writer, SendTurns turns) {
@@ -35,6 +40,7 @@ final class WriteQueues {
         this.routes = routes;
         this.writer = writer;
         this.turns = turns;
+        this.parked = new ParkedWrites(servers.loop(), writer.timeout(), this::enqueue);
         queues.put(KeyRange.ALL, new RangeQueue(KeyRange.ALL));
     }
 
@@ -58,13 +64,69 @@ final class WriteQueues {
 
     /** Takes a write whose turn in the line of its key has come. */
     void enqueue(PendingWrite write) {
-        Objects.requireNonNull(queues.get(write.write.key())).add(write);
+        number(write);
+        queueOf(write.write.key()).add(write);
+    }
+
+    private void number(PendingWrite write) {
+        if (write.number == 0) {
+            write.number = writer.nextWriteNumber();
+        }
+    }
+
+    private RangeQueue queueOf(Key key) {
+        return Objects.requireNonNull(queues.get(key));
+    }
+
+    /** Whether a request that has so many writes takes no more. */
+    static boolean isFull(int writes, int bytes) {
+        return writes >= MAX_REQUEST_WRITES || bytes >= MAX_REQUEST_BYTES;
+    }
+
+    /** Takes a place for a commit, behind which later writes to the key wait. */
+    KeyLines.Place lineUp(Key key) {
+        return lines.join(key);
+    }
+
+    /** False if no unfinished write to the key has been queued. */
+    boolean mayHaveWriteTo(Key key) {
+        RangeQueue queue = queueOf(key);
+        return !queue.waiting.isEmpty()
+                || !queue.unsettled.isEmpty()
+                || queue.window.hasWriteTo(key)
+                || parked.has(key);
+    }
+
+    /** A future for each write to these keys up to the number, which completes once that has succeeded or failed. */
+    Stream<CompletableFuture<?>> endsOfWrites(Set<Key> keys, long lastNumber) {
+        Predicate<PendingWrite> wanted = write -> write.number <= lastNumber && keys.contains(write.write.key());
+        List<RangeQueue> ranges = keys.stream().map(this::queueOf).distinct().toList();
+        Stream<PendingWrite> unsent = Stream.concat(
+                ranges.stream().flatMap(range -> range.waiting.stream()),
+                keys.stream().flatMap(parked::waitingFor));
+        return Stream.concat(
+                unsent.filter(wanted).map(write -> write.result.handle((_, _) -> true)),
+                ranges.stream().flatMap(RangeQueue::windows).flatMap(window -> window.endsOf(wanted)));
+    }
+
+    /** Whether a write to one of these keys up to the number waits for a lock. */
+    boolean hasParked(Set<Key> keys, long lastNumber) {
+        return keys.stream().flatMap(parked::waitingFor).anyMatch(write -> write.number <= lastNumber);
+    }
+
+    /** Has a request that goes past the queues rule out late copies of the writes to these keys that were given up. */
+    void nameGivenUp(KeyRange keys, WriteRequest.Builder request) {
+        var givenUp = new GivenUpRequests(writer);
+        for (KeyRangeMap.Part<RangeQueue> range : queues.overlapping(keys)) {
+            range.value().windows().forEach(window -> givenUp.addAll(window.givenUp()));
+        }
+        givenUp.addTo(request);
     }
 
     private final class RangeQueue {
         private final KeyRange keys;
         private final Deque<PendingWrite> waiting = new ArrayDeque<>();
-        private final RequestWindow window = new RequestWindow(writer, new QueueTime(servers.loop(), writer));
+        private final RequestWindow window = new RequestWindow(writer, new QueueTime(servers.loop(), writer), parked);
 
         /** Windows that had these keys before, and whose writes to them are not settled. Nothing may pass those. */
         private final Set<RequestWindow> unsettled = new LinkedHashSet<>();
@@ -78,6 +140,10 @@ final class WriteQueues {
         void add(PendingWrite write) {
             waiting.add(write);
             sendSoon();
+        }
+
+        Stream<RequestWindow> windows() {
+            return Stream.concat(Stream.of(window), unsettled.stream());
         }
 
         void succeed(RequestWindow earlier) {
@@ -114,14 +180,17 @@ final class WriteQueues {
             if (tablet == null) {
                 replace(List.of(this), routes.pieces(keys));
             } else if (maySend() && (tablet.equals(keys) || !join(tablet)) && !sendChain()) {
-                send(takeBatch(), Order.TOGETHER);
+                List<PendingWrite> batch = takeBatch();
+                if (!batch.isEmpty()) {
+                    send(batch, Order.TOGETHER);
+                }
             }
         }
 
         /** Sends the first write with those behind it in its chain, if they fill a request as well as the queue would. */
         private boolean sendChain() {
             PendingWrite first = waiting.peek();
-            if (first == null || first.chain == null) {
+            if (first == null || first.chain == null || parked.has(first.write.key())) {
                 return false;
             }
             // When queues are joined, a write may come to stand behind a chain that was given after it.
@@ -131,7 +200,7 @@ final class WriteQueues {
                     .map(pending -> pending.write.key())
                     .collect(Collectors.toSet());
             int followers = first.chain.countFollowers(
-                    key -> keys.contains(key) && !passed.contains(key),
+                    key -> keys.contains(key) && !passed.contains(key) && !parked.has(key),
                     MAX_REQUEST_WRITES - 1,
                     MAX_REQUEST_BYTES - first.write.bytes());
             if (followers < waiting.size()) {
@@ -141,6 +210,7 @@ final class WriteQueues {
             while (run.size() <= followers) {
                 run.add(first.chain.take());
             }
+            run.forEach(WriteQueues.this::number);
             run.forEach(PendingWrite::leaveLine);
             send(run, first.chain.order());
             sendSoon();
@@ -171,10 +241,13 @@ final class WriteQueues {
         private List<PendingWrite> takeBatch() {
             List<PendingWrite> batch = new ArrayList<>();
             int bytes = 0;
-            while (!waiting.isEmpty() && bytes < MAX_REQUEST_BYTES && batch.size() < MAX_REQUEST_WRITES) {
-                batch.add(waiting.remove());
-                bytes += batch.getLast().write.bytes();
-                batch.getLast().leaveLine();
+            while (!waiting.isEmpty() && !isFull(batch.size(), bytes)) {
+                PendingWrite next = waiting.remove();
+                if (!parked.divert(next)) {
+                    batch.add(next);
+                    bytes += next.write.bytes();
+                }
+                next.leaveLine();
             }
             return batch;
         }

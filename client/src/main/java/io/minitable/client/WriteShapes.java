@@ -9,9 +9,11 @@ import io.minitable.protocol.Mutation;
 final class WriteShapes {
     private WriteShapes() {}
 
-    /** Any key may be removed, since that stores nothing. */
+    /** Any key may be removed or checked, since that stores nothing. */
     static void require(Write write, TableSchema schema) {
-        if (write.kind() == Mutation.Kind.DELETE || write.kind() == Mutation.Kind.ERASE) {
+        if (write.kind() == Mutation.Kind.DELETE
+                || write.kind() == Mutation.Kind.ERASE
+                || write.kind() == Mutation.Kind.CHECK) {
             return;
         }
         if (write.tableId() != schema.tableId()

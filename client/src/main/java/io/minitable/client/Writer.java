@@ -2,6 +2,7 @@ package io.minitable.client;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.minitable.core.ClusterVersion;
 import io.minitable.rpc.Environment;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,9 @@ final class Writer {
     private final ThreadLocal<Caller> threads = ThreadLocal.withInitial(Caller::new);
 
     private volatile boolean servesSessions;
+    private volatile ClusterVersion clusterVersion = ClusterVersion.FIRST;
     private long lastSequence;
+    private long lastWriteNumber;
     private long seenTimestamp;
     private long seenAtNanos;
 
@@ -61,12 +64,30 @@ final class Writer {
     }
 
     /** Any thread may call. */
+    void hear(ClusterVersion active) {
+        clusterVersion = active;
+    }
+
+    ClusterVersion clusterVersion() {
+        return clusterVersion;
+    }
+
+    /** Any thread may call. */
     Caller callingThread() {
         return threads.get();
     }
 
     long nextSequence() {
         return ++lastSequence;
+    }
+
+    /** Numbers single writes as they are queued, which for one key is the order in which they were given. */
+    long nextWriteNumber() {
+        return ++lastWriteNumber;
+    }
+
+    long lastWriteNumber() {
+        return lastWriteNumber;
     }
 
     /** Notes a tablet's present time, above which later requests commit. */
@@ -78,6 +99,11 @@ final class Writer {
     /** A recent time on the cluster's clock, or 0 to have the tablet tell us one. */
     long recentTimestamp() {
         return environment.loop().nanoTime() - seenAtNanos < MAX_TIMESTAMP_AGE_NANOS ? seenTimestamp : 0;
+    }
+
+    /** About what time it is on the cluster's clock, provided that there is a {@link #recentTimestamp}. */
+    long estimatedTime() {
+        return seenTimestamp + (environment.loop().nanoTime() - seenAtNanos) / 1_000;
     }
 
     long latestTimestamp() {

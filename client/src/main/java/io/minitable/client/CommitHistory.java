@@ -1,0 +1,77 @@
+package io.minitable.client;
+
+import io.minitable.core.MinitableException;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.CommitId;
+import org.jspecify.annotations.Nullable;
+
+/** What the attempts of one commit hand on to each other: its age, and how often it has failed. On the loop only. */
+final class CommitHistory {
+    /** Each is lost to an older commit, and there are only so many of those. */
+    private static final int MAX_CONFLICTS = 1_000;
+
+    /** The lead has long reached its limit by then. */
+    private static final int MAX_OTHER_RESTARTS = 12;
+
+    private long identity;
+    private long beganAt;
+    private long lastEarlierWrite = -1;
+    private int conflicts;
+    private int otherRestarts;
+    private int misses;
+    private @Nullable MinitableException cancellation;
+
+    /** A process that was restored with its memory must not use an id again, so random numbers will not do. */
+    CommitId newId(Coordinator coordinator) {
+        long fresh = coordinator.environment().entropy();
+        if (identity == 0) {
+            identity = fresh ^ coordinator.writer().newId();
+        }
+        return CommitId.newBuilder().setHigh(identity).setLow(fresh).build();
+    }
+
+    long beganAt(Writer writer) {
+        if (beganAt == 0) {
+            beganAt = writer.estimatedTime();
+        }
+        return beganAt;
+    }
+
+    /** The number of the client's last single write before the commit began. */
+    long lastEarlierWrite(Writer writer) {
+        if (lastEarlierWrite < 0) {
+            lastEarlierWrite = writer.lastWriteNumber();
+        }
+        return lastEarlierWrite;
+    }
+
+    /** How often its decision has come too late. */
+    int misses() {
+        return misses;
+    }
+
+    void noteMiss() {
+        misses++;
+    }
+
+    void cancel(MinitableException reason) {
+        cancellation = reason;
+    }
+
+    void requireNotCancelled() {
+        if (cancellation != null) {
+            throw cancellation;
+        }
+    }
+
+    /** Counts a restart, and gives what the caller is to get: the same, unless there are to be no more attempts. */
+    MinitableException judge(RestartCommitException restart) {
+        if (cancellation != null) {
+            return cancellation;
+        }
+        boolean mayGoOn = restart.isConflict() ? ++conflicts < MAX_CONFLICTS : ++otherRestarts < MAX_OTHER_RESTARTS;
+        return mayGoOn
+                ? restart
+                : new MinitableException(SqlState.SERIALIZATION_FAILURE, restart.getMessage(), restart.hint());
+    }
+}

@@ -1,0 +1,58 @@
+package io.minitable.client;
+
+import io.minitable.core.KeyRange;
+import io.minitable.protocol.CommitId;
+import io.minitable.protocol.CommitStep;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.Hold;
+import io.minitable.rpc.Environment;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What all of a client's commits share. On the loop only. */
+record Coordinator(Environment environment, Servers servers, Writer writer, Lead lead) {
+    /** It only bounds how long a home keeps the record of an abort, since parts stop waiting much sooner. */
+    private static final long DEADLINE_MICROS = 30_000_000;
+
+    Loop loop() {
+        return environment.loop();
+    }
+
+    Duration timeout() {
+        return writer.timeout();
+    }
+
+    /** Completes once the client knows roughly what time it is, for which it may have to ask the write's tablet. */
+    CompletableFuture<Void> learnTime(TableWrite at) {
+        if (writer.recentTimestamp() != 0) {
+            return Futures.done();
+        }
+        CommitStep ofNoCommit = CommitStep.newBuilder()
+                .setCommit(CommitId.getDefaultInstance())
+                .setRenew(Empty.getDefaultInstance())
+                .build();
+        return at.table()
+                .session()
+                .steps()
+                .at(at.write().key(), ofNoCommit, timeout())
+                .thenAccept(state -> writer.saw(state.getTime()));
+    }
+
+    /** The hold for all the parts of one attempt. Without a write whose key is the home, the controllers are. */
+    Hold hold(@Nullable TableWrite home, long leadMicros) {
+        Hold.Builder hold = Hold.newBuilder()
+                .setDeadline(writer.estimatedTime() + leadMicros + DEADLINE_MICROS)
+                .setLeadMicros(leadMicros)
+                .setAfterTimestamp(writer.latestTimestamp());
+        if (home != null) {
+            hold.setHome(home.table()
+                    .session()
+                    .steps()
+                    .describe(KeyRange.only(home.write().key())));
+        }
+        return hold.build();
+    }
+}

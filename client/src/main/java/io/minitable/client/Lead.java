@@ -1,0 +1,46 @@
+package io.minitable.client;
+
+/**
+ * How far in the future a client's commits hold their sampled rows. With too little, a tablet aborts the commit lest it delay the
+ * watermark. With too much, the caller waits for nothing. So it follows the time from a hold to its decision, as TCP's timeout follows
+ * round trips. It is only a hint, on which no result depends. On the loop only.
+ */
+final class Lead {
+    private static final long MIN_MICROS = 40_000;
+    private static final long MAX_MICROS = 20_000_000;
+
+    /** For a sampled row to be logged, sent ahead and taken by its sample servers. */
+    private static final double MICROS_A_SAMPLED_ROW = 30;
+
+    private static final double MICROS_A_SAMPLED_BYTE = 0.05;
+    private static final long MICROS_A_PART = 100;
+
+    private long meanMicros = 16_000;
+    private long deviationMicros = 6_000;
+
+    /**
+     * What a commit has staged.
+     *
+     * @param sampledRows an estimate, from its tables' rates
+     */
+    record Size(int parts, double sampledRows, double sampledBytes) {}
+
+    /** The lead for a commit that has been too slow this many times. */
+    long micros(Size size, int misses) {
+        long transfer = MICROS_A_PART * size.parts
+                + (long) (MICROS_A_SAMPLED_ROW * size.sampledRows + MICROS_A_SAMPLED_BYTE * size.sampledBytes);
+        return Math.min(MAX_MICROS, (usualMicros() << Math.min(misses, 16)) + transfer);
+    }
+
+    /** A part waits for two thirds of the lead. */
+    private long usualMicros() {
+        return Math.max(MIN_MICROS, (meanMicros + 4 * deviationMicros) * 3 / 2);
+    }
+
+    /** Takes the time from a hold to its decision. One that met a failover counts as no more than the lead, or all would wait for it. */
+    void observe(long nanos) {
+        long error = Math.min(nanos / 1_000, usualMicros()) - meanMicros;
+        meanMicros += error / 8;
+        deviationMicros += (Math.abs(error) - deviationMicros) / 8;
+    }
+}

@@ -1,0 +1,247 @@
+package io.minitable.client;
+
+import io.minitable.core.KeyRange;
+import io.minitable.core.MinitableException;
+import io.minitable.protocol.CommitId;
+import io.minitable.protocol.CommitKeys;
+import io.minitable.protocol.CommitOutcome;
+import io.minitable.protocol.CommitState;
+import io.minitable.protocol.CommitStep;
+import io.minitable.protocol.Empty;
+import io.minitable.protocol.Hold;
+import io.minitable.rpc.Futures;
+import io.minitable.rpc.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What tablets have taken under one commit id. It keeps a range of keys for each tablet and two sums, and nothing for each row. Steps
+ * go to those ranges, whichever tablets have them by then.
+ *
+ * <p>It is open until it is either given up, which tells the parts to drop their rows, or sealed for a decision. Only the coordinator
+ * asks to commit, so until then it may abort without the home. On the loop only.
+ */
+final class StagedParts {
+    static final CommitOutcome ABORTED =
+            CommitOutcome.newBuilder().setKind(CommitOutcome.Kind.ABORTED).build();
+
+    /** A part lapses after three seconds of silence. */
+    private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
+
+    final CommitId id;
+
+    private final Coordinator coordinator;
+    private final Map<Place, Part> parts = new LinkedHashMap<>();
+
+    @SuppressWarnings("UndefinedEquals") // Futures are told apart by identity.
+    private final Set<CompletableFuture<?>> waiting = new LinkedHashSet<>();
+
+    private Tally tally = Tally.NONE;
+    private long writesGiven;
+    private double sampledRows;
+    private double sampledBytes;
+    private @Nullable TableWrite home;
+    private Loop.@Nullable Timer renewals;
+    private @Nullable MinitableException failure;
+    private boolean isSealed;
+
+    private record Place(long tableId, long tabletId) {}
+
+    private static final class Part {
+        final CommitSteps steps;
+        KeyRange keys;
+        long stagedKeys;
+        boolean isRenewing;
+
+        Part(CommitSteps steps, KeyRange keys) {
+            this.steps = steps;
+            this.keys = keys;
+        }
+
+        long tableId() {
+            return steps.routes().tableId();
+        }
+    }
+
+    StagedParts(Coordinator coordinator, CommitId id) {
+        this.coordinator = coordinator;
+        this.id = id;
+    }
+
+    /** Of two writes, the one whose key makes the better home. A silent home stops the watermarks of all the commit's tables anyway. */
+    static TableWrite betterHome(@Nullable TableWrite first, TableWrite second) {
+        return first == null || (!first.table().isSampled() && second.table().isSampled()) ? second : first;
+    }
+
+    void noteGiven(int writes) {
+        writesGiven += writes;
+    }
+
+    /** With one write, it has no lock while it waits for one. */
+    boolean mayHaveOtherLocks() {
+        return writesGiven > 1;
+    }
+
+    boolean hasLocks() {
+        return !parts.isEmpty();
+    }
+
+    /** Takes a tablet's answer to a stage: the writes that it has judged, and their results. */
+    void add(Table table, long tabletId, List<Write> writes, List<Long> results, CommitState state) {
+        KeyRange range = Write.span(writes);
+        CommitSteps steps = table.session().steps();
+        if (failure != null) {
+            var _ = steps.tell(range, id, ABORTED, coordinator.timeout());
+            return;
+        }
+        if (isSealed) {
+            throw new IllegalStateException("rows were staged after the decision was asked for");
+        }
+        Part part = parts.computeIfAbsent(new Place(table.id(), tabletId), _ -> new Part(steps, range));
+        part.keys = new KeyRange(
+                Collections.min(List.of(part.keys.start(), range.start())),
+                Collections.max(List.of(part.keys.end(), range.end())));
+        long count = 0;
+        long hashSum = 0;
+        long bytes = 0;
+        for (int i = 0; i < writes.size(); i++) {
+            if (results.get(i) > 0) {
+                if (count++ == 0) {
+                    home = betterHome(home, new TableWrite(table, writes.get(i)));
+                }
+                hashSum += writes.get(i).key().hash();
+                bytes += writes.get(i).bytes();
+            }
+        }
+        part.stagedKeys += count;
+        tally = tally.plus(count, hashSum, state.getPartMadeAt());
+        double rate = table.sampledFraction();
+        sampledRows += rate * count;
+        sampledBytes += rate * bytes;
+        if (renewals == null) {
+            renewals = coordinator
+                    .loop()
+                    .every(RENEWAL_INTERVAL, () -> List.copyOf(parts.values()).forEach(this::renew));
+        }
+    }
+
+    /** Each part by itself, so that a silent tablet lets no other lapse. A loss would show at the hold, but that may be minutes away. */
+    private void renew(Part part) {
+        if (part.isRenewing) {
+            return;
+        }
+        part.isRenewing = true;
+        long expected = part.stagedKeys;
+        CommitStep step = newStep().setRenew(Empty.getDefaultInstance()).build();
+        part.steps.over(part.keys, step, Attempts.PATIENCE).whenComplete((states, silence) -> {
+            part.isRenewing = false;
+            if (silence == null
+                    && states.stream().mapToLong(CommitState::getStagedKeys).sum() < expected) {
+                giveUp(RestartCommitException.lostRows());
+            }
+        });
+    }
+
+    CommitStep.Builder newStep() {
+        return CommitStep.newBuilder().setCommit(id);
+    }
+
+    /** Null until a write is staged. */
+    @Nullable
+    TableWrite home() {
+        return home;
+    }
+
+    Lead.Size size() {
+        return new Lead.Size(parts.size(), sampledRows, sampledBytes);
+    }
+
+    Tally tally() {
+        return tally;
+    }
+
+    /** Holds every part, and adds the answers to the others. */
+    CompletableFuture<Void> hold(Hold hold, Holds holds) {
+        CommitStep step = newStep().setHold(hold).build();
+        List<CompletableFuture<?>> answers = new ArrayList<>();
+        for (Part part : List.copyOf(parts.values())) {
+            answers.add(whileOpen(part.steps
+                    .over(part.keys, step, coordinator.timeout())
+                    .thenAccept(states -> states.forEach(state -> holds.add(part.tableId(), state)))));
+        }
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+    }
+
+    List<CommitKeys> describe() {
+        return parts.values().stream()
+                .map(part -> part.steps.describe(part.keys))
+                .toList();
+    }
+
+    /** Completes once every part has the outcome. The test takes a table's id and some of its keys, and says if those have it already. */
+    CompletableFuture<Void> tell(CommitOutcome outcome, BiPredicate<Long, KeyRange> isTold) {
+        return CompletableFuture.allOf(parts.values().stream()
+                .filter(part -> !isTold.test(part.tableId(), part.keys))
+                .map(part -> part.steps.tell(part.keys, id, outcome, coordinator.timeout()))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** The same work, but its failure gives the commit up, and it fails as soon as that is given up for any reason. */
+    @SuppressWarnings("UndefinedEquals") // As for the field.
+    <T extends @Nullable Object> CompletableFuture<T> whileOpen(CompletableFuture<T> work) {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        CompletableFuture<T> result = new CompletableFuture<>();
+        waiting.add(result);
+        work.whenComplete((value, error) -> {
+            if (error != null) {
+                giveUp(MinitableException.from(error));
+            }
+            waiting.remove(result);
+            Futures.settle(result, value, error);
+        });
+        return result;
+    }
+
+    /** Why it was given up, if it was. */
+    @Nullable
+    MinitableException failure() {
+        return failure;
+    }
+
+    /** Does nothing once it is sealed. A part that does not hear of it lapses, or asks the home. */
+    void giveUp(MinitableException reason) {
+        if (failure != null || isSealed) {
+            return;
+        }
+        failure = reason;
+        stopRenewing();
+        var _ = tell(ABORTED, (_, _) -> false);
+        List.copyOf(waiting).forEach(result -> result.completeExceptionally(reason));
+    }
+
+    /** From now on only the home can abort it. Throws if it was given up. */
+    void seal() {
+        if (failure != null) {
+            throw failure;
+        }
+        isSealed = true;
+        stopRenewing();
+    }
+
+    private void stopRenewing() {
+        if (renewals != null) {
+            renewals.cancel();
+        }
+    }
+}
