@@ -30,6 +30,7 @@ import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.replica.StoreKeeper;
 import io.minitable.tablet.replica.TabletSettings;
 import io.minitable.tablet.server.AdminService;
+import io.minitable.tablet.server.CommitService;
 import io.minitable.tablet.server.CommittedTablets;
 import io.minitable.tablet.server.DefaultEngine;
 import io.minitable.tablet.server.FenceLifter;
@@ -158,6 +159,7 @@ public final class TabletRole implements Role {
         new DeleteService(environment, cluster, replicas, sweeper, filters).serve();
         ticker.afterTick(new Expirer(environment, cluster, replicas, sweeper)::check);
         new PinService(environment, cluster.clock(), replicas).serve();
+        new CommitService(environment, cluster.clock(), replicas).serve();
         new AdminService(environment, replicas, host, warmUp, abandonments, recollections, merger, keeper).serve();
         Forwarder forwarder = Forwarder.start(environment, cluster, tablets());
         merger.waitForSamplesWith(forwarder::owesChangesBefore);

@@ -3,7 +3,6 @@ package io.minitable.tablet.replica;
 import com.google.protobuf.ByteString;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
-import io.minitable.protocol.ClientRecord;
 import io.minitable.protocol.TabletProgress;
 import io.minitable.protocol.TabletRecord;
 import io.minitable.protocol.TabletSnapshotChunk;
@@ -15,9 +14,9 @@ import io.minitable.tablet.state.Formats;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.StoredTablets;
 import io.minitable.tablet.state.Tablet;
+import io.minitable.tablet.state.TabletMemory;
 import io.minitable.tablet.state.WriteResult;
 import io.minitable.tablet.storage.Space;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,7 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
     private final StoreKeeper keeper;
     private final TransferPace pace;
     private final TabletSnapshotHeader header;
-    private final List<ClientRecord> clients = new ArrayList<>();
+    private final TabletMemory memory;
     private long logFrom;
     private long rowBytes;
     private @Nullable IncomingRows files;
@@ -38,6 +37,7 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
         this.keeper = keeper;
         this.pace = pace;
         this.header = header;
+        this.memory = new TabletMemory(header.getRecord(), header.getProgress());
         this.logFrom = header.getRecord().getLogFrom();
     }
 
@@ -56,19 +56,17 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
             requireWanted();
             TabletSnapshotChunk chunk = Formats.parse(TabletSnapshotChunk.parser(), bytes);
             Space space = Space.valueOf(chunk.getSpace());
+            memory.add(chunk);
             rowBytes += space == Space.ROWS ? bytes.size() : 0;
             if (space == Space.ROWS && keeper.isWorthFiles(rowBytes)) {
                 return files().add(chunk, bytes.size());
             }
-            return pace.awaitStore().thenRun(() -> store(chunk, space));
+            return pace.awaitStore().thenRun(() -> store(chunk));
         });
     }
 
-    private void store(TabletSnapshotChunk chunk, Space space) {
+    private void store(TabletSnapshotChunk chunk) {
         requireWanted();
-        if (space == Space.STATE) {
-            chunk.getValuesList().forEach(value -> clients.add(Formats.parse(ClientRecord.parser(), value)));
-        }
         keeper.store().write(batch -> FrozenTablet.Part.write(chunk, batch));
     }
 
@@ -96,7 +94,7 @@ final class IncomingSnapshot implements SnapshotSink<List<WriteResult>> {
                             keeper.store(),
                             record().toBuilder().setLogFrom(logFrom).build(),
                             progress,
-                            clients);
+                            memory);
                     Replica replica = replicas.add(tablet);
                     return keeper.flush().thenApply(_ -> {
                         if (!replicas.holds(replica)) {

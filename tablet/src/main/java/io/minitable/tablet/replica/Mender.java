@@ -16,7 +16,7 @@ import io.minitable.rpc.Futures;
 import io.minitable.rpc.methods.TabletAdminMethods;
 import io.minitable.tablet.state.AdvancedCopy;
 import io.minitable.tablet.state.DamagedTablet;
-import io.minitable.tablet.state.StoredTablets;
+import io.minitable.tablet.state.StagedRows;
 import io.minitable.tablet.state.WriteResult;
 import io.minitable.tablet.storage.Space;
 import io.minitable.tablet.storage.Span;
@@ -46,6 +46,9 @@ final class Mender {
     private final Replicas replicas;
     private final DamagedReader stores;
     private final LogKeeper logs;
+
+    /** What is needed on the loop of the copy that a tablet is mended from. */
+    private record Source(TabletSnapshotHeader header, long index, List<Span> spans) {}
 
     Mender(Environment environment, Replicas replicas, Store store) {
         this.environment = environment;
@@ -94,7 +97,8 @@ final class Mender {
         return withCopies(
                         tabletId,
                         copies -> copies.filter(copy -> lowestIndex <= copy.index() && copy.index() <= highestIndex)
-                                .findFirst())
+                                .findFirst()
+                                .map(copy -> new Source(copy.header(), copy.index(), copy.spans())))
                 .thenCompose(found -> found.filter(_ -> !replicas.ids().contains(tabletId))
                         .flatMap(
                                 copy -> replicas.receive(tabletId, copy.header().toByteString())
@@ -115,14 +119,15 @@ final class Mender {
         return reads.filter(Mender::isProgress).findFirst().orElse(DamagedRowsResponse.getDefaultInstance());
     }
 
-    /** Retry records, unlike rows, are the same only in a copy of the very same entry. */
+    /** Retry records and staged rows, unlike rows, are the same only in a copy of the very same entry. */
     private CompletableFuture<DamagedRowsResponse> readOwn(TabletSnapshotHeader wanted, Span span) {
         return withCopies(
                 wanted.getRecord().getTabletId(),
-                copies -> firstProgress(copies.filter(copy -> span.space() == Space.ROWS
-                                ? copy.hasRowsOf(wanted)
-                                : copy.header().equals(wanted))
-                        .map(copy -> copy.read(span))));
+                copies -> firstProgress(
+                        copies.filter(copy -> (span.space() == Space.ROWS && !StagedRows.isStaged(span.start()))
+                                        ? copy.hasRowsOf(wanted)
+                                        : copy.header().equals(wanted))
+                                .map(copy -> copy.read(span))));
     }
 
     private static boolean isProgress(DamagedRowsResponse response) {
@@ -143,15 +148,14 @@ final class Mender {
         private final Deque<Span> spans;
         private final CompletableFuture<Optional<StateMachine<List<WriteResult>>>> result = new CompletableFuture<>();
 
-        Transfer(DamagedTablet copy, SnapshotSink<List<WriteResult>> sink, List<NodeRef> members) {
+        Transfer(Source copy, SnapshotSink<List<WriteResult>> sink, List<NodeRef> members) {
             this.header = copy.header();
             this.index = copy.index();
             this.sink = sink;
             this.others = members.stream()
                     .filter(member -> member.getId() != environment.self().getId())
                     .toList();
-            this.spans = new ArrayDeque<>(StoredTablets.rowSpans(header.getRecord()));
-            spans.addFirst(copy.retryRecords());
+            this.spans = new ArrayDeque<>(copy.spans());
         }
 
         CompletableFuture<Optional<StateMachine<List<WriteResult>>>> run() {

@@ -114,9 +114,17 @@ public final class Merger {
                                 "tablet " + leader.id() + " has too many recent requests to merge");
                     }
                     return proposer.command(TabletCommand.newBuilder().setFreeze(Empty.getDefaultInstance()))
+                            .thenRun(() -> requireFrozen(leader))
                             .thenRun(new AbsorptionRequest(environment, leader, left)::start)
                             .thenApply(_ -> cut);
                 }));
+    }
+
+    /** A tablet that has a part does not freeze, since its time would stop before that part could be drained. */
+    private static void requireFrozen(Replica leader) {
+        if (!leader.isFrozen()) {
+            throw SqlState.OVERLOADED.error("tablet " + leader.id() + " has a commit under way");
+        }
     }
 
     private CompletableFuture<FrozenState> readFrozen(InspectReplicaRequest request) {

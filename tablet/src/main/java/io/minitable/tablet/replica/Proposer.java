@@ -43,7 +43,7 @@ public final class Proposer {
     private static final int READ_BYTES = 4 << 20;
 
     private static final int WRITE_ENTRIES_IN_FLIGHT = 4;
-    private static final int ENTRIES_IN_FLIGHT = 2 * WRITE_ENTRIES_IN_FLIGHT;
+    private static final int ENTRIES_IN_FLIGHT = 2 * WRITE_ENTRIES_IN_FLIGHT + CommitProposer.ENTRIES_IN_FLIGHT;
 
     /** A request of this size is worth its messages and its syncs by itself, and waits for no turn. */
     private static final int LARGE_BYTES = 64 << 10;
@@ -134,6 +134,10 @@ public final class Proposer {
 
     /** Commits an entry without writes, which raises {@code last} to the present. Fails with a MinitableException. */
     public CompletableFuture<Void> command(TabletCommand.Builder command) {
+        return commandWithResults(command).thenAccept(_ -> {});
+    }
+
+    CompletableFuture<List<WriteResult>> commandWithResults(TabletCommand.Builder command) {
         if (!replica.leading()) {
             return CompletableFuture.failedFuture(replica.notLeader());
         }
@@ -141,10 +145,11 @@ public final class Proposer {
             return CompletableFuture.failedFuture(
                     SqlState.OVERLOADED.error("tablet " + replica.id() + " is slow to commit"));
         }
-        return propose(command).thenRun(() -> {
+        return propose(command).thenApply(results -> {
             if (!replica.isServing()) {
                 throw replica.notLeader();
             }
+            return results;
         });
     }
 

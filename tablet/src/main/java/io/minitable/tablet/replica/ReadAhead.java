@@ -19,7 +19,8 @@ import java.util.Set;
  * need not each read them. A point read costs several times as much as a write.
  *
  * <p>A row that is read now is still the row when the entry is applied, unless an entry in between writes its key. So
- * this class keeps the keys of the entries in flight, and leaves those to be read at apply.
+ * this class keeps the keys of the entries in flight, and leaves those to be read at apply. So it does with locked keys,
+ * which a drain may write.
  */
 final class ReadAhead {
     /** With the largest request, the rows must still fit in one command. */
@@ -57,8 +58,9 @@ final class ReadAhead {
                 Key key = Key.from(mutation.getKey());
                 long hash = key.hash();
                 hashes[--count] = hash;
-                TabletCommand.KnownRow row =
-                        budgetBytes > 0 ? stored.read(mutation, key, hash, loader::isInMemory) : null;
+                TabletCommand.KnownRow row = budgetBytes > 0 && tablet.parts().locking(key) == null
+                        ? stored.read(mutation, key, hash, loader::isInMemory)
+                        : null;
                 if (row != null) {
                     budgetBytes -= row.getSerializedSize();
                     if (budgetBytes >= 0 && !isInFlight(hash) && known.add(mutation.getKey())) {

@@ -8,6 +8,8 @@ import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ClockEra;
+import io.minitable.protocol.CommitState;
+import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.Lineage;
 import io.minitable.protocol.NodeRef;
@@ -54,6 +56,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     private final Tablet tablet;
     private final Proposer proposer;
     private final PinSteps pinSteps;
+    private final CommitProposer commits;
     private @Nullable ReplicatedGroup<List<WriteResult>> group;
     private @Nullable Prepared prepared;
     private LeaderChecks.@Nullable Verdict verdict;
@@ -78,6 +81,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         this.tablet = tablet;
         this.proposer = new Proposer(environment, turns, replicas.time(), keeper, this, replicas::clusterVersion);
         this.pinSteps = new PinSteps(environment.loop(), proposer);
+        this.commits = new CommitProposer(environment.loop(), turns, replicas, this);
     }
 
     public Tablet tablet() {
@@ -90,8 +94,26 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
             return CompletableFuture.completedFuture(new WriteResult.Refused(mayBeOutdated()));
         }
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
+        if (request.hasStage()) {
+            commits.hear(request.getStage().getCommit());
+        }
         proposer.write(request, result);
         return result;
+    }
+
+    /**
+     * Takes a commit's step as the leader, and gives what the tablet has of the commit once that is applied. Fails with a {@link
+     * NotLeaderException} unless it leads, and has the key then.
+     */
+    public CompletableFuture<CommitState> step(Key key, CommitStep step) {
+        if (step.hasRenew()) {
+            commits.hear(step.getCommit());
+            long now = Math.max(last(), clock.lowerBoundMicros());
+            return CompletableFuture.completedFuture(tablet.parts()
+                    .state(step.getCommit(), tablet.record().getKeys(), now)
+                    .build());
+        }
+        return replicas.mayServe(this) ? commits.step(key, step) : CompletableFuture.failedFuture(mayBeOutdated());
     }
 
     /** Completes once the step is applied here. */
@@ -254,10 +276,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         if (prepared == null || prepared.index() != index) {
             forgetPrepared();
             TabletCommand command = proposer.commandOf(entry);
-            prepared = new Prepared(
-                    index,
-                    command,
-                    keeper.loader().hold(tablet.rowsBefore(command).toRead(command.getWritesList())));
+            prepared = new Prepared(index, command, keeper.loader().hold(tablet.rowsToRead(command)));
         }
         return prepared;
     }
@@ -287,7 +306,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
             }
             // The entry is committed, and the other replicas apply it. This one is about to be rebuilt.
             return Collections.nCopies(
-                    command.getWritesCount(), Proposer.outcomeUnknown("a file of the leader is corrupt"));
+                    Tablet.resultCount(command), Proposer.outcomeUnknown("a file of the leader is corrupt"));
         } finally {
             forgetPrepared();
         }
@@ -297,6 +316,10 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
         }
         if (Tablet.reshapes(command) || command.hasColumns() || TableFences.areChangedBy(command)) {
             replicas.changed();
+        }
+        if (applied.commitsChanged()) {
+            commits.review();
+            replicas.commitsChanged(this);
         }
         return applied.writes();
     }
@@ -356,6 +379,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
     @Override
     public void onChange(ReplicatedGroup<List<WriteResult>> changed) {
         group = changed;
+        commits.review();
         replicas.changed();
     }
 
@@ -406,6 +430,7 @@ public final class Replica implements StateMachine<List<WriteResult>>, LocalTabl
 
     void take(LeaderChecks.Verdict latest) {
         verdict = latest;
+        commits.review();
     }
 
     @Override

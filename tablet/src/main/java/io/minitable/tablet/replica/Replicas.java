@@ -164,6 +164,13 @@ public final class Replicas implements StateStore<List<WriteResult>> {
         return replica != null && replica.isServing() ? replica : null;
     }
 
+    /** About the memory that the locked keys of all replicas take. */
+    public long lockBytes() {
+        return byId.values().stream()
+                .mapToLong(replica -> replica.tablet().parts().heapBytes())
+                .sum();
+    }
+
     public NodeTime time() {
         return time;
     }

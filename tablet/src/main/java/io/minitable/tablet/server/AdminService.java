@@ -37,12 +37,15 @@ import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.replica.StoreKeeper;
 import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.state.WriteResult;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Carries out the controllers' commands. Each may come twice, or late. */
 public final class AdminService {
+    private static final Duration COMMIT_POLL = Duration.ofMillis(5);
+    private static final int COMMIT_POLLS = 200;
 
     private final Environment environment;
     private final Replicas replicas;
@@ -175,10 +178,30 @@ public final class AdminService {
         TabletCommand.Builder raise = TabletCommand.newBuilder()
                 .addRaisedFences(request.getFenceId())
                 .setFencesReads(request.getStopsReads());
-        return answer(leader.id(), leader.proposer().command(raise).thenRun(() -> requireUnfrozen(leader)))
+        return answer(
+                        leader.id(),
+                        leader.proposer()
+                                .command(raise)
+                                .thenCompose(_ -> afterCommits(leader, COMMIT_POLLS))
+                                .thenRun(() -> requireUnfrozen(leader)))
                 .thenApply(answer -> answer.toBuilder()
                         .setFencedAt(request.getStopsReads() ? leader.last() : 0)
                         .build());
+    }
+
+    /**
+     * A fence lets no part be held, and stands once those before it have ended and all know the outcomes that were decided here.
+     * Otherwise the command behind it could erase one table's share of a commit, or the only record of a commit in other tables.
+     */
+    private CompletableFuture<Void> afterCommits(Replica leader, int polls) {
+        Tablet tablet = leader.tablet();
+        if (!tablet.parts().hasPromises() && tablet.outcomes().untold().isEmpty()) {
+            return Futures.done();
+        }
+        if (polls == 0) {
+            throw SqlState.OVERLOADED.error("tablet " + leader.id() + " has a commit under way");
+        }
+        return environment.loop().after(COMMIT_POLL).thenCompose(_ -> afterCommits(leader, polls - 1));
     }
 
     private static void requireUnfrozen(Replica leader) {

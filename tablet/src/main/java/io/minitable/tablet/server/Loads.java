@@ -1,5 +1,6 @@
 package io.minitable.tablet.server;
 
+import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.core.Micros;
@@ -12,7 +13,7 @@ import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
 import io.minitable.tablet.state.FrozenTablet;
 import io.minitable.tablet.state.LiveSize;
-import io.minitable.tablet.state.StoredTablets;
+import io.minitable.tablet.state.Rows;
 import io.minitable.tablet.state.Tablet;
 import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
@@ -162,7 +163,7 @@ public final class Loads {
             return;
         }
         load.measuring = true;
-        List<Span> spans = StoredTablets.rowSpans(replica.tablet().record());
+        List<Span> spans = Rows.spans(replica.tableId(), replica.range(), HashBand.ALL);
         worker.call(() -> spans.stream().mapToLong(store::approximateBytes).sum())
                 .thenCompose(estimate -> isOutdated(load, replica.tablet(), estimate)
                         ? count(replica.view(), estimate).thenAccept(size -> note(load, size))

@@ -3,6 +3,7 @@ package io.minitable.tablet.server;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.minitable.client.Write;
+import io.minitable.core.Gate;
 import io.minitable.core.Key;
 import io.minitable.core.Micros;
 import io.minitable.core.MinitableException;
@@ -22,8 +23,10 @@ import io.minitable.rpc.methods.TabletMethods;
 import io.minitable.sql.generated.GeneratedColumns;
 import io.minitable.tablet.replica.Replica;
 import io.minitable.tablet.replica.Replicas;
+import io.minitable.tablet.state.CommitPart;
 import io.minitable.tablet.state.Mutations;
 import io.minitable.tablet.state.Overrun;
+import io.minitable.tablet.state.Parts;
 import io.minitable.tablet.state.WriteResult;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,6 +44,10 @@ public final class WriteService {
     public static final int MAX_REQUEST_BYTES = ReplicatedGroup.MAX_COMMAND_BYTES - (1 << 20);
 
     private static final long REQUEST_OVERHEAD_BYTES = 1024;
+    private static final int MAX_PARTS = 2048;
+
+    /** A part of up to so many keys is not refused for the memory that larger ones take. */
+    private static final int UNCOUNTED_KEYS = 4096;
 
     private final Environment environment;
     private final Cluster cluster;
@@ -50,6 +57,7 @@ public final class WriteService {
     private final DefaultEngine engine;
     private final BooleanSupplier diskFull;
     private final long maxPendingBytes;
+    private final long maxLockBytes;
     private final AtomicLong pendingBytes = new AtomicLong();
     private final RepeatedAttempts repeats;
     private final Counter mutations;
@@ -71,6 +79,9 @@ public final class WriteService {
         this.engine = engine;
         this.diskFull = diskFull;
         this.maxPendingBytes = maxPendingBytes;
+        this.maxLockBytes = environment
+                .settings()
+                .bytes("tablet.lock_bytes", Runtime.getRuntime().maxMemory() / 4);
         this.mutations = Counter.builder("minitable.tablet.mutations")
                 .description("Mutations that this node answered as a leader")
                 .register(environment.meters());
@@ -102,7 +113,9 @@ public final class WriteService {
             // Its replicas may be destroyed at any moment, which would leave an entry in doubt.
             throw counted(refusal);
         }
-        if (request.getFirstSentTimestamp() == 0) {
+        if (request.hasStage()) {
+            requireRoomForLocks(request, replica);
+        } else if (request.getFirstSentTimestamp() == 0) {
             return CompletableFuture.completedFuture(tooOld(replica));
         }
         Catalog catalog = cluster.catalog();
@@ -140,6 +153,23 @@ public final class WriteService {
         });
     }
 
+    /** Each part makes every write look at its keys, and the keys of all are in memory. */
+    private void requireRoomForLocks(WriteRequest request, Replica replica) {
+        Parts parts = replica.tablet().parts();
+        CommitPart part = parts.get(request.getStage().getCommit());
+        if (!Gate.ATOMIC_COMMITS.isOpenAt(cluster.version())
+                || (part == null && parts.all().size() >= MAX_PARTS)) {
+            throw counted(SqlState.OVERLOADED.error(
+                    "tablet " + replica.id() + " cannot take another commit just now",
+                    "Nothing was written. Try again."));
+        }
+        if (part != null && part.size() > UNCOUNTED_KEYS && replicas.lockBytes() > maxLockBytes) {
+            throw counted(SqlState.LIMIT_EXCEEDED.error(
+                    "tablet server " + environment.self().getName() + " has no memory to lock more rows",
+                    "Nothing was written. Commit fewer rows at a time, or raise tablet.lock_bytes."));
+        }
+    }
+
     private long takeRoom(WriteRequest request, WriteRequest held) {
         long bytes = held.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
         requireRoom(request, bytes);
@@ -148,9 +178,13 @@ public final class WriteService {
     }
 
     private CompletableFuture<WriteResponse> propose(WriteRequest request, WriteRequest screened, Replica replica) {
-        KnownFields.requireAllowed(screened, cluster.version());
-        long bytes = takeRoom(request, screened);
-        return replica.write(screened).thenApply(result -> {
+        // A sender may hear of a cluster version before this server does, and then gets 53000 for a locked key.
+        WriteRequest logged = screened.getParksLockedKeys() && !Gate.ATOMIC_COMMITS.isOpenAt(cluster.version())
+                ? screened.toBuilder().clearParksLockedKeys().build()
+                : screened;
+        KnownFields.requireAllowed(logged, cluster.version());
+        long bytes = takeRoom(request, logged);
+        return replica.write(logged).thenApply(result -> {
             pendingBytes.addAndGet(-bytes);
             return switch (result) {
                 case WriteResult.Committed committed -> {
@@ -158,6 +192,17 @@ public final class WriteService {
                     loads.record(request);
                     yield WriteResponse.newBuilder()
                             .addAllCommitTimestamps(committed.timestamps())
+                            .build();
+                }
+                case WriteResult.Staged staged -> {
+                    if (!staged.results().isEmpty()) {
+                        mutations.increment(staged.results().size());
+                        loads.record(request);
+                    }
+                    yield WriteResponse.newBuilder()
+                            .addAllCommitTimestamps(staged.results())
+                            .addAllLockedKeys(staged.locked())
+                            .setStaged(staged.state())
                             .build();
                 }
                 case WriteResult.TooOld _ -> tooOld(replica);
@@ -189,6 +234,9 @@ public final class WriteService {
                     + " bytes is over the limit of " + MAX_REQUEST_BYTES);
         }
         Overrun.requirePlausible(Overrun.carriedBy(request), clock);
+        if (request.hasStage()) {
+            CommitValidation.validate(request, clock);
+        }
         if (request.hasSweptKeys() || request.hasExpiredBy()) {
             throw SqlState.INVALID_PARAMETER_VALUE.error("only a tablet's leader can sweep its rows");
         }

@@ -4,7 +4,6 @@ import io.minitable.core.HashBand;
 import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.core.Micros;
-import io.minitable.protocol.ClientRecord;
 import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.FrozenState;
 import io.minitable.protocol.Lineage;
@@ -19,7 +18,6 @@ import io.minitable.rpc.cluster.Leads;
 import io.minitable.rpc.history.MergedLineages;
 import io.minitable.tablet.storage.Batch;
 import io.minitable.tablet.storage.Space;
-import java.util.List;
 import java.util.Optional;
 
 /** What a frozen tablet adds to its left neighbour. It travels whole in one entry of that one's log. */
@@ -160,12 +158,11 @@ public final class Absorption {
         return right.getWritten();
     }
 
-    List<ClientRecord> clients() {
-        return state.getChunksList().stream()
-                .filter(chunk -> Space.valueOf(chunk.getSpace()) == Space.STATE)
-                .flatMap(chunk -> chunk.getValuesList().stream())
-                .map(value -> Formats.parse(ClientRecord.parser(), value))
-                .toList();
+    /** It has no parts, since a tablet with one does not freeze. */
+    TabletMemory memory() {
+        TabletMemory memory = new TabletMemory(right, progress);
+        state.getChunksList().forEach(memory::add);
+        return memory;
     }
 
     /** Stores its rows and changes. No other replica on this node may have its keys. */

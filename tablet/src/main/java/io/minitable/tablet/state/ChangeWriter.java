@@ -37,12 +37,12 @@ final class ChangeWriter {
     }
 
     /** Stores an entry's changes, with {@code state} in the first batch. */
-    void write(EntryWrites writes, Consumer<Batch> state) {
+    void write(List<Change> changes, List<UnfinishedWrites.Write> unfinished, Consumer<Batch> state) {
         store.write(batch -> {
-            write(batch, writes.changes(), writes.unfinished());
+            write(batch, changes, unfinished);
             state.accept(batch);
         });
-        finish(writes.unfinished());
+        finish(unfinished);
     }
 
     /** Stores whatever a crash has kept the last entry from storing. */

@@ -4,12 +4,16 @@ import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.CommitId;
 import io.minitable.protocol.CommitOutcome;
+import io.minitable.protocol.CommitState;
 import io.minitable.protocol.Hold;
 import io.minitable.protocol.PartRecord;
+import java.util.List;
 
 /**
  * One commit's rows on one tablet, which readers do not see until they are drained into place. It changes only as entries are
- * applied, on the loop. It exists as long as it has a key, and each of those is locked.
+ * applied, on the loop. Each of its keys is locked. It ends once it is drained, and may have no key before that.
+ *
+ * <p>Its keys are in memory, so no verdict on a lock needs the disk. Its rows are {@link StagedRows}.
  */
 public final class CommitPart {
     public enum State {
@@ -23,12 +27,20 @@ public final class CommitPart {
         DROPPED
     }
 
-    private final PartRecord record;
-    private final SortedKeys captured = new SortedKeys();
-    private final SortedKeys others = new SortedKeys();
+    private PartRecord record;
+    private PartKeys captured = new PartKeys();
+    private PartKeys others = new PartKeys();
 
     CommitPart(PartRecord record) {
         this.record = record;
+    }
+
+    PartRecord record() {
+        return record;
+    }
+
+    void setRecord(PartRecord next) {
+        record = next;
     }
 
     public CommitId id() {
@@ -41,6 +53,11 @@ public final class CommitPart {
             case COMMITTED -> State.COMMITTED;
             case ABORTED, FORGOTTEN, UNRECOGNIZED -> State.DROPPED;
         };
+    }
+
+    /** Whether it is committed or dropped, and so waits for nobody. */
+    public boolean isDecided() {
+        return record.getOutcome().getKind() != CommitOutcome.Kind.UNDECIDED;
     }
 
     /** When its commit's first attempt began. */
@@ -96,5 +113,61 @@ public final class CommitPart {
     /** How many keys it locks. */
     public int size() {
         return captured.size() + others.size();
+    }
+
+    public int capturedSize() {
+        return captured.size();
+    }
+
+    /** About the size of the changes that it has yet to make, with their rows before. */
+    public long bytes() {
+        return captured.changeBytes() + others.changeBytes();
+    }
+
+    public long capturedBytes() {
+        return captured.changeBytes();
+    }
+
+    /** About the memory that its keys take. */
+    long heapBytes() {
+        return captured.heapBytes() + others.heapBytes();
+    }
+
+    /** Whether it has the key, and that did not miss. */
+    boolean hasStaged(Key key) {
+        return others.hasStaged(key) || captured.hasStaged(key);
+    }
+
+    PartKeys keys(boolean areCaptured) {
+        return areCaptured ? captured : others;
+    }
+
+    void put(Key key, long hash, int note, Capture capture) {
+        (capture.includes(key, hash) ? captured : others).put(key, hash, note);
+    }
+
+    /** Sorts its keys anew, by what the tablet captures now. */
+    void classify(Capture capture) {
+        List<PartKeys> former = List.of(captured, others);
+        captured = new PartKeys();
+        others = new PartKeys();
+        for (PartKeys keys : former) {
+            keys.entries().forEach(entry -> put(entry.key(), entry.key().hash(), entry.note(), capture));
+        }
+    }
+
+    /** Removes the keys from this one on, and returns a part like this one that has them. */
+    CommitPart cutAt(Key key) {
+        CommitPart upper = new CommitPart(record);
+        upper.captured = captured.cutAt(key);
+        upper.others = others.cutAt(key);
+        return upper;
+    }
+
+    void describe(CommitState.Builder state) {
+        state.setPartMadeAt(record.getMadeAt())
+                .setHeldAt(heldAt())
+                .setStagedKeys((long) captured.stagedCount() + others.stagedCount())
+                .setStagedHashSum(captured.stagedHashSum() + others.stagedHashSum());
     }
 }

@@ -11,6 +11,8 @@ import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.StoreCursor;
 import io.minitable.tablet.storage.StoreException;
 import io.minitable.tablet.storage.StoreReader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -58,8 +60,17 @@ public record DamagedTablet(StoreReader store, TabletSnapshotHeader header) {
                         || progress.getLast() == other.getProgress().getLast());
     }
 
-    public Span retryRecords() {
-        return StateKeys.clients(header.getRecord().getTabletId());
+    /** What a snapshot of it has, in that order. Staged rows are left out if it has no part, since the damage may hide that there are none. */
+    public List<Span> spans() {
+        TabletRecord record = header.getRecord();
+        List<Span> spans = new ArrayList<>(StoredTablets.stateSpans(record));
+        spans.addAll(StoredTablets.rowSpans(record));
+        TabletSnapshotChunk commits =
+                read(StateKeys.commits(record.getTabletId())).getChunk();
+        if (commits.getKeysCount() == 0 || !StateKeys.isPart(commits.getKeys(0).toByteArray())) {
+            spans.removeLast();
+        }
+        return spans;
     }
 
     /** The span's first entries, up to the first that cannot be read. */

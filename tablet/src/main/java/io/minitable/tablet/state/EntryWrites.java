@@ -16,9 +16,11 @@ import io.minitable.tablet.api.Change;
 import io.minitable.tablet.api.StoredRow;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  * the timestamp, from which {@link ChangeWriter} makes them again.
  */
 final class EntryWrites {
+    static final long LOCKED = resultOf(Mutation.Refusal.LOCKED_KEY);
+
     private final RowsBefore stored;
+    private final Parts parts;
     private final KeyRange range;
     private final RetryRecords retries;
     private final long proposed;
@@ -56,12 +61,13 @@ final class EntryWrites {
             RowsBefore stored,
             KeyRange range,
             RetryRecords retries,
+            Parts parts,
             long last,
             boolean written,
             TabletCommand command) {
         this.stored = stored;
         this.range = range;
-
+        this.parts = parts;
         this.retries = retries;
         this.last = last;
         this.written = written;
@@ -91,16 +97,50 @@ final class EntryWrites {
         return unfinished;
     }
 
-    WriteResult apply(WriteRequest write) {
+    void noteWritten() {
+        written = true;
+    }
+
+    /** Whether the entry has read as many bytes of rows as it may. */
+    boolean hasReadEnough() {
+        return readBytes >= maxReadBytes;
+    }
+
+    boolean hasReadNothing() {
+        return readBytes == 0;
+    }
+
+    /** Gives a commit's request a timestamp of its own, and rules out the requests that its sender has given up. */
+    long takeTimestamp(WriteRequest write) {
+        last = firstTimestamp(write);
+        retries.giveUp(write, last);
+        return last;
+    }
+
+    private long firstTimestamp(WriteRequest write) {
+        return Math.max(proposed, Math.max(last, Overrun.carriedBy(write)) + 1);
+    }
+
+    /** The keys of its mutations, or null unless they are all the tablet's. */
+    @Nullable
+    List<Key> ownKeys(WriteRequest write) {
         if (write.hasSweptKeys() && !range.encloses(Messages.range(write.getSweptKeys()))) {
-            return new WriteResult.Elsewhere();
+            return null;
         }
         List<Key> keys = new ArrayList<>(write.getMutationsCount());
         for (Mutation mutation : write.getMutationsList()) {
             keys.add(Key.from(mutation.getKey()));
             if (!range.contains(keys.getLast())) {
-                return new WriteResult.Elsewhere();
+                return null;
             }
+        }
+        return keys;
+    }
+
+    WriteResult apply(WriteRequest write) {
+        List<Key> keys = ownKeys(write);
+        if (keys == null) {
+            return new WriteResult.Elsewhere();
         }
         Map<Integer, Long> earlier = retries.earlierResults(write);
         if (!earlier.isEmpty()) {
@@ -121,14 +161,23 @@ final class EntryWrites {
         if (retries.isTooEarly(write)) {
             return new WriteResult.TooEarly();
         }
-        return readBytes >= maxReadBytes ? new WriteResult.LeftOut() : applyNew(write, keys, earlier);
+        if (!parts.isEmpty() && !write.getParksLockedKeys() && !write.hasSweptKeys()) {
+            for (int i = 0; i < keys.size(); i++) {
+                if (parts.locking(keys.get(i)) != null
+                        && !earlier.containsKey(write.getMutations(i).getPosition())) {
+                    return new WriteResult.Refused(SqlState.OVERLOADED.error(
+                            "row (" + keys.get(i) + ") is locked by a commit", "Nothing was written. Try again."));
+                }
+            }
+        }
+        return hasReadEnough() ? new WriteResult.LeftOut() : applyNew(write, keys, earlier);
     }
 
     private WriteResult applyNew(WriteRequest write, List<Key> keys, Map<Integer, Long> earlier) {
         Undo undo = refusesSingly ? null : new Undo();
         long bytesAtTimestamp = 0;
-        long seen = Overrun.carriedBy(write);
-        long timestamp = Math.max(proposed, Math.max(last, seen) + 1);
+        long timestamp = firstTimestamp(write);
+        Set<Key> parked = null;
         List<Long> results = new ArrayList<>(keys.size());
         for (int i = 0; i < keys.size(); i++) {
             Mutation mutation = write.getMutations(i);
@@ -137,8 +186,11 @@ final class EntryWrites {
                 result = results.getLast();
             } else if (result == null && mutation.getRefusal() != Mutation.Refusal.NONE) {
                 result = resultOf(mutation.getRefusal());
-            } else if (result == null && readBytes >= maxReadBytes) {
+            } else if (result == null && hasReadEnough()) {
                 break;
+            } else if (result == null && meetsLock(write, mutation, keys.get(i), parked)) {
+                // A sweep passes over the row, as over one that was changed since it was read.
+                result = write.hasSweptKeys() ? 0 : LOCKED;
             } else if (result == null && mutation.getKind() == Mutation.Kind.CHECK) {
                 result = holds(
                                 mutation,
@@ -162,7 +214,7 @@ final class EntryWrites {
                         return new WriteResult.Refused(SqlState.LIMIT_EXCEEDED.error("the update would make row ("
                                 + change.key() + ") larger than " + RowValue.MAX_BYTES + " bytes"));
                     }
-                    Draft replaced = add(mutation, change);
+                    Draft replaced = addDraft(mutation, change);
                     if (undo != null) {
                         undo.note(change.key(), replaced);
                     }
@@ -172,11 +224,22 @@ final class EntryWrites {
                 result = change == null ? 0 : change.timestamp();
                 timestamp = Math.max(timestamp, result);
             }
+            if (result == LOCKED) {
+                parked = parked == null ? new HashSet<>() : parked;
+                parked.add(keys.get(i));
+            }
             results.add(result);
         }
         last = timestamp;
         retries.remember(write, results, last);
         return new WriteResult.Committed(results);
+    }
+
+    /** Whether its key is locked, or was for an earlier mutation of its client, which it would otherwise overtake. */
+    private boolean meetsLock(WriteRequest write, Mutation mutation, Key key, @Nullable Set<Key> parked) {
+        return parts.locking(key) != null
+                || (parked != null && parked.contains(key))
+                || (write.getParksLockedKeys() && retries.followsLockedKey(mutation, write));
     }
 
     /** Whether the mutations behind one with this result share it. */
@@ -186,7 +249,7 @@ final class EntryWrites {
                 : result == 0 && order == WriteRequest.Order.RISING_UNTIL_MISS;
     }
 
-    private static long resultOf(Mutation.Refusal refusal) {
+    static long resultOf(Mutation.Refusal refusal) {
         return -refusal.getNumber();
     }
 
@@ -207,7 +270,9 @@ final class EntryWrites {
         return new Change(key, hash, timestamp, before, Mutations.rowAfter(mutation, key, timestamp, before));
     }
 
-    private @Nullable StoredRow current(Mutation mutation, Key key, long hash) {
+    /** As much of the key's row, after the requests so far, as the mutation needs. */
+    @Nullable
+    StoredRow current(Mutation mutation, Key key, long hash) {
         StoredRow row = find(mutation, key, hash);
         readBytes += row == null ? 0 : row.value().length;
         return row;
@@ -237,7 +302,7 @@ final class EntryWrites {
         return !written && !stored.isCaptured(key, hash) && 0 < committed && committed < timestamp;
     }
 
-    private static boolean holds(Mutation mutation, @Nullable StoredRow before) {
+    static boolean holds(Mutation mutation, @Nullable StoredRow before) {
         long expected = mutation.getIfCommitTimestamp();
         if (expected != 0 && (before == null || before.commitTimestamp() != expected)) {
             return false;
@@ -251,8 +316,12 @@ final class EntryWrites {
         };
     }
 
+    void add(Mutation mutation, Change change) {
+        var _ = addDraft(mutation, change);
+    }
+
     /** Returns the draft that it replaces. */
-    private @Nullable Draft add(Mutation mutation, Change change) {
+    private @Nullable Draft addDraft(Mutation mutation, Change change) {
         Draft draft = new Draft(
                 change.timestamp(),
                 change.after() == null ? null : change.after().value(),

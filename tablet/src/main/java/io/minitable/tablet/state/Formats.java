@@ -34,6 +34,11 @@ public final class Formats {
         }
     }
 
+    /** For a part of a log entry that is to be kept. It would otherwise keep all the entry's bytes in memory. */
+    static <M extends MessageLite> M copy(Parser<M> parser, M message) {
+        return parse(parser, message.toByteString());
+    }
+
     static <M extends MessageLite> M parse(Parser<M> parser, byte[] bytes) {
         return parse(parser, UnsafeByteOperations.unsafeWrap(bytes));
     }

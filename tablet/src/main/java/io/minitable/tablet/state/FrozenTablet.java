@@ -89,9 +89,11 @@ public final class FrozenTablet implements TabletView {
 
     public List<Part> parts() {
         List<Part> parts = new ArrayList<>();
-        parts.add(new Part(Space.STATE, () -> snapshot.cursor(StateKeys.clients(record.getTabletId()))));
+        for (Span span : StoredTablets.stateSpans(record)) {
+            parts.add(new Part(Space.STATE, () -> snapshot.cursor(span)));
+        }
         parts.add(changesSince(record.getLogFrom()));
-        for (Span span : Rows.spans(record.getTableId(), range(), HashBand.ALL)) {
+        for (Span span : StoredTablets.rowSpans(record)) {
             parts.add(new Part(Space.ROWS, () -> snapshot.cursor(span)));
         }
         return parts;

@@ -1,6 +1,7 @@
 package io.minitable.tablet.state;
 
 import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ClockEra;
 import io.minitable.protocol.PinStep;
@@ -66,6 +67,8 @@ public final class Overrun {
     /** The latest timestamp that a client has seen, which its write has to follow. */
     public static long carriedBy(WriteRequest write) {
         long carried = Math.max(write.getAfterTimestamp(), write.getFirstSentTimestamp());
+        carried =
+                write.hasStage() ? Math.max(carried, write.getStage().getHold().getAfterTimestamp()) : carried;
         for (int i = 0; i < write.getMutationsCount() && Mutations.restores(write.getMutations(i)); i++) {
             carried = Math.max(carried, write.getMutations(i).getIfCommitTimestamp());
         }
@@ -83,14 +86,26 @@ public final class Overrun {
 
     /** Refuses a timestamp that a client has carried here, unless the tablet may follow it. */
     public static void requirePlausible(long carried, ClusterClock clock) {
-        if (carried > Long.MAX_VALUE / 2) {
-            throw SqlState.INVALID_PARAMETER_VALUE.error(carried + " is not a timestamp");
+        requireNear(carried, clock);
+        if (awaitsLeap(carried, clock)) {
+            throw aheadOfClock(carried);
+        }
+    }
+
+    /** The same for a time that is meant to lie a little ahead, as a commit's timestamp or deadline does. */
+    public static void requireNear(long time, ClusterClock clock) {
+        if (time > Long.MAX_VALUE / 2) {
+            throw SqlState.INVALID_PARAMETER_VALUE.error(time + " is not a timestamp");
         }
         long now = clock.lowerBoundMicros();
-        if (now != 0 && (carried > now + MAX_LEAD_MICROS || awaitsLeap(carried, clock))) {
-            // Worth a retry: the cluster's clock may have leapt, and this node not have heard yet.
-            throw SqlState.UNAVAILABLE.error("timestamp " + carried + " is ahead of this node's clock");
+        if (now != 0 && time > now + MAX_LEAD_MICROS) {
+            throw aheadOfClock(time);
         }
+    }
+
+    /** Worth a retry: the cluster's clock may have leapt, and this node not have heard yet. */
+    private static MinitableException aheadOfClock(long time) {
+        return SqlState.UNAVAILABLE.error("timestamp " + time + " is ahead of this node's clock");
     }
 
     /** The time that the clock should leap over so that watermarks need not wait for it to reach the tablet's, or 0. */

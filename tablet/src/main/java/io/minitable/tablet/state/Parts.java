@@ -1,20 +1,46 @@
 package io.minitable.tablet.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.minitable.core.Key;
 import io.minitable.protocol.CommitId;
+import io.minitable.protocol.CommitOutcome;
+import io.minitable.protocol.CommitState;
+import io.minitable.protocol.Hold;
+import io.minitable.protocol.KeySpan;
+import io.minitable.protocol.PartRecord;
+import io.minitable.protocol.Stage;
+import io.minitable.protocol.StagedRow;
+import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.TabletRecord;
+import io.minitable.tablet.state.CommitPart.State;
+import io.minitable.tablet.storage.Batch;
+import io.minitable.tablet.storage.Space;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The parts that a tablet has of commits. No two lock the same key. */
+/**
+ * The parts that a tablet has of commits. No two lock the same key. A part goes from staged to held, and from held to committed. It
+ * can be dropped until it is committed. It never goes back, and takes rows only while it is staged.
+ */
 public final class Parts {
     /** The same on every replica, however it came by its state. */
     static final Comparator<CommitId> ORDER =
             Comparator.comparingLong(CommitId::getHigh).thenComparingLong(CommitId::getLow);
 
     private final TreeMap<CommitId, CommitPart> byId = new TreeMap<>(ORDER);
+    private final Set<CommitId> unsaved = new TreeSet<>(ORDER);
+    private final List<UnsavedRow> unsavedRows = new ArrayList<>();
+
+    /** @param row null once it is drained */
+    private record UnsavedRow(Key key, @Nullable StagedRow row) {}
 
     Parts() {}
 
@@ -32,12 +58,34 @@ public final class Parts {
     }
 
     public @Nullable CommitPart locking(Key key) {
-        for (CommitPart part : byId.values()) {
-            if (part.locks(key)) {
-                return part;
+        if (!byId.isEmpty()) {
+            for (CommitPart part : byId.values()) {
+                if (part.locks(key)) {
+                    return part;
+                }
             }
         }
         return null;
+    }
+
+    /** About the memory that their keys take. */
+    public long heapBytes() {
+        return byId.values().stream().mapToLong(CommitPart::heapBytes).sum();
+    }
+
+    /** Whether one is held or committed, so that its rows may yet go into place. */
+    public boolean hasPromises() {
+        return byId.values().stream().anyMatch(part -> part.earliest() != Long.MAX_VALUE);
+    }
+
+    /** What a tablet with these keys has of a commit at this time. */
+    public CommitState.Builder state(CommitId commit, KeySpan keys, long time) {
+        CommitState.Builder state = CommitState.newBuilder().setKeys(keys).setTime(time);
+        CommitPart part = byId.get(commit);
+        if (part != null && part.state() != State.DROPPED) {
+            part.describe(state);
+        }
+        return state;
     }
 
     /** The lowest timestamp that a captured change may have which is not in the change log, or {@code Long.MAX_VALUE}. */
@@ -47,5 +95,142 @@ public final class Parts {
             lowest = part.hasCapturedRows() ? Math.min(lowest, part.earliest()) : lowest;
         }
         return lowest;
+    }
+
+    /** Takes a record that is saved already. */
+    void load(PartRecord record) {
+        byId.put(record.getCommit(), new CommitPart(record));
+    }
+
+    /** Takes a row that is saved already, after the record of its part. */
+    void load(Key key, StagedRow row, Capture capture) {
+        CommitPart part = byId.get(row.getCommit());
+        checkState(part != null, "a staged row has no part");
+        part.put(key, key.hash(), PartKeys.noteOf(row), capture);
+    }
+
+    /** The commit's part, which is made at this time if there is none. */
+    CommitPart open(Stage stage, long screenedVersion, long time) {
+        CommitPart part = byId.get(stage.getCommit());
+        if (part == null) {
+            part = new CommitPart(PartRecord.newBuilder()
+                    .setCommit(stage.getCommit())
+                    .setBeganAt(stage.getBeganAt())
+                    .setMadeAt(time)
+                    .setScreenedVersion(screenedVersion)
+                    .build());
+            byId.put(part.id(), part);
+            unsaved.add(part.id());
+        } else if (screenedVersion < part.record().getScreenedVersion()) {
+            update(part, part.record().toBuilder().setScreenedVersion(screenedVersion));
+        }
+        return part;
+    }
+
+    void stage(CommitPart part, Key key, long hash, StagedRow row, Capture capture) {
+        checkState(part.state() == State.STAGED, "only a part that is not held takes rows");
+        part.put(key, hash, PartKeys.noteOf(row), capture);
+        unsavedRows.add(new UnsavedRow(key, row));
+    }
+
+    /**
+     * Holds a staged part above the tablet's time, so above every row that it has read and every frontier that the tablet has sent.
+     * Only captured rows hold frontiers back, and only a running clock will reach a time ahead, so no other part gets a lead.
+     */
+    void hold(CommitPart part, Hold hold, long time, TabletCommand entry) {
+        if (part.state() != State.STAGED) {
+            return;
+        }
+        boolean clockRuns = entry.getProposedTimestamp() != 0 && entry.getClockBeyondMicros() == 0;
+        long ahead = clockRuns && part.hasCapturedRows() ? entry.getProposedTimestamp() + hold.getLeadMicros() : 0;
+        update(
+                part,
+                part.record().toBuilder()
+                        .setHold(Formats.copy(Hold.parser(), hold))
+                        .setHeldAt(Math.max(ahead, Math.max(time, hold.getAfterTimestamp()) + 1)));
+    }
+
+    /** The first outcome stands. A part that was not held at or below the commit's timestamp is a late copy's, and is dropped. */
+    void tell(CommitPart part, CommitOutcome outcome) {
+        if (!part.isDecided()) {
+            boolean commits = outcome.getKind() == CommitOutcome.Kind.COMMITTED
+                    && part.earliest() <= outcome.getCommitTimestamp();
+            update(part, part.record().toBuilder().setOutcome(commits ? outcome : Outcomes.ABORTED));
+        }
+    }
+
+    /** Drops the part unless it is held, which is a promise. */
+    void lapse(CommitPart part) {
+        if (part.state() == State.STAGED) {
+            tell(part, Outcomes.ABORTED);
+        }
+    }
+
+    /** Drops the parts that are not held, and that were checked by a catalog before this one. */
+    void lapseScreenedBefore(long catalogVersion) {
+        List.copyOf(byId.values()).stream()
+                .filter(part -> part.record().getScreenedVersion() < catalogVersion)
+                .forEach(this::lapse);
+    }
+
+    /**
+     * Ends the locks and the staged rows of some of the part's lowest keys, and the part with its last. Even an empty one stays until the
+     * tablet's time has reached its timestamp, so whatever a late copy makes in its place is held too high to commit.
+     */
+    void release(CommitPart part, PartKeys keys, List<SortedKeys.Entry> first, long time) {
+        checkState(part.isDecided() && part.commitTimestamp() <= time, "a part is drained before its time");
+        keys.removeFirst(first);
+        first.forEach(entry -> unsavedRows.add(new UnsavedRow(entry.key(), null)));
+        if (part.size() == 0) {
+            byId.remove(part.id());
+            unsaved.add(part.id());
+        } else if (part.state() == State.COMMITTED && !part.isDraining()) {
+            update(part, part.record().toBuilder().setDraining(true));
+        }
+    }
+
+    private void update(CommitPart part, PartRecord.Builder record) {
+        part.setRecord(record.build());
+        unsaved.add(part.id());
+    }
+
+    void classify(Capture capture) {
+        byId.values().forEach(part -> part.classify(capture));
+        unsaved.addAll(byId.keySet());
+    }
+
+    /** Removes the keys from this one on, and returns their parts, none of which is saved. Both sides keep each part. */
+    Parts cutAt(Key key) {
+        Parts upper = new Parts();
+        byId.forEach((commit, part) -> upper.byId.put(commit, part.cutAt(key)));
+        upper.unsaved.addAll(byId.keySet());
+        unsaved.addAll(byId.keySet());
+        return upper;
+    }
+
+    boolean hasUnsaved() {
+        return !unsaved.isEmpty() || !unsavedRows.isEmpty();
+    }
+
+    void save(Batch batch, TabletRecord tablet) {
+        for (UnsavedRow unsavedRow : unsavedRows) {
+            byte[] place = StagedRows.locate(tablet.getTableId(), unsavedRow.key());
+            if (unsavedRow.row() == null) {
+                batch.delete(Space.ROWS, place);
+            } else {
+                batch.put(Space.ROWS, place, unsavedRow.row().toByteArray());
+            }
+        }
+        for (CommitId commit : unsaved) {
+            CommitPart part = byId.get(commit);
+            byte[] place = StateKeys.part(tablet.getTabletId(), commit);
+            if (part == null) {
+                batch.delete(Space.STATE, place);
+            } else {
+                batch.put(Space.STATE, place, part.record().toByteArray());
+            }
+        }
+        unsavedRows.clear();
+        unsaved.clear();
     }
 }

@@ -7,8 +7,6 @@ import io.minitable.protocol.Mutation;
 import io.minitable.protocol.WriteRequest;
 import io.minitable.tablet.storage.Batch;
 import io.minitable.tablet.storage.Space;
-import io.minitable.tablet.storage.StoreCursor;
-import io.minitable.tablet.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,16 +38,6 @@ final class RetryRecords {
     private RetryRecords(Collection<ClientRecord> records, long horizon) {
         records.forEach(clients::put);
         this.horizon = horizon;
-    }
-
-    static RetryRecords load(StoreReader reader, long tabletId, long horizon) {
-        List<ClientRecord> records = new ArrayList<>();
-        try (StoreCursor cursor = reader.cursor(StateKeys.clients(tabletId))) {
-            for (; cursor.valid(); cursor.next()) {
-                records.add(Formats.parse(ClientRecord.parser(), cursor.value()));
-            }
-        }
-        return of(records, horizon);
     }
 
     /** Takes records that are saved already, in any order. */
@@ -146,10 +134,14 @@ final class RetryRecords {
     private static Map<Integer, Long> results(Request request) {
         Map<Integer, Long> results = new LinkedHashMap<>();
         for (int i = 0; i < request.getPositionsCount(); i++) {
-            long offset = request.getTimestampOffsets(i);
-            results.put(request.getPositions(i), offset == 0 ? 0 : request.getBaseTimestamp() + offset);
+            results.put(request.getPositions(i), resultAt(request, i));
         }
         return results;
+    }
+
+    private static long resultAt(Request request, int index) {
+        long offset = request.getTimestampOffsets(index);
+        return offset == 0 ? 0 : request.getBaseTimestamp() + offset;
     }
 
     /** Whether the client has finished with the sequence number, or has used it for other mutations. */
@@ -186,6 +178,20 @@ final class RetryRecords {
                                 && request.getPositionsList().contains(place.getPosition()));
     }
 
+    /** Whether the mutation follows one that has met a lock. Its client sends that one again, and it must not be overtaken. */
+    boolean followsLockedKey(Mutation mutation, WriteRequest write) {
+        if (mutation.hasFollows()) {
+            for (Request request : client(write).getRequestsList()) {
+                if (request.getSequence() == mutation.getFollows().getSequence()) {
+                    int index = request.getPositionsList()
+                            .indexOf(mutation.getFollows().getPosition());
+                    return index >= 0 && resultAt(request, index) == EntryWrites.LOCKED;
+                }
+            }
+        }
+        return false;
+    }
+
     /** As much of its client's record as still matters beside the request. */
     private ClientRecord client(WriteRequest write) {
         return clients.isOutdatedBy(write) ? ClientRecord.getDefaultInstance() : clients.get(write.getClientId());
@@ -199,6 +205,20 @@ final class RetryRecords {
      */
     void remember(WriteRequest write, List<Long> results, long last) {
         List<ClientRecord> changed = new ArrayList<>(1);
+        long firstSent = giveUp(write, last, changed);
+        changed.add(recordAfter(write, results, firstSent, last));
+        changed.forEach(this::put);
+    }
+
+    /** Only rules out those requests, for an attempt that needs no record of its own. */
+    void giveUp(WriteRequest write, long last) {
+        List<ClientRecord> changed = new ArrayList<>();
+        var _ = giveUp(write, last, changed);
+        changed.forEach(this::put);
+    }
+
+    /** Adds the records of other clients that this changes, and gives the time at which the request counts as first sent. */
+    private long giveUp(WriteRequest write, long last, List<ClientRecord> changed) {
         long firstSent = write.getFirstSentTimestamp();
         horizon = Math.max(horizon, Math.min(write.getGivenUpBefore(), last - MAX_IDLE_MICROS));
         for (WriteRequest.GivenUp givenUp : write.getGivenUpList()) {
@@ -219,8 +239,7 @@ final class RetryRecords {
                         .build());
             }
         }
-        changed.add(recordAfter(write, results, firstSent, last));
-        changed.forEach(this::put);
+        return firstSent;
     }
 
     private ClientRecord recordAfter(WriteRequest write, List<Long> results, long firstSent, long last) {

@@ -42,11 +42,15 @@ public final class Rows {
         List<Span> spans = new ArrayList<>();
         for (int stratum = 0; stratum < STRATA.size(); stratum++) {
             if (STRATA.get(stratum).overlaps(band)) {
-                byte[] end = storeKey(tableId, keys.hasEnd() ? stratum : stratum + 1, keys.end());
-                spans.add(new Span(Space.ROWS, storeKey(tableId, stratum, keys.start()), end));
+                spans.add(span(tableId, stratum, keys));
             }
         }
         return spans;
+    }
+
+    static Span span(long tableId, int stratum, KeyRange keys) {
+        byte[] end = storeKey(tableId, keys.hasEnd() ? stratum : stratum + 1, keys.end());
+        return new Span(Space.ROWS, storeKey(tableId, stratum, keys.start()), end);
     }
 
     /** The row's key in the store. */
@@ -94,7 +98,11 @@ public final class Rows {
         return stratum;
     }
 
-    private static byte[] storeKey(long tableId, int stratum, Key key) {
+    static int stratumOf(byte[] storeKey) {
+        return storeKey[Long.BYTES];
+    }
+
+    static byte[] storeKey(long tableId, int stratum, Key key) {
         return ByteBuffer.allocate(PREFIX_BYTES + key.bytes().length)
                 .putLong(tableId)
                 .put((byte) stratum)

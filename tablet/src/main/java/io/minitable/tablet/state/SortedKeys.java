@@ -10,17 +10,21 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sorted set of keys that takes little more memory than their bytes, since a commit may lock millions. A {@code TreeSet} takes
- * about 90 bytes for a key of 9, and this about 20.
+ * A sorted map from keys to small notes, which takes little more memory than their bytes, since a commit may lock millions. A {@code TreeMap}
+ * needs three objects for each.
  *
  * <p>The keys lie back to back in leaves. No leaf is empty, and each is filed under a key that is at most its first, and above all
  * those of the leaves before it.
  */
-final class SortedKeys implements Iterable<Key> {
+final class SortedKeys implements Iterable<SortedKeys.Entry> {
+    static final int ABSENT = -1;
+
     private static final int LEAF_KEYS = 64;
 
     private final TreeMap<Key, Leaf> leaves = new TreeMap<>();
     private int size;
+
+    record Entry(Key key, int note) {}
 
     int size() {
         return size;
@@ -30,9 +34,14 @@ final class SortedKeys implements Iterable<Key> {
         return size == 0;
     }
 
-    boolean contains(Key key) {
+    /** The key's note, or {@link #ABSENT}. */
+    int get(Key key) {
         Map.Entry<Key, Leaf> filed = leaves.floorEntry(key);
-        return filed != null && filed.getValue().search(key) >= 0;
+        if (filed == null) {
+            return ABSENT;
+        }
+        int found = filed.getValue().search(key);
+        return found < 0 ? ABSENT : filed.getValue().notes[found];
     }
 
     boolean overlaps(KeyRange range) {
@@ -53,8 +62,8 @@ final class SortedKeys implements Iterable<Key> {
         return next == null ? null : next.getValue().key(0);
     }
 
-    /** Says whether the key is new. */
-    boolean add(Key key) {
+    /** Returns the note that it replaces, or {@link #ABSENT}. */
+    int put(Key key, int note) {
         Map.Entry<Key, Leaf> filed = leaves.floorEntry(key);
         Leaf leaf = filed != null ? filed.getValue() : leaves.isEmpty() ? new Leaf() : takeFirstLeaf();
         if (filed == null) {
@@ -62,16 +71,18 @@ final class SortedKeys implements Iterable<Key> {
         }
         int found = leaf.search(key);
         if (found >= 0) {
-            return false;
+            int replaced = leaf.notes[found];
+            leaf.notes[found] = note;
+            return replaced;
         }
-        leaf.insert(-found - 1, key);
+        leaf.insert(-found - 1, key, note);
         size++;
         if (leaf.count > LEAF_KEYS) {
             // Keys often come in order, and then leave full leaves behind.
             Leaf upper = leaf.cutAt(-found - 1 == LEAF_KEYS ? LEAF_KEYS : LEAF_KEYS / 2);
             leaves.put(upper.key(0), upper);
         }
-        return true;
+        return ABSENT;
     }
 
     private Leaf takeFirstLeaf() {
@@ -113,7 +124,7 @@ final class SortedKeys implements Iterable<Key> {
     }
 
     @Override
-    public Iterator<Key> iterator() {
+    public Iterator<Entry> iterator() {
         Iterator<Leaf> rest = leaves.values().iterator();
         return new Iterator<>() {
             private Leaf leaf = new Leaf();
@@ -125,7 +136,7 @@ final class SortedKeys implements Iterable<Key> {
             }
 
             @Override
-            public Key next() {
+            public Entry next() {
                 if (!hasNext()) {
                     throw new NoSuchElementException();
                 }
@@ -133,7 +144,7 @@ final class SortedKeys implements Iterable<Key> {
                     leaf = rest.next();
                     index = 0;
                 }
-                return leaf.key(index++);
+                return new Entry(leaf.key(index), leaf.notes[index++]);
             }
         };
     }
@@ -142,6 +153,7 @@ final class SortedKeys implements Iterable<Key> {
     private static final class Leaf {
         private byte[] bytes = {};
         private int[] starts = {0};
+        private int[] notes = {};
         private int count;
 
         Key key(int index) {
@@ -165,7 +177,7 @@ final class SortedKeys implements Iterable<Key> {
             return -low - 1;
         }
 
-        void insert(int index, Key key) {
+        void insert(int index, Key key, int note) {
             int length = key.bytes().length;
             int used = starts[count];
             if (used + length > bytes.length) {
@@ -173,7 +185,10 @@ final class SortedKeys implements Iterable<Key> {
             }
             if (count + 2 > starts.length) {
                 starts = Arrays.copyOf(starts, Math.min(2 * count, LEAF_KEYS) + 2);
+                notes = Arrays.copyOf(notes, starts.length - 1);
             }
+            System.arraycopy(notes, index, notes, index + 1, count - index);
+            notes[index] = note;
             System.arraycopy(bytes, starts[index], bytes, starts[index] + length, used - starts[index]);
             System.arraycopy(key.bytes(), 0, bytes, starts[index], length);
             for (int i = ++count; i > index; i--) {
@@ -188,6 +203,7 @@ final class SortedKeys implements Iterable<Key> {
             upper.bytes = Arrays.copyOfRange(bytes, starts[index], starts[count]);
             upper.starts = new int[upper.count + 1];
             Arrays.setAll(upper.starts, i -> starts[index + i] - starts[index]);
+            upper.notes = Arrays.copyOfRange(notes, index, count);
             count = index;
             bytes = Arrays.copyOf(bytes, starts[index]);
             return upper;

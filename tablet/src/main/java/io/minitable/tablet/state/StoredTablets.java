@@ -1,9 +1,9 @@
 package io.minitable.tablet.state;
 
 import io.minitable.core.HashBand;
+import io.minitable.core.KeyRange;
 import io.minitable.core.KeyRangeMap;
 import io.minitable.protocol.AbandonReplicaRequest;
-import io.minitable.protocol.ClientRecord;
 import io.minitable.protocol.GroupMembers;
 import io.minitable.protocol.TabletDescriptor;
 import io.minitable.protocol.TabletProgress;
@@ -29,7 +29,9 @@ public final class StoredTablets {
     public static Tablet create(Store store, TabletDescriptor tablet) {
         TabletRecord.Builder empty =
                 TabletRecord.newBuilder().setFormatVersion(Formats.VERSION).setTableId(tablet.getTableId());
-        return complete(store, founded(empty, tablet), TabletProgress.getDefaultInstance(), List.of());
+        TabletRecord record = founded(empty, tablet);
+        TabletProgress progress = TabletProgress.getDefaultInstance();
+        return complete(store, record, progress, new TabletMemory(record, progress));
     }
 
     /** The change log may hold records of the tablet that had the keys before, which a history of its own tells apart. */
@@ -66,7 +68,7 @@ public final class StoredTablets {
                         .map(successor -> founded(old.record().toBuilder().setLogFrom(old.lastEntry()), successor))
                         .toList(),
                 taken.gaps(old.range()).stream()
-                        .flatMap(keys -> Rows.spans(old.tableId(), keys, HashBand.ALL).stream())
+                        .flatMap(keys -> rowSpans(old.tableId(), keys).stream())
                         .toList());
     }
 
@@ -105,10 +107,9 @@ public final class StoredTablets {
         store.write(batch -> batch.put(Space.STATE, StateKeys.record(record.getTabletId()), incomplete));
     }
 
-    /** Makes a tablet of the entries that are already in the store, which include these retry records. */
-    public static Tablet complete(
-            Store store, TabletRecord record, TabletProgress progress, List<ClientRecord> clients) {
-        return Tablet.found(store, record, progress, RetryRecords.of(clients, progress.getRetryHorizon()), _ -> {});
+    /** Makes a tablet of the entries that are already in the store, all of which the memory has been given. */
+    public static Tablet complete(Store store, TabletRecord record, TabletProgress progress, TabletMemory memory) {
+        return Tablet.found(store, record, progress, memory);
     }
 
     /** Deletes a tablet's state and rows. Its change records stay true, and are left to age out of the log. */
@@ -119,8 +120,24 @@ public final class StoredTablets {
         });
     }
 
+    /** With the staged rows, last. */
     public static List<Span> rowSpans(TabletRecord record) {
-        return Rows.spans(record.getTableId(), Messages.range(record.getKeys()), HashBand.ALL);
+        return rowSpans(record.getTableId(), Messages.range(record.getKeys()));
+    }
+
+    static List<Span> rowSpans(long tableId, KeyRange keys) {
+        List<Span> spans = new ArrayList<>(Rows.spans(tableId, keys, HashBand.ALL));
+        spans.add(StagedRows.span(tableId, keys));
+        return spans;
+    }
+
+    static Span stagedSpan(TabletRecord record) {
+        return StagedRows.span(record.getTableId(), Messages.range(record.getKeys()));
+    }
+
+    /** Its retry records, parts and outcomes. */
+    static List<Span> stateSpans(TabletRecord record) {
+        return List.of(StateKeys.clients(record.getTabletId()), StateKeys.commits(record.getTabletId()));
     }
 
     /** The spans of rows that belong to none of these tablets. */

@@ -1,5 +1,7 @@
 package io.minitable.tablet.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.minitable.core.HashBand;
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
@@ -26,6 +28,7 @@ import io.minitable.tablet.storage.Span;
 import io.minitable.tablet.storage.Store;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -39,8 +42,8 @@ public final class Tablet {
     private final Store store;
     private final RetryRecords retries;
     private final ChangeTail tail;
-    private final Parts parts = new Parts();
-    private final Outcomes outcomes = new Outcomes();
+    private final Parts parts;
+    private final Outcomes outcomes;
     private TabletRecord record;
     private KeyRange range;
 
@@ -67,18 +70,29 @@ public final class Tablet {
     /**
      * The outcome of one entry.
      *
-     * @param writes one for each of its requests
+     * @param writes one for each of its requests, or of its commits' steps
      * @param changes in order of timestamp; of a large entry only the first
      * @param changesCompleteTo none at or below this timestamp is left out
      * @param child the right half, if the entry split the tablet
+     * @param commitsChanged whether it changed a part or an outcome
      */
     public record Applied(
             List<WriteResult> writes,
             List<Change> changes,
             long changesCompleteTo,
-            @Nullable Tablet child) {}
+            @Nullable Tablet child,
+            boolean commitsChanged) {}
 
-    private Tablet(Store store, TabletRecord record, TabletProgress progress, RetryRecords retries, ChangeTail tail) {
+    private Tablet(
+            Store store,
+            TabletRecord record,
+            TabletProgress progress,
+            RetryRecords retries,
+            Parts parts,
+            Outcomes outcomes,
+            ChangeTail tail) {
+        this.parts = parts;
+        this.outcomes = outcomes;
         this.store = store;
         this.record = record;
         this.range = Messages.range(record.getKeys());
@@ -94,11 +108,11 @@ public final class Tablet {
 
     /** The tablet whose rows and retry records, if it has any, are in the store. */
     static Tablet open(Store store, TabletRecord record, TabletProgress progress) {
-        RetryRecords retries = RetryRecords.load(store, record.getTabletId(), progress.getRetryHorizon());
+        TabletMemory memory = TabletMemory.load(store, record, progress);
         var tail = new ChangeTail(progress.getLast());
         var stored = new RowsBefore(store, record.getTableId(), new Capture(record), List.of(), RowWidth.UNKNOWN);
         new ChangeWriter(store, record, stored, tail, _ -> {}).recover();
-        return new Tablet(store, record, progress, retries, tail);
+        return new Tablet(store, record, progress, memory.retries(), memory.parts(), memory.outcomes(), tail);
     }
 
     /** Differs after any change to the rows. */
@@ -111,22 +125,41 @@ public final class Tablet {
     }
 
     /** Stores a tablet that has finished all its entries, and whose rows are in the store. */
-    static Tablet found(
-            Store store,
-            TabletRecord record,
-            TabletProgress progress,
-            RetryRecords retries,
-            Consumer<Batch> sameBatch) {
-        var tablet = new Tablet(store, record, progress, retries, new ChangeTail(progress.getLast()));
-        store.write(sameBatch.andThen(tablet::save));
+    static Tablet found(Store store, TabletRecord record, TabletProgress progress, TabletMemory memory) {
+        var tablet = new Tablet(
+                store,
+                record,
+                progress,
+                memory.retries(),
+                memory.parts(),
+                memory.outcomes(),
+                new ChangeTail(progress.getLast()));
+        store.write(tablet::save);
         return tablet;
     }
 
-    /** Hands its rows, time and retry records to tablets with these records, in one batch that also ends this one. */
+    /** Hands its rows, time, retry records, parts and outcomes to tablets with these records, in one batch that also ends this one. */
     List<Tablet> succeededBy(List<TabletRecord> successors, List<Span> droppedRows) {
-        List<Tablet> heirs = successors.stream()
-                .map(successor -> new Tablet(store, successor, progress(0), retries.copy(), new ChangeTail(last)))
-                .toList();
+        List<Tablet> heirs = new ArrayList<>();
+        for (TabletRecord successor : successors.stream()
+                .sorted(Comparator.comparing(
+                                (TabletRecord each) -> Key.from(each.getKeys().getStart()))
+                        .reversed())
+                .toList()) {
+            KeyRange keys = Messages.range(successor.getKeys());
+            if (keys.hasEnd()) {
+                var _ = parts.cutAt(keys.end());
+                var _ = outcomes.cutAt(keys.end());
+            }
+            heirs.addFirst(new Tablet(
+                    store,
+                    successor,
+                    progress(0),
+                    retries.copy(),
+                    parts.cutAt(keys.start()),
+                    outcomes.cutAt(keys.start()),
+                    new ChangeTail(last)));
+        }
         store.write(batch -> {
             batch.delete(StateKeys.everything(id()));
             droppedRows.forEach(batch::delete);
@@ -173,27 +206,31 @@ public final class Tablet {
             record = record.toBuilder().setMostCells(mostCells).build();
         }
         RowsBefore stored = new RowsBefore(store, tableId(), capture, command.getKnownRowsList(), mostCells);
-        EntryWrites writes = new EntryWrites(stored, range, retries, last, record.getWritten(), command);
+        EntryWrites writes = new EntryWrites(stored, range, retries, parts, last, record.getWritten(), command);
         List<WriteResult> results = new ArrayList<>(command.getWritesCount());
-        MinitableException refusal = command.getWritesCount() == 0 ? null : refusalOfWrites();
         for (WriteRequest write : command.getWritesList()) {
-            if (write.hasExpiredBy() && !LoggedExpiry.allows(record, write.getExpiredBy())) {
-                results.add(new WriteResult.Refused(
-                        SqlState.NOT_IN_PREREQUISITE_STATE.error("the table's ttl has changed")));
-            } else if (refusal == null && isScreenedTooEarly(write)) {
-                results.add(new WriteResult.Refused(SqlState.OVERLOADED.error(
-                        "the table was altered while the write waited", "Nothing was written. Try again.")));
-            } else {
-                results.add(refusal == null ? writes.apply(write) : new WriteResult.Refused(refusal));
-            }
+            results.add(apply(write, writes, command));
         }
-        if (unchangedSince == 0 || !writes.changes().isEmpty()) {
+        List<Change> changes = writes.changes();
+        if (unchangedSince == 0 || !changes.isEmpty()) {
             unchangedSince = writes.last();
         }
         long next = Math.max(writes.last(), Overrun.fixedBy(command));
+        if (command.hasCommits()) {
+            checkState(command.getWritesCount() == 0, "an entry has both writes and steps");
+            var steps = new EntrySteps(this, command, next);
+            results = steps.apply();
+            next = Math.max(steps.time(), command.getCommits().getDrainTo());
+            changes = drain(command).run(next);
+            if (!changes.isEmpty()) {
+                // They may lie below earlier changes, and yet the version has to differ.
+                unchangedSince = Math.max(unchangedSince + 1, changes.getLast().timestamp());
+                next = Math.max(next, unchangedSince);
+            }
+        }
         era = Overrun.eraAfter(era, command, last, next);
         last = next;
-        lastWrite = writes.changes().isEmpty() ? lastWrite : last;
+        lastWrite = changes.isEmpty() ? lastWrite : last;
         boolean firstWritten = writes.isWritten() && !record.getWritten();
         if (firstWritten) {
             record = record.toBuilder().setWritten(true).setWrittenSince(last).build();
@@ -203,6 +240,7 @@ public final class Tablet {
                 command.getColumns().getCatalogVersion() > record.getColumns().getCatalogVersion();
         if (altered) {
             record = LoggedExpiry.withColumns(record, command.getColumns());
+            parts.lapseScreenedBefore(command.getColumns().getCatalogVersion());
         }
         if (LoggedExpiry.takesMarkOf(record, command)) {
             record = record.toBuilder().setExpiryMark(command.getExpiryMark()).build();
@@ -210,6 +248,9 @@ public final class Tablet {
 
         if (TableFences.areChangedBy(command)) {
             record = TableFences.after(record, command);
+        }
+        if (command.getRaisedFencesCount() > 0) {
+            parts.lapseScreenedBefore(Long.MAX_VALUE);
         }
 
         TabletRecord before = record;
@@ -221,7 +262,9 @@ public final class Tablet {
                 || command.hasExpiryMark()
                 || TableFences.areChangedBy(command)
                 || command.getActionCase() != TabletCommand.ActionCase.ACTION_NOT_SET;
-        new ChangeWriter(store, before, stored, tail, watcher).write(writes, batch -> {
+        outcomes.expire(last);
+        boolean commitsChanged = parts.hasUnsaved() || outcomes.hasUnsaved();
+        new ChangeWriter(store, before, stored, tail, watcher).write(changes, writes.unfinished(), batch -> {
             if (recordChanged) {
                 saveRecord(batch);
             }
@@ -236,7 +279,33 @@ public final class Tablet {
         long completeTo = writes.unfinished().isEmpty()
                 ? Long.MAX_VALUE
                 : writes.unfinished().getFirst().getTimestamp() - 1;
-        return new Applied(results, writes.changes(), completeTo, child);
+        return new Applied(results, changes, completeTo, child, commitsChanged);
+    }
+
+    private WriteResult apply(WriteRequest write, EntryWrites writes, TabletCommand command) {
+        if (write.hasExpiredBy() && !LoggedExpiry.allows(record, write.getExpiredBy())) {
+            return new WriteResult.Refused(SqlState.NOT_IN_PREREQUISITE_STATE.error("the table's ttl has changed"));
+        }
+        MinitableException refusal = refusalOfWrites();
+        if (refusal != null) {
+            return new WriteResult.Refused(refusal);
+        }
+        if (isScreenedTooEarly(write)) {
+            return new WriteResult.Refused(SqlState.OVERLOADED.error(
+                    "the table was altered while the write waited", "Nothing was written. Try again."));
+        }
+        return write.hasStage()
+                ? new Staging(writes, range, capture, parts, outcomes, command).apply(write)
+                : writes.apply(write);
+    }
+
+    private Drain drain(TabletCommand command) {
+        return new Drain(store, tableId(), capture, parts, command.getCommits());
+    }
+
+    /** How many results an entry has. */
+    public static int resultCount(TabletCommand command) {
+        return command.getWritesCount() + command.getCommits().getStepsCount();
     }
 
     /** Whether its leader checked it by earlier columns than the tablet has now. Its client sends it again, to be checked anew. */
@@ -253,10 +322,11 @@ public final class Tablet {
         }
         skip(index);
         return new Applied(
-                Collections.nCopies(command.getWritesCount(), new WriteResult.Elsewhere()),
+                Collections.nCopies(resultCount(command), new WriteResult.Elsewhere()),
                 List.of(),
                 Long.MAX_VALUE,
-                null);
+                null,
+                false);
     }
 
     /** The neighbour that this tablet would absorb if it applied the entry now. */
@@ -276,7 +346,9 @@ public final class Tablet {
         unchangedSince = Math.max(unchangedSince, theirs.getUnchangedSince());
         lastWrite = right.wasWritten() ? Math.max(lastWrite, theirs.getUnchangedSince()) : lastWrite;
         era = right.era(era);
-        retries.absorb(right.clients(), theirs.getRetryHorizon());
+        TabletMemory memory = right.memory();
+        retries.absorb(memory.clients(), theirs.getRetryHorizon());
+        outcomes.absorb(memory.outcomes());
         tail.beginAfter(theirs.getUnchangedSince());
         unwatch();
     }
@@ -301,9 +373,9 @@ public final class Tablet {
         tail.trim(time);
     }
 
-    /** Whether an entry at this time would let it forget a client. */
+    /** Whether an entry at this time would let it forget a client or an outcome. */
     public boolean hasExpiredClients(long time) {
-        return retries.hasExpired(time);
+        return retries.hasExpired(time) || outcomes.hasExpired(time);
     }
 
     public boolean isOnBranch(long branchId) {
@@ -330,10 +402,17 @@ public final class Tablet {
             case CAPTURE -> {
                 record = capture.change(record, command.getCapture(), last);
                 capture = new Capture(record);
+                parts.classify(capture);
             }
             case SEAL -> seal(index);
-            case FREEZE ->
-                record = record.toBuilder().setFrozen(true).setShapeIndex(index).build();
+            case FREEZE -> {
+                if (parts.isEmpty()) {
+                    record = record.toBuilder()
+                            .setFrozen(true)
+                            .setShapeIndex(index)
+                            .build();
+                }
+            }
             case NEW_HISTORY ->
                 record = record.toBuilder()
                         .setHistory(command.getNewHistory().getId())
@@ -378,6 +457,8 @@ public final class Tablet {
                         .setEra(era)
                         .build(),
                 retries.copy(),
+                parts.cutAt(key),
+                outcomes.cutAt(key),
                 tail.copy());
         child.watcher = watcher;
         return child;
@@ -428,6 +509,10 @@ public final class Tablet {
 
     private void saveProgress(Batch batch, long index) {
         retries.save(batch, id(), last);
+        if (parts.hasUnsaved() || outcomes.hasUnsaved()) {
+            parts.save(batch, record);
+            outcomes.save(batch, id());
+        }
         batch.put(Space.STATE, StateKeys.progress(id()), progress(index).toByteArray());
     }
 
@@ -438,6 +523,7 @@ public final class Tablet {
                 .setLast(last)
                 .setUnchangedSince(unchangedSince)
                 .setRetryHorizon(retries.horizon())
+                .setOutcomeHorizon(outcomes.horizon())
                 .setEra(era)
                 .build();
     }
@@ -523,9 +609,9 @@ public final class Tablet {
         return retries.loggedPage(write);
     }
 
-    /** What its retry records take in a message. */
+    /** What its retry records and outcomes take in a message. */
     public long retryBytes() {
-        return retries.bytes();
+        return retries.bytes() + outcomes.bytes();
     }
 
     /** The timestamp of the latest entry with writes that this object has applied, or 0. */
@@ -547,8 +633,10 @@ public final class Tablet {
         return capture.bands();
     }
 
+    /** Empty also while a part may still add a change at or below that time. */
     public OptionalLong completeFrom(HashBand band) {
-        return capture.completeFrom(record, band);
+        OptionalLong from = capture.completeFrom(record, band);
+        return parts.isEmpty() || from.orElse(0) < parts.capturedFrom() ? from : OptionalLong.empty();
     }
 
     public long tailFrom() {
@@ -572,6 +660,11 @@ public final class Tablet {
                 capture,
                 entry.getKnownRowsList(),
                 entry.getCountsCells() ? RowWidth.of(record) : RowWidth.UNKNOWN);
+    }
+
+    /** The store's keys of the rows that the entry would read if it were applied next. */
+    public List<byte[]> rowsToRead(TabletCommand entry) {
+        return entry.hasCommits() ? drain(entry).toRead() : rowsBefore(entry).toRead(entry.getWritesList());
     }
 
     /** The store's keys of the rows that a new request would read if it were applied next. */

@@ -142,7 +142,7 @@ public final class DeleteService {
                 SweepResponse.newBuilder().setLateAt(late.nowMicros()).build();
             case WriteResult.Elsewhere _ -> redirect(request);
             case WriteResult.Refused refused -> throw refused.error();
-            case WriteResult.TooEarly _, WriteResult.LeftOut _ ->
+            case WriteResult.TooEarly _, WriteResult.LeftOut _, WriteResult.Staged _ ->
                 throw new IllegalStateException("a page was answered with " + swept.result());
         };
     }

@@ -1,0 +1,261 @@
+package io.minitable.tablet.replica;
+
+import io.minitable.core.Gate;
+import io.minitable.core.Key;
+import io.minitable.core.Micros;
+import io.minitable.core.SqlState;
+import io.minitable.protocol.CommitId;
+import io.minitable.protocol.CommitState;
+import io.minitable.protocol.CommitStep;
+import io.minitable.protocol.TabletCommand;
+import io.minitable.protocol.TabletCommand.Commits;
+import io.minitable.rpc.Loop;
+import io.minitable.rpc.NotLeaderException;
+import io.minitable.tablet.state.CommitPart;
+import io.minitable.tablet.state.Parts;
+import io.minitable.tablet.state.WriteResult;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a leader's work for commits into its log: the steps that it is sent, the lapses of parts whose coordinators are silent, and the
+ * drains of decided parts. All that is due at one turn shares an entry. None of it waits behind writes or is refused for a full disk,
+ * since it is what ends locks and frees staged rows.
+ *
+ * <p>It works from the tablet's parts alone, so a new leader goes on where the last one stopped.
+ */
+final class CommitProposer {
+    private static final int MAX_WAITING = 4096;
+    private static final int ENTRY_BYTES = 512 << 10;
+    static final int ENTRIES_IN_FLIGHT = 3;
+
+    /** A drain is applied in one go, on the loop that all of a node's tablets share. */
+    private static final int DRAIN_KEYS = 2048;
+
+    private static final int DRAIN_BYTES = 1 << 20;
+
+    /** Silence is counted in checks, so a leader that was paused does not blame the coordinators. */
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+    private static final int CHECKS_TO_LAPSE = 12;
+    private static final Duration RETRY = Duration.ofMillis(50);
+
+    /** A timestamp that is further ahead is from a tablet that has overrun the clock, and is not waited for. */
+    private static final long MAX_WAIT_MICROS = 30 * Micros.PER_SECOND;
+
+    private record Waiting(Commits.Step step, CompletableFuture<CommitState> result) {}
+
+    private final Loop loop;
+    private final ProposalTurns turns;
+    private final Replicas replicas;
+    private final Replica replica;
+    private final Parts parts;
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private final List<Commits> inFlight = new ArrayList<>();
+
+    /** For each staged part, the checks since its coordinator was last heard. */
+    private Map<CommitId, Integer> silences = new HashMap<>();
+
+    private Loop.@Nullable Timer drainTimer;
+    private boolean proposesSoon;
+    private boolean checksSoon;
+
+    CommitProposer(Loop loop, ProposalTurns turns, Replicas replicas, Replica replica) {
+        this.loop = loop;
+        this.turns = turns;
+        this.replicas = replicas;
+        this.replica = replica;
+        this.parts = replica.tablet().parts();
+    }
+
+    CompletableFuture<CommitState> step(Key key, CommitStep step) {
+        if (waiting.size() >= MAX_WAITING || !isOpen()) {
+            return CompletableFuture.failedFuture(
+                    SqlState.OVERLOADED.error("tablet " + replica.id() + " cannot log a commit's step just now"));
+        }
+        hear(step.getCommit());
+        var next = new Waiting(
+                Commits.Step.newBuilder()
+                        .setKey(key.toByteString())
+                        .setStep(withTimeToSend(step))
+                        .build(),
+                new CompletableFuture<>());
+        waiting.addLast(next);
+        proposeSoon();
+        return next.result();
+    }
+
+    /** A node that has lost its disk may lead before it has heard of the cluster's version. */
+    private boolean isOpen() {
+        return Gate.ATOMIC_COMMITS.isOpenAt(replicas.clusterVersion());
+    }
+
+    private CommitStep withTimeToSend(CommitStep step) {
+        CommitPart part = parts.get(step.getCommit());
+        return part == null || !step.hasHold()
+                ? step
+                : step.toBuilder()
+                        .setHold(step.getHold().toBuilder()
+                                .setLeadMicros(step.getHold().getLeadMicros() + PartTimes.sendingMicros(part)))
+                        .build();
+    }
+
+    /** Keeps the commit's part from lapsing for a while. */
+    void hear(CommitId commit) {
+        silences.remove(commit);
+    }
+
+    /** Call it when the parts or the leader have changed. It does not call back into the group. */
+    void review() {
+        if (!parts.isEmpty() && replica.leading()) {
+            proposeSoon();
+            checkSoon();
+        }
+    }
+
+    private void checkSoon() {
+        if (!checksSoon) {
+            checksSoon = true;
+            loop.schedule(CHECK_INTERVAL, () -> {
+                checksSoon = false;
+                Map<CommitId, Integer> counted = new HashMap<>();
+                parts.all().stream()
+                        .filter(part -> part.state() == CommitPart.State.STAGED && replica.leading())
+                        .forEach(part -> counted.put(part.id(), silences.getOrDefault(part.id(), 0) + 1));
+                silences = counted;
+                review();
+            });
+        }
+    }
+
+    private void proposeSoon() {
+        if (!proposesSoon) {
+            proposesSoon = true;
+            turns.atNextTurn(() -> {
+                proposesSoon = false;
+                propose();
+            });
+        }
+    }
+
+    private void propose() {
+        if (!replica.leading()) {
+            while (!waiting.isEmpty()) {
+                waiting.removeFirst().result().completeExceptionally(replica.notLeader());
+            }
+            return;
+        }
+        if (inFlight.size() >= ENTRIES_IN_FLIGHT || !isOpen()) {
+            return;
+        }
+        Commits.Builder work = Commits.newBuilder();
+        List<Waiting> packed = new ArrayList<>();
+        for (int bytes = 0; bytes < ENTRY_BYTES && !waiting.isEmpty(); ) {
+            packed.add(waiting.removeFirst());
+            work.addSteps(packed.getLast().step());
+            bytes += packed.getLast().step().getSerializedSize();
+        }
+        addLapses(work);
+        addDrains(work);
+        if (work.getStepsCount() > 0 || work.getDrainsCount() > 0) {
+            log(work.setDrainKeys(DRAIN_KEYS).setDrainBytes(DRAIN_BYTES).build(), packed);
+        }
+    }
+
+    private void addLapses(Commits.Builder work) {
+        for (CommitPart part : parts.all()) {
+            if (silences.getOrDefault(part.id(), 0) > CHECKS_TO_LAPSE) {
+                silences.remove(part.id());
+                work.addLapsed(part.id()).addDrains(part.id());
+            }
+        }
+    }
+
+    /** Names the parts that are due, also by the entry's own steps, and sets the timer for the next. Small ones go first. */
+    private void addDrains(Commits.Builder work) {
+        Map<CommitId, Long> told = new HashMap<>();
+        for (Commits.Step logged : work.getStepsList()) {
+            CommitStep step = logged.getStep();
+            if (step.hasTell() || step.hasDecide()) {
+                told.putIfAbsent(
+                        step.getCommit(),
+                        Math.max(
+                                step.getTell().getCommitTimestamp(),
+                                step.getDecide().getCommitTimestamp()));
+            }
+        }
+        long nowMicros = replicas.time().read().upperMicros();
+        long nextMicros = Long.MAX_VALUE;
+        for (CommitPart part : parts.all().stream()
+                .filter(each -> (each.isDecided() || told.containsKey(each.id())) && !isCoveredInFlight(each))
+                .sorted(Comparator.comparingInt(CommitPart::size))
+                .toList()) {
+            long timestamp = part.isDecided() ? part.commitTimestamp() : told.getOrDefault(part.id(), 0L);
+            long dueMicros = timestamp == 0 ? 0 : timestamp + PartTimes.drainDelayMicros(part);
+            if (nowMicros == 0
+                    || dueMicros <= Math.max(nowMicros, replica.last())
+                    || dueMicros > nowMicros + MAX_WAIT_MICROS) {
+                work.addDrains(part.id()).setDrainTo(Math.max(work.getDrainTo(), timestamp));
+            } else {
+                nextMicros = Math.min(nextMicros, dueMicros);
+            }
+        }
+        if (nextMicros != Long.MAX_VALUE) {
+            drainAfter(Duration.of(nextMicros - nowMicros, ChronoUnit.MICROS));
+        }
+    }
+
+    /** Whether the entries in flight may well end the part. One more would then be wasted. */
+    private boolean isCoveredInFlight(CommitPart part) {
+        long entries = inFlight.stream()
+                .filter(work -> work.getDrainsList().contains(part.id()))
+                .count();
+        return entries > 0 && part.size() <= entries * DRAIN_KEYS && part.bytes() <= entries * DRAIN_BYTES;
+    }
+
+    private void drainAfter(Duration wait) {
+        if (drainTimer != null) {
+            drainTimer.cancel();
+        }
+        drainTimer = loop.schedule(wait, this::propose);
+    }
+
+    private void log(Commits work, List<Waiting> packed) {
+        inFlight.add(work);
+        replica.proposer()
+                .commandWithResults(TabletCommand.newBuilder().setCommits(work))
+                .whenComplete((results, failure) -> {
+                    inFlight.remove(work);
+                    if (failure == null) {
+                        proposeSoon();
+                        for (int i = 0; i < packed.size(); i++) {
+                            answer(packed.get(i).result(), results.get(i));
+                        }
+                    } else {
+                        drainAfter(RETRY);
+                        packed.forEach(step -> step.result().completeExceptionally(failure));
+                    }
+                });
+        if (inFlight.contains(work)) {
+            proposeSoon();
+        }
+    }
+
+    private static void answer(CompletableFuture<CommitState> answer, WriteResult result) {
+        switch (result) {
+            case WriteResult.Staged staged -> answer.complete(staged.state());
+            case WriteResult.Refused refused -> answer.completeExceptionally(refused.error());
+            case WriteResult.Elsewhere _ -> answer.completeExceptionally(new NotLeaderException(null));
+            default -> throw new IllegalStateException("a commit's step has the result " + result);
+        }
+    }
+}

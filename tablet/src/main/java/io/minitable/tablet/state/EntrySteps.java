@@ -1,0 +1,109 @@
+package io.minitable.tablet.state;
+
+import io.minitable.core.Key;
+import io.minitable.core.MinitableException;
+import io.minitable.protocol.CommitId;
+import io.minitable.protocol.CommitOutcome;
+import io.minitable.protocol.CommitState;
+import io.minitable.protocol.CommitStep;
+import io.minitable.protocol.Decide;
+import io.minitable.protocol.OutcomeRecord;
+import io.minitable.protocol.Stage;
+import io.minitable.protocol.TabletCommand;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the steps of commits that one log entry has, and its lapses. Repeating a step changes nothing. */
+final class EntrySteps {
+    private final Tablet tablet;
+    private final Parts parts;
+    private final Outcomes outcomes;
+    private final TabletCommand entry;
+    private long time;
+
+    EntrySteps(Tablet tablet, TabletCommand entry, long time) {
+        this.tablet = tablet;
+        this.parts = tablet.parts();
+        this.outcomes = tablet.outcomes();
+        this.entry = entry;
+        this.time = time;
+    }
+
+    /** The tablet's time after the steps so far. */
+    long time() {
+        return time;
+    }
+
+    /** Gives a result for each step. */
+    List<WriteResult> apply() {
+        List<WriteResult> results = new ArrayList<>();
+        for (TabletCommand.Commits.Step step : entry.getCommits().getStepsList()) {
+            results.add(tablet.range().contains(Key.from(step.getKey())) ? apply(step) : new WriteResult.Elsewhere());
+        }
+        for (CommitId commit : entry.getCommits().getLapsedList()) {
+            CommitPart part = parts.get(commit);
+            if (part != null) {
+                parts.lapse(part);
+            }
+        }
+        return results;
+    }
+
+    private WriteResult apply(TabletCommand.Commits.Step logged) {
+        CommitStep step = logged.getStep();
+        CommitPart part = parts.get(step.getCommit());
+        CommitOutcome outcome = null;
+        switch (step.getStepCase()) {
+            case HOLD -> {
+                MinitableException refusal = tablet.refusalOfWrites();
+                if (refusal != null && (part == null || part.heldAt() == 0)) {
+                    return new WriteResult.Refused(refusal);
+                }
+                parts.hold(part == null ? emptyPart(step.getCommit()) : part, step.getHold(), time, entry);
+            }
+            case DECIDE -> {
+                outcome = decide(logged, part);
+                tell(part, outcome);
+            }
+            case TELL -> tell(part, step.getTell());
+            case ALL_TOLD -> outcomes.noteAllTold(step.getCommit());
+            case RENEW, STEP_NOT_SET -> throw new IllegalStateException("the log holds a step that does nothing");
+        }
+        CommitState.Builder state =
+                parts.state(step.getCommit(), tablet.record().getKeys(), time);
+        return new WriteResult.Staged(
+                List.of(), List.of(), (outcome == null ? state : state.setOutcome(outcome)).build());
+    }
+
+    /** Once held, it keeps late copies of requests from making a part here that the coordinator has not counted. */
+    private CommitPart emptyPart(CommitId commit) {
+        return parts.open(Stage.newBuilder().setCommit(commit).build(), 0, ++time);
+    }
+
+    private void tell(@Nullable CommitPart part, CommitOutcome outcome) {
+        if (part != null) {
+            parts.tell(part, outcome);
+        }
+    }
+
+    /** A fence waits for the home's own part, so without that nothing would keep the home until the others are told. */
+    private CommitOutcome decide(TabletCommand.Commits.Step logged, @Nullable CommitPart own) {
+        CommitId commit = logged.getStep().getCommit();
+        Decide decide = logged.getStep().getDecide();
+        CommitOutcome standing = outcomes.standing(commit, decide.getDeadline(), time);
+        if (standing != null) {
+            return standing;
+        }
+        OutcomeRecord.Builder record = OutcomeRecord.newBuilder()
+                .setCommit(commit)
+                .setHomeKey(logged.getKey())
+                .setDeadline(decide.getDeadline())
+                .setOutcome(Outcomes.ABORTED);
+        if (own != null && own.state() == CommitPart.State.HELD && own.heldAt() <= decide.getCommitTimestamp()) {
+            record.setOutcome(Outcomes.committedAt(decide.getCommitTimestamp())).addAllUntold(decide.getPartsList());
+        }
+        outcomes.add(record.build());
+        return record.getOutcome();
+    }
+}
