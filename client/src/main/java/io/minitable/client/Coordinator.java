@@ -2,6 +2,7 @@ package io.minitable.client;
 
 import io.minitable.core.KeyRange;
 import io.minitable.protocol.CommitId;
+import io.minitable.protocol.CommitKeys;
 import io.minitable.protocol.CommitStep;
 import io.minitable.protocol.Empty;
 import io.minitable.protocol.Hold;
@@ -44,6 +45,7 @@ record Coordinator(Environment environment, Servers servers, Writer writer, Lead
     /** The hold for all the parts of one attempt. Without a write whose key is the home, the controllers are. */
     Hold hold(@Nullable TableWrite home, long leadMicros) {
         Hold.Builder hold = Hold.newBuilder()
+                .setHome(CommitKeys.getDefaultInstance())
                 .setDeadline(writer.estimatedTime() + leadMicros + DEADLINE_MICROS)
                 .setLeadMicros(leadMicros)
                 .setAfterTimestamp(writer.latestTimestamp());
