@@ -297,6 +297,13 @@ public final class ControlClient {
         return change(CatalogChange.newBuilder().setCreateView(request));
     }
 
+    /** Does nothing if the view has been replaced or dropped. It needs {@code Gate.MIGRATED_VIEWS}. */
+    public CompletableFuture<String> addSources(ViewDescriptor view, List<ViewDescriptor.Source> sources) {
+        return change(CatalogChange.newBuilder()
+                .setCreateView(
+                        CreateView.newBuilder().setView(view).setReplace(true).addAllAddedSources(sources)));
+    }
+
     public CompletableFuture<String> dropViews(List<String> names, boolean cascade) {
         return change(CatalogChange.newBuilder()
                 .setDropViews(DropViews.newBuilder().addAllNames(names).setCascade(cascade)));

@@ -6,7 +6,10 @@ package io.minitable.core;
  */
 public enum Gate {
     /** Commits that stage their rows on tablets, and take effect at one timestamp. */
-    ATOMIC_COMMITS(6);
+    ATOMIC_COMMITS(6),
+
+    /** Adding the sources that a view of release 0.4 lacks. */
+    MIGRATED_VIEWS(6);
 
     private final int since;
 

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** A node's data folder, locked for as long as this is open. It gives the node its identity. */
 final class DataFolder implements AutoCloseable {
-    /** Releases before 0.4 know no cluster version, and read only format 1. So such a folder is marked as soon as it is opened. */
+    /** Releases before 0.4 know no cluster version, and read only format 1. So such a folder is marked before a role opens it. */
     static final int FORMAT = 2;
 
     private static final String IDENTITY_FILE = "node.json";
@@ -35,14 +35,14 @@ final class DataFolder implements AutoCloseable {
 
     private final Path path;
     private final FileChannel lock;
-    private final NodeRef self;
+    private final Identity identity;
 
     record Identity(int format, long id, String name, String address) {}
 
-    private DataFolder(Path path, FileChannel lock, NodeRef self) {
+    private DataFolder(Path path, FileChannel lock, Identity identity) {
         this.path = path;
         this.lock = lock;
-        this.self = self;
+        this.identity = identity;
     }
 
     /** Opens the folder of the node with this name and address, making a new identity if the folder is empty. */
@@ -95,7 +95,7 @@ final class DataFolder implements AutoCloseable {
         DurableFiles.syncEntryOf(path);
     }
 
-    private static NodeRef readIdentity(Path path, String name, String address) throws IOException {
+    private static Identity readIdentity(Path path, String name, String address) throws IOException {
         JsonNode stored = JSON.readTree(path.resolve(IDENTITY_FILE).toFile());
         int format = stored.path("format").asInt();
         if (format < 1 || format > FORMAT) {
@@ -111,14 +111,7 @@ final class DataFolder implements AutoCloseable {
                     "belongs to node %s at %s, not %s at %s".formatted(identity.name, identity.address, name, address),
                     "Start it under its own name and address. To change them, add a new node and drain this one.");
         }
-        if (format < FORMAT) {
-            writeIdentity(path, new Identity(FORMAT, identity.id, name, address));
-        }
-        return NodeRef.newBuilder()
-                .setId(identity.id)
-                .setName(name)
-                .setAddress(address)
-                .build();
+        return identity;
     }
 
     private static MinitableException refusal(Path path, String problem, String hint) {
@@ -126,7 +119,23 @@ final class DataFolder implements AutoCloseable {
     }
 
     NodeRef self() {
-        return self;
+        return NodeRef.newBuilder()
+                .setId(identity.id)
+                .setName(identity.name)
+                .setAddress(identity.address)
+                .build();
+    }
+
+    /** Whether a release before 0.4 was the last to use it. */
+    boolean hadFirstFormat() {
+        return identity.format < FORMAT;
+    }
+
+    /** From then on, releases before 0.4 refuse it. */
+    void markFormat() throws IOException {
+        if (hadFirstFormat()) {
+            writeIdentity(path, new Identity(FORMAT, identity.id, identity.name, identity.address));
+        }
     }
 
     Path path() {

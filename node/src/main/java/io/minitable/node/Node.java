@@ -14,6 +14,7 @@ import io.minitable.control.agent.CopyCheck;
 import io.minitable.control.agent.Fitness;
 import io.minitable.control.agent.NodeAgent;
 import io.minitable.control.agent.NodeMemory;
+import io.minitable.core.Build;
 import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.gateway.GatewayRole;
@@ -25,6 +26,8 @@ import io.minitable.rpc.Loop;
 import io.minitable.rpc.RestartNeeded;
 import io.minitable.rpc.Role;
 import io.minitable.rpc.Worker;
+import io.minitable.rpc.cluster.Catalog;
+import io.minitable.rpc.cluster.OlderNodes;
 import io.minitable.rpc.cluster.Versions;
 import io.minitable.rpc.net.ProcessEnvironment;
 import io.minitable.sample.SampleRole;
@@ -33,7 +36,9 @@ import io.minitable.tablet.storage.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -67,7 +72,8 @@ final class Node {
         options.requireFreePorts();
         // Before anything in the folder is touched.
         CatalogState remembered = NodeMemory.in(options.dataDir()).catalog();
-        if (remembered.getVersion() != 0) {
+        boolean remembersOldVersion = remembered.getVersion() != 0 && Versions.isTooOld(remembered.getClusterVersion());
+        if (remembered.getVersion() != 0 && !remembersOldVersion) {
             Versions.requireAdmitted(remembered.getClusterVersion());
         }
         DataFolder folder = DataFolder.open(
@@ -76,6 +82,11 @@ final class Node {
         PrometheusMeterRegistry meters = newMeters(folder.path());
         ProcessEnvironment environment =
                 ProcessEnvironment.start(folder.self(), options.settings(), meters, Node::halt);
+        boolean awaitsRaise = remembersOldVersion || folder.hadFirstFormat();
+        if (awaitsRaise) {
+            requireNoOldController(environment, options.controllers());
+        }
+        folder.markFormat();
         environment.listen(options.listenOn(options.address().port()));
         Health health = new Health();
         HttpServer http = HttpPort.open(options, environment.certificates(), health);
@@ -94,7 +105,10 @@ final class Node {
             watchData(environment, copies, agent.fitness(), folder);
         }
         SequencedMap<String, Role> roles = new LinkedHashMap<>(Map.of("link to the controllers", agent));
-        for (RoleName role : options.roles()) {
+        for (RoleName role : EnumSet.copyOf(options.roles())) {
+            if (awaitsRaise && role != RoleName.CONTROLLER) {
+                awaitRaise(environment.loop(), agent);
+            }
             ProcessEnvironment own = role == busiest ? environment : environment.withNewLoop(role.toString());
             own.reportLoopDelays(role.toString());
             roles.put(role + " role", startRole(role, own, agent, folder.of(role)));
@@ -108,6 +122,24 @@ final class Node {
         health.noteStarted(roles, copies, agent.fitness());
         LOG.info("Node {} started as {} at {}", options.name(), options.roles(), options.address());
         return new Node(folder, roles, health, agent);
+    }
+
+    /** One that this release can talk to says itself whether the cluster version is still too old, in its answer to a heartbeat. */
+    private static void requireNoOldController(Environment environment, List<String> controllers) {
+        Futures.await(OlderNodes.refusal(environment, controllers, build -> !Build.CURRENT.canTalkTo(build)))
+                .ifPresent(refusal -> {
+                    throw refusal;
+                });
+    }
+
+    /** Only a controller opens data of too old a cluster version. The other roles wait for a catalog, since none of such a version is taken. */
+    private static void awaitRaise(Loop loop, NodeAgent agent) {
+        if (agent.catalog().version() == 0) {
+            LOG.info("Waiting for the controllers to raise the cluster version to {}", Build.CURRENT.oldest());
+            CompletableFuture<Catalog> first = new CompletableFuture<>();
+            agent.onCatalog(loop, first::complete);
+            var _ = Futures.await(first);
+        }
     }
 
     private static void watchData(Environment environment, CopyCheck copies, Fitness fitness, DataFolder folder) {

@@ -1,10 +1,14 @@
 package io.minitable.rpc;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.core.Build;
 import io.minitable.core.Settings;
 import io.minitable.protocol.NodeRef;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.rpc.memory.MemoryAccount;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -22,6 +26,11 @@ public interface Environment {
     /** As {@link #newWorker}, for long work that should give way to the other threads when cores are short. */
     default Worker newBackgroundWorker(String name, int threads) {
         return newWorker(name, threads);
+    }
+
+    /** The release that runs at the address, even one that this cannot talk to, if it says so in time. It completes on the loop. */
+    default CompletableFuture<Optional<Build>> buildAt(String address, Duration patience) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     /** The same node with another loop, for work that must not wait behind this one's. */

@@ -6,7 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import io.minitable.acceptance.Program;
 import io.minitable.acceptance.TestCluster;
+import io.minitable.core.Build;
+import io.minitable.protocol.BuildDescription;
 import io.minitable.workload.servers.Sql;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -14,6 +20,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +39,7 @@ class StoredFormatsTest {
     void aFolderOfFormat1OpensWhole(String archive) throws Exception {
         try (Program _ = startOn(archive, "data")) {
             eventually(StoredFormatsTest::assertAllIsThere);
+            assertOnlyTheLastStepIsLeft();
         }
     }
 
@@ -43,18 +51,22 @@ class StoredFormatsTest {
                 "release-3",
                 "release-3-stopped",
                 "release-4",
-                "release-4-stopped"
+                "release-4-stopped",
+                "release-4-opened-by-5",
+                "release-5",
+                "release-5-stopped"
             })
     void aFolderOfALaterReleaseOpensWhole(String release) throws Exception {
         try (Program _ = startOn(release, "data")) {
             eventually(StoredFormatsTest::assertAllIsThere);
             eventually(StoredFormatsTest::assertWhatTheFirstReleaseLacked);
             eventually(() -> assertWhatTheFourthReleaseAdded(release));
+            assertOnlyTheLastStepIsLeft();
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"release-2", "release-3", "release-4"})
+    @ValueSource(strings = {"release-2", "release-3", "release-4", "release-5"})
     void aBackupOfALaterReleaseIsRestoredWhole(String release) throws Exception {
         try (Program _ = startOn(release, "empty")) {
             eventually(() -> DriverManager.getConnection(URL, "minitable", "").close());
@@ -67,9 +79,81 @@ class StoredFormatsTest {
         }
     }
 
-    private Program startOn(String archiveName, String dataDir) throws Exception {
+    @Test
+    void theRegclassLiteralsOfTheFourthReleaseKeepToTheirRelations() throws Exception {
+        try (Program _ = startOn("release-4-opened-by-5", "data")) {
+            eventually(() -> DriverManager.getConnection(URL, "minitable", "").close());
+            assertOnlyTheLastStepIsLeft();
+            try (Connection admin = DriverManager.getConnection(URL, "minitable", "")) {
+                assertThatThrownBy(() -> Sql.execute(admin, "DROP VIEW sites")).hasMessageContaining("classes");
+                assertThatThrownBy(() -> Sql.execute(admin, "DROP TABLE called"))
+                        .hasMessageContaining("class_of");
+                Sql.execute(admin, "ALTER TABLE named RENAME TO renamed");
+                Sql.execute(admin, "ALTER TABLE called RENAME TO recalled");
+                Sql.execute(admin, "CREATE TABLE named (id integer)");
+
+                assertThat(TestCluster.query(admin, "SELECT * FROM classes"))
+                        .containsExactly(List.of("renamed", "renamed", "recalled", "sites", "named"));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"release-3", "release-4"})
+    void aNodeStaysOutOfARunningClusterThatIsTooOld(String release) throws Exception {
+        unpack(release);
+        Program.start(folder, Map.of(), "cp", "-r", "data", "before").awaitExit(0);
+        try (ServerSocket controller = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Program node = Program.minitable(
+                        folder,
+                        "node",
+                        "--roles=tablet",
+                        "--name=only",
+                        "--join=127.0.0.1:" + controller.getLocalPort(),
+                        "--port=9871",
+                        "--data-dir=data")) {
+            controller.setSoTimeout(Math.toIntExact(TestCluster.PATIENCE.toMillis()));
+            try (Socket caller = controller.accept()) {
+                caller.getOutputStream().write(helloOf("0.4.0"));
+
+                assertThat(node.awaitExit(1))
+                        .contains("runs Minitable 0.4.0", "finish_upgrade('0.5')", "stop every node");
+            }
+        }
+        Program.start(folder, Map.of(), "diff", "-r", "data", "before").awaitExit(0);
+    }
+
+    /** The frame in which a node says what it runs. */
+    private static byte[] helloOf(String version) {
+        byte[] build = BuildDescription.newBuilder().setVersion(version).build().toByteArray();
+        int length = 14 + build.length;
+        return ByteBuffer.allocate(Integer.BYTES + length)
+                .putInt(length)
+                .put((byte) 7)
+                .put((byte) 7)
+                .putInt(0)
+                .putLong(0)
+                .put(build)
+                .array();
+    }
+
+    private static void assertOnlyTheLastStepIsLeft() throws SQLException {
+        try (Connection admin = DriverManager.getConnection(URL, "minitable", "")) {
+            String version = "SELECT cluster_version FROM minitable.nodes";
+            assertThat(TestCluster.query(admin, version))
+                    .containsExactly(List.of(Build.CURRENT.oldest().toString()));
+            Sql.execute(admin, "CALL minitable.finish_upgrade('" + Build.NEWEST + "')");
+            assertThat(TestCluster.query(admin, version)).containsExactly(List.of(Build.NEWEST.toString()));
+        }
+    }
+
+    private void unpack(String archiveName) throws Exception {
         Path archive = TestCluster.ROOT.resolve("acceptance/src/test/resources/formats/" + archiveName + ".tar.gz");
         Program.start(folder, Map.of(), "tar", "xzf", archive.toString()).awaitExit(0);
+    }
+
+    private Program startOn(String archiveName, String dataDir) throws Exception {
+        unpack(archiveName);
         return Program.minitable(
                 folder,
                 "node",

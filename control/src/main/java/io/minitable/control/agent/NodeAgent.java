@@ -21,6 +21,7 @@ import io.minitable.protocol.NodeRole;
 import io.minitable.protocol.ReadCatalogRequest;
 import io.minitable.protocol.ReadCatalogResponse;
 import io.minitable.protocol.Roster;
+import io.minitable.protocol.VersionState;
 import io.minitable.rpc.Environment;
 import io.minitable.rpc.Futures;
 import io.minitable.rpc.Loop;
@@ -403,7 +404,8 @@ public final class NodeAgent implements Cluster, Role {
 
     @Override
     public ClusterVersion version() {
-        return Versions.active(catalog.remembered().getClusterVersion());
+        VersionState remembered = catalog.remembered().getClusterVersion();
+        return Versions.isTooOld(remembered) ? Build.CURRENT.oldest() : Versions.active(remembered);
     }
 
     @Override

@@ -93,8 +93,9 @@ final class ClockTakeover {
                 .setKeepsAnnals(true)
                 .setListsChanges(true)
                 .setClock(timeline.state(environment.loop().nanoTime()));
-        if (state.clusterId() == 0 && !probes.knowsCluster()) {
-            command.setFoundingVersion(Build.NEWEST.number());
+        if (state.clusterId() == 0) {
+            // A cluster whose controllers have lost all may be at any version, which its nodes will tell.
+            command.setFoundingVersion((probes.knowsCluster() ? Build.CURRENT.oldest() : Build.NEWEST).number());
         }
         if (state.clusterId() != 0
                 && timeline.unbrokenSinceMicros() != state.clock().getUnbrokenSinceMicros()) {

@@ -125,18 +125,24 @@ public final class Leadership implements ControlContext {
         if (!termLog.isCurrent()) {
             return;
         }
-        CompletableFuture<Void> prepared = historyLost
+        OldVersionRaise.runIfNeeded(environment, state, termLog)
+                .thenCompose(_ -> noteForce(termLog))
+                .thenCompose(_ -> takeover.run(termLog))
+                .whenComplete((timeline, failure) -> {
+                    if (failure == null) {
+                        environment.loop().execute(() -> lead(termLog, timeline));
+                    } else {
+                        environment.loop().schedule(TAKEOVER_RETRY, () -> takeOver(termLog));
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> noteForce(TermLog termLog) {
+        return historyLost
                 ? termLog.propose(ControlCommand.newBuilder()
                                 .setForceControllers(Math.max(environment.wallClockMicros(), lastForce + 1)))
                         .thenRun(() -> historyLost = false)
                 : Futures.done();
-        prepared.thenCompose(_ -> takeover.run(termLog)).whenComplete((timeline, failure) -> {
-            if (failure == null) {
-                environment.loop().execute(() -> lead(termLog, timeline));
-            } else {
-                environment.loop().schedule(TAKEOVER_RETRY, () -> takeOver(termLog));
-            }
-        });
     }
 
     private void lead(TermLog termLog, Timeline timeline) {

@@ -28,6 +28,10 @@ final class ViewChanges {
     /** A view that is replaced keeps its owner. */
     void create(CreateView request, Optional<Owner> maker) {
         ViewDescriptor view = request.getView();
+        if (request.getAddedSourcesCount() > 0) {
+            addSources(view, request.getAddedSourcesList());
+            return;
+        }
         Optional<ViewDescriptor> old = request.getReplace() ? existing(view.getName()) : Optional.empty();
         if (old.isEmpty()) {
             store.requireFreeName(view.getName());
@@ -52,6 +56,30 @@ final class ViewChanges {
                 .ifPresent(made::setOwner);
         all.add(made.build());
         store.setViews(all);
+    }
+
+    /** Leaves out those that it has by now, those that are gone, and those by which it would read itself. */
+    private void addSources(ViewDescriptor meant, List<ViewDescriptor.Source> sources) {
+        Optional<ViewDescriptor> stored = views().named(meant.getName())
+                .filter(view ->
+                        view.getSql().equals(meant.getSql()) && view.getCreatedMicros() == meant.getCreatedMicros());
+        if (stored.isEmpty()) {
+            return;
+        }
+        Set<String> above = views().withReaders(List.of(meant.getName()));
+        ViewDescriptor.Builder completed = stored.get().toBuilder();
+        for (ViewDescriptor.Source source : sources) {
+            String name = source.getName();
+            if ((store.catalog().table(name).isPresent() || views().named(name).isPresent())
+                    && !above.contains(name)
+                    && completed.getSourcesList().stream()
+                            .noneMatch(had -> had.getWrittenName().equals(source.getWrittenName()))) {
+                completed.addSources(source);
+            }
+        }
+        store.setViews(views().all().stream()
+                .map(view -> view.getName().equals(meant.getName()) ? completed.build() : view)
+                .toList());
     }
 
     private Optional<ViewDescriptor> existing(String name) {

@@ -184,6 +184,7 @@ public final class Definitions {
 
     private void drop(Statement.DropTable drop) {
         List<String> names = tables(drop.tables(), !drop.ifExists());
+        FormerViews.recordLiterals(context, names);
         if (context.isInBlock()) {
             names.forEach(name -> new BlockCommands(context).drop(name, drop.ifExists()));
             return;
@@ -267,6 +268,7 @@ public final class Definitions {
 
     private void rename(Statement.Rename rename, String inCatalog) {
         String name = rights.requireOwned(inCatalog);
+        FormerViews.recordLiterals(context, List.of(name));
         Catalog catalog = context.confirmedCatalog();
         if (rename.viewOnly() && catalog.table(name).isPresent()) {
             throw SqlState.WRONG_OBJECT_TYPE.error("\"" + name + "\" is not a view");
@@ -299,6 +301,7 @@ public final class Definitions {
         List<String> names = names(drop.views(), !drop.ifExists()).stream()
                 .filter(name -> !drop.ifExists() || !skipsMissing(catalog, name))
                 .toList();
+        FormerViews.recordLiterals(context, names);
         context.awaitChange(controllers.dropViews(names, drop.cascade()));
         noteCascade(catalog.views().withReaders(names), names);
     }

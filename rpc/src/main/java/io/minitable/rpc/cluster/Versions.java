@@ -15,6 +15,12 @@ public final class Versions {
             .setOldestClusterVersion(Build.CURRENT.oldest().number())
             .build();
 
+    /** What to do about a running cluster that is too old for this program. */
+    public static final String WAYS_UP =
+            ("Either roll every node to %1$s and CALL minitable.finish_upgrade('%1$s') first,"
+                            + " or stop every node and then start them all with %2$s")
+                    .formatted(Build.CURRENT.oldest(), Build.NEWEST);
+
     private Versions() {}
 
     /** A node that has not said is taken for the first release that does. */
@@ -32,6 +38,11 @@ public final class Versions {
         return ClusterVersion.stored(cluster.getRequired());
     }
 
+    /** Whether this program works in the cluster only once the controllers have raised its version. */
+    public static boolean isTooOld(VersionState cluster) {
+        return !active(cluster).isAtLeast(Build.CURRENT.oldest());
+    }
+
     /** Why a node of this build must stay out of the cluster, if it must. */
     public static Optional<MinitableException> refusal(Build build, VersionState cluster) {
         if (!build.newest().isAtLeast(required(cluster))) {
@@ -40,9 +51,9 @@ public final class Versions {
                             .formatted(required(cluster), build.version())));
         }
         if (!active(cluster).isAtLeast(build.oldest())) {
-            return Optional.of(SqlState.CONFIGURATION_ERROR.error(
-                    "the cluster is at version %s, and this is Minitable %s. Finish an upgrade to %s first"
-                            .formatted(active(cluster), build.version(), build.oldest())));
+            return Optional.of(
+                    SqlState.CONFIGURATION_ERROR.error("the cluster is at version %s, and this is Minitable %s. %s"
+                            .formatted(active(cluster), build.version(), WAYS_UP)));
         }
         return Optional.empty();
     }

@@ -20,6 +20,8 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
@@ -36,6 +38,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int BUFFER_BYTES = 16 * 1024;
 
     private final List<ByteBuf> gathered = new ArrayList<>();
+    private final CompletableFuture<Optional<Build>> peerBuild = new CompletableFuture<>();
     private @Nullable Channel channel;
     private long gatheredBytes;
     private boolean hasGreeted;
@@ -92,6 +95,11 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
+    /** Completes when the peer has said what it runs, or with nothing if the connection ends first. */
+    final CompletableFuture<Optional<Build>> peerBuild() {
+        return peerBuild;
+    }
+
     private void flush() {
         if (channel != null) {
             List<ByteBuf> buffers = List.copyOf(gathered);
@@ -120,6 +128,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Ends the connection and drops what was not sent. */
     void close(String reason) {
         closed = true;
+        peerBuild.complete(Optional.empty());
         gathered.forEach(ByteBuf::release);
         gathered.clear();
         countUnsent(-gatheredBytes);
@@ -149,6 +158,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             if (!Build.CURRENT.canTalkTo(peer)) {
                 throw new Frame.OtherVersionException(peer);
             }
+            peerBuild.complete(Optional.of(peer));
         } else if (!closed) {
             onFrame(frame);
         }
@@ -177,7 +187,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                     Level.WARNING,
                     "Closing the connection with " + context.channel().remoteAddress() + ": " + reason);
         }
-        if (cause instanceof Frame.OtherVersionException) {
+        if (cause instanceof Frame.OtherVersionException other) {
+            peerBuild.complete(Optional.of(other.peer));
             // Any frame tells it this end's version, so that it can give the reason too.
             write(Frame.PING, 0, 0, Empty.getDefaultInstance());
             flush();

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.minitable.core.Build;
+import io.minitable.core.ClusterVersion;
 import io.minitable.rpc.Rpc;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -34,14 +35,20 @@ record Frame(byte kind, int methodId, long callId, ByteBuf body) {
     static final class OtherVersionException extends IOException {
         private static final long serialVersionUID = 1L;
 
+        /** Those before 0.4 all give the same number. */
+        private static final Build BEFORE_VERSIONS = new Build("0.1.0", new ClusterVersion(1));
+
+        final transient Build peer;
+
         OtherVersionException(byte version) {
             super("it speaks protocol version " + version + ", and this program version " + VERSION
                     + "; releases before 0.4 work with no other");
+            this.peer = BEFORE_VERSIONS;
         }
 
         OtherVersionException(Build peer) {
             super(
-                    "it is Minitable %s, for cluster versions %s to %s, and this program is %s, for %s to %s; upgrade the older one"
+                    "it is Minitable %s, for cluster versions %s to %s, and this program is %s, for %s to %s; upgrade the older one, one release at a time or with every node stopped"
                             .formatted(
                                     peer.version(),
                                     peer.oldest(),
@@ -49,6 +56,7 @@ record Frame(byte kind, int methodId, long callId, ByteBuf body) {
                                     Build.CURRENT.version(),
                                     Build.CURRENT.oldest(),
                                     Build.NEWEST));
+            this.peer = peer;
         }
     }
 

@@ -2,6 +2,7 @@ package io.minitable.rpc.net;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.minitable.core.Build;
 import io.minitable.core.Micros;
 import io.minitable.core.Settings;
 import io.minitable.protocol.NodeRef;
@@ -22,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +147,14 @@ public final class ProcessEnvironment extends AbstractEnvironment implements Aut
                 return new FastThreadLocalThread(threadGroup, task, threadName, STACK_BYTES);
             }
         };
+    }
+
+    @Override
+    public CompletableFuture<Optional<Build>> buildAt(String address, Duration patience) {
+        return shared.switchboard
+                .buildAt(address)
+                .completeOnTimeout(Optional.empty(), patience.toNanos(), TimeUnit.NANOSECONDS)
+                .thenApplyAsync(build -> build, loop);
     }
 
     public void listen(InetSocketAddress address) {

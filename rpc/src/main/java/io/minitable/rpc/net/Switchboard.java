@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.minitable.core.Build;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.Empty;
 import io.minitable.rpc.Futures;
@@ -20,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -97,6 +99,14 @@ final class Switchboard {
     /** The calls of the code on one loop. */
     Rpc rpcOn(ThreadLoop loop) {
         return detours.rpcOn(loop, new LoopRpc(loop));
+    }
+
+    /** Any thread may call, and any may complete the result. */
+    CompletableFuture<Optional<Build>> buildAt(String address) {
+        CompletableFuture<Optional<Build>> build = new CompletableFuture<>();
+        live.of(address)
+                .withConnectionTo(address, connection -> connection.peerBuild().thenAccept(build::complete));
+        return build;
     }
 
     /** Fails the calls in flight. */

@@ -2,6 +2,8 @@ package io.minitable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import io.minitable.core.Column;
 import io.minitable.core.Micros;
@@ -47,6 +49,9 @@ final class Relations {
 
     /** The columns that tables and views have today, by those that the statement or a view knows. */
     private final Map<List<Named>, List<Named>> wholeRows = new HashMap<>();
+
+    /** By view or function, the names in its {@code regclass} literals that its sources lack. */
+    private final SetMultimap<String, Name> unrecordedLiterals = LinkedHashMultimap.create();
 
     private boolean recording;
     private boolean isLenient;
@@ -104,12 +109,15 @@ final class Relations {
         Name written = Parser.parseName(text);
         if (inside != null) {
             Name name = meaningOf(written);
+            if (sourceWritten(written.toString()).isEmpty()
+                    && (name.schema() == null || name.schema().equals(USER_SCHEMA))) {
+                unrecordedLiterals.put(inside.getName(), written);
+            }
             return Stream.concat(Stream.ofNullable(name.schema()), Stream.of(name.name()))
                     .map(part -> '"' + part.replace("\"", "\"\"") + '"')
                     .collect(Collectors.joining("."));
         }
-        if (context.namespace().view(written).isPresent()
-                || context.namespace().table(written).isPresent()) {
+        if (exists(written)) {
             var _ = open(written, null, List.of());
         }
         return text;
@@ -309,6 +317,22 @@ final class Relations {
             origin.source.addReadColumns(origin.position);
         }
         return value;
+    }
+
+    /** Once it has been bound, the sources that it would have for its literals if a release after 0.4 had made it. */
+    List<Source> unrecordedLiteralsOf(ViewDescriptor definition) {
+        return unrecordedLiterals.get(definition.getName()).stream()
+                .filter(written -> exists(new Name(USER_SCHEMA, written.name())))
+                .map(written -> Source.newBuilder()
+                        .setWrittenName(written.toString())
+                        .setName(written.name())
+                        .build())
+                .toList();
+    }
+
+    private boolean exists(Name name) {
+        return context.namespace().view(name).isPresent()
+                || context.namespace().table(name).isPresent();
     }
 
     List<Source> recorded() {

@@ -1,11 +1,13 @@
 package io.minitable.sql.bind;
 
 import io.minitable.core.Micros;
+import io.minitable.core.MinitableException;
 import io.minitable.core.SqlState;
 import io.minitable.protocol.ViewDescriptor;
 import io.minitable.sql.parse.Parser;
 import io.minitable.sql.syntax.Errors;
 import io.minitable.sql.syntax.Expression;
+import io.minitable.sql.syntax.Name;
 import io.minitable.sql.syntax.Query;
 import io.minitable.sql.syntax.Statement;
 import io.minitable.sql.tree.Scalar;
@@ -49,6 +51,27 @@ public final class ViewBinder {
                     .setTypeOid(column.type().kind().oid());
         }
         return view.build();
+    }
+
+    /** The sources that a view or a function of release 0.4 lacks for its {@code regclass} literals. One that fails has those that come before the failure. */
+    public static List<ViewDescriptor.Source> unrecordedLiterals(ViewDescriptor stored, Namespace namespace) {
+        BindContext context = new BindContext(namespace, Parameters.toDescribe(List.of()));
+        try {
+            if (stored.hasFunction()) {
+                var function = new Routine.Defined(stored);
+                var _ = FunctionBinder.call(
+                        context,
+                        function,
+                        function.parameters().stream()
+                                .<Scalar>map(type -> context.variables().create("argument", type))
+                                .toList());
+            } else {
+                var _ = context.relations().open(new Name("public", stored.getName()), null, List.of());
+            }
+        } catch (MinitableException _) {
+            // It must not hold up a change to another relation.
+        }
+        return context.relations().unrecordedLiteralsOf(stored);
     }
 
     /** The catalog compares the types, but keeps no modifiers. A column has those only if it is cast to them. */
