@@ -2,8 +2,6 @@ package io.minitable.client;
 
 import io.minitable.core.Key;
 import io.minitable.core.KeyRange;
-import io.minitable.core.MinitableException;
-import io.minitable.core.SqlState;
 import io.minitable.protocol.CommitId;
 import io.minitable.protocol.CommitKeys;
 import io.minitable.protocol.CommitOutcome;
@@ -65,16 +63,11 @@ record CommitSteps(Servers servers, Routes routes) {
         });
     }
 
-    /** Completes once the parts among the keys have logged the outcome, or their table is gone. */
+    /** Completes once the parts among the keys have logged the outcome. */
     CompletableFuture<Void> tell(KeyRange keys, CommitId commit, CommitOutcome outcome, Duration timeout) {
         CommitStep step =
                 CommitStep.newBuilder().setCommit(commit).setTell(outcome).build();
-        return over(keys, step, timeout)
-                .thenRun(() -> {})
-                .exceptionallyCompose(
-                        failure -> MinitableException.from(failure).is(SqlState.UNDEFINED_TABLE)
-                                ? Futures.done()
-                                : CompletableFuture.failedFuture(failure));
+        return over(keys, step, timeout).thenRun(() -> {});
     }
 
     /** The keys, with what it takes to reach them without the controllers. */

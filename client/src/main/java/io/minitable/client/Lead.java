@@ -7,7 +7,9 @@ package io.minitable.client;
  */
 final class Lead {
     private static final long MIN_MICROS = 40_000;
-    private static final long MAX_MICROS = 20_000_000;
+
+    /** Tablets take no more. */
+    private static final long MAX_MICROS = 10_000_000;
 
     /** For a sampled row to be logged, sent ahead and taken by its sample servers. */
     private static final double MICROS_A_SAMPLED_ROW = 30;

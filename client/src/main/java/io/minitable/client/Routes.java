@@ -173,7 +173,7 @@ final class Routes {
 
     /** Takes routes that another client believed a while ago. */
     void hear(List<TabletRoute> tablets) {
-        learn(tablets, Source.REPLICA);
+        learn(tablets, Source.CONTROLLERS);
     }
 
     /** Notes that the node did not serve the key, so that the next attempt goes somewhere better. */

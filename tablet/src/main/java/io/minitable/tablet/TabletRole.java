@@ -17,6 +17,7 @@ import io.minitable.rpc.cluster.Cluster;
 import io.minitable.rpc.cluster.ClusterClock;
 import io.minitable.tablet.api.LocalTablets;
 import io.minitable.tablet.backup.BackupService;
+import io.minitable.tablet.commit.CommitRecovery;
 import io.minitable.tablet.forward.Forwarder;
 import io.minitable.tablet.query.TabletQueryService;
 import io.minitable.tablet.replica.Abandonments;
@@ -167,6 +168,7 @@ public final class TabletRole implements Role {
         reporter.start();
         stopReporting = reporter::stop;
         new LeaderChecks(environment, cluster, replicas).start();
+        new CommitRecovery(environment, cluster, replicas).start();
         new FenceLifter(environment, cluster, replicas).start();
         ChangeLogTrimmer.start(environment, replicas, keeper, settings);
         keeper.watch(() -> replicas.rebuildAll(host), host::flush);
