@@ -26,6 +26,11 @@
       <artifactId>minitable-testing</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.minitable</groupId>
+      <artifactId>minitable-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
       <scope>test</scope>

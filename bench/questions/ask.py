@@ -2,6 +2,7 @@
 
 The data and the questions are synthetic and model-made. An answer is useful if it has 80% of the exact answer's first 20
 rows, and each column's median error over those is within 10%. The load replaces the tables pages, links and requests.
+With --tally it also counts what verdict.py judges: the figures that miss max_error, and the intervals that hold at a fixed rate.
 The tables must count as large: start Minitable with gateway.free_scan_bytes=1kB and gateway.max_scan_tablets=16.
 """
 import argparse
@@ -26,12 +27,14 @@ from crawl import COLUMNS, Crawl
 
 Connection = psycopg.Connection[tuple[Any, ...]]
 Value = float | str | None
-Rows = list[dict[str, Value]]
+Row = dict[str, Value]
+Rows = list[Row]
 
 HERE = Path(__file__).parent
 ROLE = "crawl_analyst"
 SAMPLED_BY = {"pages": "host", "links": "src", "requests": "page"}
 OUTCOMES = ["useful", "far off", "refused", "unsupported", "error"]
+MAX_ERROR = 0.05
 
 
 class Question(NamedTuple):
@@ -82,7 +85,7 @@ def load(postgres: Connection, admin: Connection, crawl: Crawl, rates: list[str]
                 admin.execute(f"CALL minitable.create_sample('{table}', '{rate}', by => '{column}', wait => true)")
 
 
-def connect_analyst(admin: Connection, address: str) -> Connection:
+def connect_analyst(admin: Connection, address: str, rate: str) -> Connection:
     if not admin.execute(f"SELECT 1 FROM pg_roles WHERE rolname = '{ROLE}'").fetchall():
         admin.execute(f"CREATE ROLE {ROLE} LOGIN")
     admin.execute(f"ALTER ROLE {ROLE} SET minitable.allow_large_scans = off")
@@ -93,7 +96,7 @@ def connect_analyst(admin: Connection, address: str) -> Connection:
         except psycopg.errors.ProgramLimitExceeded:
             continue
         sys.exit(f"{ROLE} may scan {table}, so its answers would be exact. See --help for the gateway's settings.")
-    analyst.execute("SET minitable.sample = 'auto'")
+    analyst.execute(f"SET minitable.sample = '{rate}'")
     analyst.execute("SET statement_timeout = '120s'")
     return analyst
 
@@ -124,7 +127,7 @@ def exact_answers(postgres: Connection, questions: list[Question], file: Path) -
     return answers
 
 
-def identity(question: Question, row: dict[str, Value]) -> tuple[Value, ...]:
+def identity(question: Question, row: Row) -> tuple[Value, ...]:
     return tuple(row[column] for column in question.key)
 
 
@@ -136,11 +139,47 @@ def relative_error(exact: Value, given: Value) -> float:
     return math.inf
 
 
+def paired(question: Question, exact: Rows, answer: Rows) -> list[tuple[Row, Row]]:
+    given = {identity(question, row): row for row in answer}
+    return [(row, given[identity(question, row)]) for row in exact if identity(question, row) in given]
+
+
+def figure_columns(question: Question, exact: Rows) -> list[str]:
+    return [column for column in exact[0] if column not in question.key and any(isinstance(row[column], float) for row in exact)] if exact else []
+
+
+def count_misses(question: Question, exact: Rows, answer: Rows, has_allowance: bool, tally: Counter[str]) -> None:
+    """A figure's limit is max_error of its size. With the allowance, that size is at least that of its column's least leader."""
+    for column in figure_columns(question, exact):
+        sizes = sorted((abs(size) for row in exact if isinstance(size := row[column], float)), reverse=True)
+        least = min(size for size in sizes[:3] if size >= sizes[0] / 5) if has_allowance else 0
+        for row, other in paired(question, exact, answer):
+            if isinstance(true := row[column], float) and isinstance(given := other[column], float):
+                tally["figures"] += 1
+                tally["figures off"] += not abs(given - true) <= MAX_ERROR * max(abs(true), least)
+
+
+def count_intervals(analyst: Connection, question: Question, exact: Rows, tally: Counter[str]) -> None:
+    """An interval that is open on both sides says nothing, and is not counted."""
+    columns = figure_columns(question, exact)
+    bounds = "".join(f', minitable_low({column}) AS "{column} low", minitable_high({column}) AS "{column} high"' for column in columns)
+    try:
+        answer = fetch(analyst, f"SELECT *{bounds} FROM ({question.sql}) t")
+    except psycopg.errors.FeatureNotSupported:
+        return
+    for row, other in paired(question, exact, answer):
+        for column in columns:
+            true, low, high = row[column], other[f"{column} low"], other[f"{column} high"]
+            if isinstance(true, float) and (low, high) != (None, None):
+                slack = 1e-9 * abs(true)
+                tally["intervals"] += 1
+                tally["intervals held"] += not (isinstance(low, float) and true < low - slack or isinstance(high, float) and true > high + slack)
+
+
 def judge(question: Question, exact: Rows, answer: Rows) -> tuple[str, str]:
     if not exact:
         return "far off" if answer else "useful", "the exact answer is empty"
-    given = {identity(question, row): row for row in answer}
-    pairs = [(row, given[identity(question, row)]) for row in exact if identity(question, row) in given]
+    pairs = paired(question, exact, answer)
     errors = [(statistics.median(relative_error(row[column], other[column]) for row, other in pairs), column)
               for column in exact[0] if pairs and column not in question.key]
     worst, column = max(errors, default=(0, ""))
@@ -161,11 +200,13 @@ def classify(error: psycopg.Error, question: Question, admin: Connection) -> str
     return "unsupported" if (error.sqlstate or "").startswith("42") else "error"
 
 
-def ask(analyst: Connection, admin: Connection, question: Question, exact: Rows) -> str:
+def ask(analyst: Connection, admin: Connection, question: Question, exact: Rows, tally: Counter[str]) -> str:
     samples: list[str] = []
+    notices: list[str] = []
 
     def note(notice: psycopg.errors.Diagnostic) -> None:
-        samples.extend(re.findall(r"^sample=(.*?)(?: watermark=|$)", notice.message_primary or ""))
+        notices.append(notice.message_primary or "")
+        samples.extend(re.findall(r"^sample=(.*?)(?: watermark=|$)", notices[-1]))
 
     analyst.add_notice_handler(note)
     start = time.monotonic()
@@ -173,13 +214,32 @@ def ask(analyst: Connection, admin: Connection, question: Question, exact: Rows)
         answer = fetch(analyst, question.sql)
         seconds = time.monotonic() - start
         outcome, detail = judge(question, exact, answer)
+        if set(samples) - {"off"}:
+            count_misses(question, exact, answer, any(notice.startswith("only the leading figures") for notice in notices), tally)
     except psycopg.Error as error:
         seconds = time.monotonic() - start
         outcome, detail = classify(error, question, admin), f"{error.sqlstate} {str(error).splitlines()[0]}"
     analyst.remove_notice_handler(note)
     sample = ",".join(dict.fromkeys(samples)) or "-"
     print(f"{question.name:32} {question.kind:12} {outcome:12} {sample:14} {seconds * 1000:6.0f} ms  {detail}", flush=True)
+    tally[outcome] += 1
     return outcome
+
+
+def ask_all(admin: Connection, address: str, rate: str, questions: list[Question], answers: list[Rows]) -> Counter[str]:
+    analyst = connect_analyst(admin, address, rate)
+    tally: Counter[str] = Counter()
+    totals: dict[str, Counter[str]] = {question.kind: Counter() for question in questions}
+    for question, exact in zip(questions, answers):
+        if analyst.closed:
+            analyst = connect_analyst(admin, address, rate)
+        totals[question.kind][ask(analyst, admin, question, exact, tally)] += 1
+        if rate != "auto":
+            count_intervals(analyst, question, exact, tally)
+    print(f"\n{rate:12}" + "".join(f"{outcome:>13}" for outcome in OUTCOMES))
+    for kind, counts in (totals | {"total": tally}).items():
+        print(f"{kind:12}" + "".join(f"{counts[outcome]:13}" for outcome in OUTCOMES))
+    return tally
 
 
 def main() -> None:
@@ -188,6 +248,8 @@ def main() -> None:
     parser.add_argument("minitable", help=f"an admin's connection string, for a gateway that lets {ROLE} in without a password")
     parser.add_argument("--pages", type=int, default=3_000_000, help="about how many to load (default %(default)s)")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--salt", type=int, default=0, choices=range(26), metavar="0..25", help="each gives another draw of the hash")
+    parser.add_argument("--tally", type=Path, help="ask at the first of the rates too, and write the counts of both rounds here")
     parser.add_argument("--rates", default="10%,1%,0.1%", help="of the samples that the load makes (default %(default)s)")
     parser.add_argument("--no-sites", action="store_true", help="load host as a plain column, and make only samples of rows")
     parser.add_argument("--skip-load", action="store_true", help="use the tables and samples that are there")
@@ -200,21 +262,14 @@ def main() -> None:
     admin.execute("SET minitable.allow_large_scans = on")
     if not options.skip_load:
         start = time.monotonic()
-        load(postgres, admin, Crawl(options.pages, options.seed), options.rates.split(","), not options.no_sites)
+        load(postgres, admin, Crawl(options.pages, options.seed, options.salt), options.rates.split(","), not options.no_sites)
         print(f"The load took {time.monotonic() - start:.0f} s", file=sys.stderr)
     answers = exact_answers(postgres, questions, options.answers)
 
-    analyst = connect_analyst(admin, options.minitable)
-    totals: dict[str, Counter[str]] = {kind: Counter() for kind in [question.kind for question in questions] + ["total"]}
-    for question, exact in zip(questions, answers):
-        if analyst.closed:
-            analyst = connect_analyst(admin, options.minitable)
-        outcome = ask(analyst, admin, question, exact)
-        totals[question.kind][outcome] += 1
-        totals["total"][outcome] += 1
-    print(f"\n{'':12}" + "".join(f"{outcome:>13}" for outcome in OUTCOMES))
-    for kind, counts in totals.items():
-        print(f"{kind:12}" + "".join(f"{counts[outcome]:13}" for outcome in OUTCOMES))
+    tallies = {"auto": ask_all(admin, options.minitable, "auto", questions, answers)}
+    if options.tally:
+        tallies["fixed"] = ask_all(admin, options.minitable, options.rates.split(",")[0], questions, answers)
+        options.tally.write_text(json.dumps(tallies))
 
 
 if __name__ == "__main__":

@@ -1,7 +1,8 @@
 """Makes the rows of schema.sql. They are synthetic and model-made, and a name that a real site has is a coincidence.
 
 Sites are numbered by size, which follows Zipf's law, and there is one for every ten pages. Hosts and URLs depend only on
-their numbers, so questions can name them at any size and seed.
+their numbers, so questions can name them at any size and seed. A salt respells them, and so gives a fresh draw of the hash.
+It spares the hosts in NAMED and their FIRST_PATHS.
 """
 import hashlib
 import json
@@ -60,13 +61,13 @@ def scramble(text: str) -> int:
 
 
 @lru_cache(maxsize=500_000)
-def host_of(site: int) -> str:
+def host_of(site: int, salt: int) -> str:
     if site in NAMED:
         return NAMED[site]
     name, rest, bits = "", site + 26 * 26, scramble(str(site))
     while rest:
         rest, digit = divmod(rest, 26)
-        name += SYLLABLES[digit]
+        name += SYLLABLES[(digit + salt) % 26]
     if site > 500 and bits % 11 == 0:
         return f"{name}.{PLATFORMS[max(0, bits % 7 - 3)]}"
     prefix = (["www."] * 4 + [""] * 10 + ["blog.", "shop.", "m."])[bits % 17]
@@ -74,10 +75,11 @@ def host_of(site: int) -> str:
 
 
 @lru_cache(maxsize=200_000)
-def url_of(site: int, page: int) -> str:
+def url_of(site: int, page: int, salt: int) -> str:
     if page < len(FIRST_PATHS):
-        return host_of(site) + FIRST_PATHS[page]
+        return host_of(site, salt) + FIRST_PATHS[page]
     bits = scramble(f"{site}/{page}")
+    page += salt
     section = SECTIONS[int(len(SECTIONS) * (bits % 1009 / 1009) ** 2)]
     word, kind = WORDS[int(len(WORDS) * (bits % 1013 / 1013) ** 2)], bits % 100
     if kind < 45:
@@ -96,12 +98,12 @@ def url_of(site: int, page: int) -> str:
         path = f"search?q={word}%20{page}"
     else:
         path = f"files/{word}_{page}.{'pdf' if kind < 98 else 'jpg' if kind < 99 else 'xml'}"
-    return f"{host_of(site)}/{path}"
+    return f"{host_of(site, salt)}/{path}"
 
 
 class Crawl:
-    def __init__(self, pages: int, seed: int) -> None:
-        self.seed = seed
+    def __init__(self, pages: int, seed: int, salt: int) -> None:
+        self.seed, self.salt = seed, salt
         self.sites = max(1, pages // 10)
         self.scale = pages / math.fsum(1 / (site + 5) for site in range(1, self.sites + 1))
 
@@ -132,7 +134,7 @@ class Site:
     """What a site's pages have in common."""
 
     def __init__(self, crawl: Crawl, number: int) -> None:
-        self.crawl, self.number, self.size, self.host = crawl, number, crawl.size(number), host_of(number)
+        self.crawl, self.number, self.size, self.host = crawl, number, crawl.size(number), host_of(number, crawl.salt)
         self.random = random = Random(f"{crawl.seed}/{number}")
         draw = random.random
         name, self.tld = self.host.split(".")[-2:]
@@ -165,7 +167,7 @@ class Site:
 
     def rows(self, page: int) -> Iterator[tuple[str, Row]]:
         random, draw, spread = self.random, self.random.random, self.random.lognormvariate
-        url = url_of(self.number, page)
+        url = url_of(self.number, page, self.crawl.salt)
         days = self.visit + 3 * draw() if draw() < (.8 if self.size < 500 else .05) else 181 * draw() ** 1.2
         fetched = END - timedelta(seconds=1 + int(days * 86400))
         status = (skewed(random, [404, 404, 403, 500, 503, 429, 410]) if draw() < self.errors
@@ -214,7 +216,7 @@ class Site:
         draw = self.random.random
         site = zipf(self.random, 2 * self.crawl.sites) if draw() < self.outward else self.number
         home = draw() < (.12 if site == self.number else .4)
-        return url_of(site, 0 if home else int((1.3 * self.crawl.size(site) + 3) * draw() ** 2))
+        return url_of(site, 0 if home else int((1.3 * self.crawl.size(site) + 3) * draw() ** 2), self.crawl.salt)
 
     def requests(self, url: str) -> Iterator[Row]:
         random, draw = self.random, self.random.random

@@ -101,6 +101,7 @@ final class LocalTables implements AutoCloseable {
     private Dimensions dimensions = Dimensions.NONE;
     private long maxSideBytes = Long.MAX_VALUE;
     private @Nullable Function<Read.Partial, Feed> samples;
+    private @Nullable Map<List<?>, List<EngineSession>> keptParts;
     private int maxRows = Integer.MAX_VALUE;
     private long rowsShipped;
     private String samplesRead = "";
@@ -440,6 +441,18 @@ final class LocalTables implements AutoCloseable {
 
     private List<List<@Nullable Object>> run(
             PreparedQuery query, List<Supplier<Optional<JoinedPlan>>> joined, Supplier<Plan> plain, int parts) {
+        return execute(query, feeding(query, joined, plain, parts));
+    }
+
+    /** The answer of the sample that an automatic rate is trying. The caller closes it. */
+    Answer open(BoundQuery bound, ReadSettings settings) {
+        PreparedQuery query =
+                surveyed(PreparedQuery.of(bound, settings, new Catalog(catalog.build()), dimensions, testsAddends), 1);
+        return open(query, feeding(query, query.joinedPlans(1), () -> query.plan(1L), 1));
+    }
+
+    private Function<Execution, Relation> feeding(
+            PreparedQuery query, List<Supplier<Optional<JoinedPlan>>> joined, Supplier<Plan> plain, int parts) {
         rowsShipped = 0;
         var sides = new Sides(
                 query,
@@ -448,13 +461,11 @@ final class LocalTables implements AutoCloseable {
                 read -> feed(read, parts),
                 _ -> {},
                 work -> work.apply(execution()));
-        return execute(
-                query,
-                execution -> Sides.feedFirstFit(execution, joined, plain, plan -> {
-                            plan.stages().forEach(PlanChecker::check);
-                            sides.feed(execution, plan);
-                        })
-                        .finalQuery());
+        return execution -> Sides.feedFirstFit(execution, joined, plain, plan -> {
+                    plan.stages().forEach(PlanChecker::check);
+                    sides.feed(execution, plan);
+                })
+                .finalQuery();
     }
 
     /** The answer without any planning, on the source or on the rows that TABLESAMPLE names. */
@@ -521,8 +532,23 @@ final class LocalTables implements AutoCloseable {
     }
 
     private List<List<@Nullable Object>> execute(PreparedQuery query, Function<Execution, Relation> feeding) {
+        try (Answer answer = open(query, feeding)) {
+            return rowsOf(answer);
+        }
+    }
+
+    List<List<@Nullable Object>> rowsOf(Answer answer) {
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        for (var row = answer.next(); row != null && rows.size() < maxRows; row = answer.next()) {
+            rows.add(Arrays.asList(row));
+        }
+        return rows;
+    }
+
+    private Answer open(PreparedQuery query, Function<Execution, Relation> feeding) {
         var cancellation = new Cancellation();
-        try (var execution = new Execution(workers.session(), spools, dataflows, cancellation)) {
+        var execution = new Execution(workers.session(), spools, dataflows, cancellation);
+        try {
             Relation finalQuery = feeding.apply(execution);
             lastExecution = execution;
             if (isEngineOnly) {
@@ -542,12 +568,10 @@ final class LocalTables implements AutoCloseable {
             answer.computeAhead();
             answer.noteWeakRows();
             notices = answer.notices();
-
-            List<List<@Nullable Object>> rows = new ArrayList<>();
-            for (var row = answer.next(); row != null && rows.size() < maxRows; row = answer.next()) {
-                rows.add(Arrays.asList(row));
-            }
-            return rows;
+            return answer;
+        } catch (RuntimeException failure) {
+            execution.close();
+            throw failure;
         }
     }
 
@@ -578,35 +602,53 @@ final class LocalTables implements AutoCloseable {
     }
 
     List<Feed> answers(Read.Partial read, int parts) {
+        String columns = IntStream.range(0, read.table().schema().columns().size())
+                .mapToObj(i -> "c" + i + ", ")
+                .collect(joining());
+        String sql = FragmentSql.select(
+                Fragments.decode(Fragments.encode(read.fragment())), "part AS t(" + columns + "_commit_ts, _hash)");
+        List<EngineSession> sessions = keptParts == null
+                ? loadParts(read, parts)
+                : keptParts.computeIfAbsent(
+                        Arrays.asList(read.table(), read.ranges(), read.rate(), parts), _ -> loadParts(read, parts));
+        try {
+            List<Feed> answers = new ArrayList<>();
+            for (EngineSession session : sessions) {
+                FragmentSql.loadSides(read.fragment(), session::load);
+                RowBatch batch = session.query(sql).nextBatch(Integer.MAX_VALUE);
+                rowsShipped += batch.getRowCount();
+                answers.add(Feed.of(new Feed.Chunk.Encoded(batch)));
+            }
+            return answers;
+        } finally {
+            if (keptParts == null) {
+                sessions.forEach(EngineSession::close);
+            }
+        }
+    }
+
+    /** Makes repeated reads cheap, by leaving their rows in the engine. The tables must not change afterwards. */
+    void keepLoadedParts() {
+        keptParts = new HashMap<>();
+    }
+
+    /** Each session has its share of the read's rows in a table named "part". */
+    private List<EngineSession> loadParts(Read.Partial read, int parts) {
         List<@Nullable Object[]> rows = entries(read.table(), read.ranges(), read.rate())
                 .<@Nullable Object[]>map(row -> Trees.append(
                                 row.getValue(),
                                 SamplingHash.by(read.table().by()).of(row.getKey()))
                         .toArray())
                 .toList();
-        String columns = IntStream.range(0, read.table().schema().columns().size())
-                .mapToObj(i -> "c" + i + ", ")
-                .collect(joining());
-        String sql = FragmentSql.select(
-                Fragments.decode(Fragments.encode(read.fragment())), "part AS t(" + columns + "_commit_ts, _hash)");
-        List<Feed> answers = new ArrayList<>();
+        List<String> types =
+                Trees.append(types(read.table()).stream().map(DuckDbSql::type).toList(), "BIGINT");
+        List<EngineSession> sessions = new ArrayList<>();
         for (int part = 0; part < parts; part++) {
-            try (EngineSession session = engine.session()) {
-                session.load(
-                        "part",
-                        Trees.append(
-                                types(read.table()).stream()
-                                        .map(DuckDbSql::type)
-                                        .toList(),
-                                "BIGINT"),
-                        rows.subList(rows.size() * part / parts, rows.size() * (part + 1) / parts));
-                FragmentSql.loadSides(read.fragment(), session::load);
-                RowBatch batch = session.query(sql).nextBatch(Integer.MAX_VALUE);
-                rowsShipped += batch.getRowCount();
-                answers.add(Feed.of(new Feed.Chunk.Encoded(batch)));
-            }
+            sessions.add(engine.session());
+            sessions.getLast()
+                    .load("part", types, rows.subList(rows.size() * part / parts, rows.size() * (part + 1) / parts));
         }
-        return answers;
+        return sessions;
     }
 
     private List<@Nullable Object[]> rows(Table.Stored table, List<KeyRange> ranges, @Nullable Rate rate) {
@@ -630,6 +672,9 @@ final class LocalTables implements AutoCloseable {
 
     @Override
     public void close() {
+        if (keptParts != null) {
+            keptParts.values().forEach(sessions -> sessions.forEach(EngineSession::close));
+        }
         workers.close();
         engine.close();
     }

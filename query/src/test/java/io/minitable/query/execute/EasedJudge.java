@@ -1,0 +1,30 @@
+package io.minitable.query.execute;
+
+import io.minitable.simulation.Patch;
+
+/** A way to refuse less, as a change to the text of one production class. The {@link EstimatesGate} must fail with each. */
+enum EasedJudge {
+    INTERVALS_A_FIFTH_NARROWER(
+            "intervals", "estimate.statistics.Counts", "+ normalQuantile /", "+ 0.8 * normalQuantile /"),
+    NO_ALLOWANCE_FOR_OUTLIERS(
+            "intervals",
+            "estimate.statistics.Amounts",
+            "public double sumHigh() {",
+            "public double sumHigh() { if (true) return (values.sum() + 3 * Math.sqrt(values.squares())) / fraction;"),
+    NO_TEST_OF_BIAS(
+            "biased", "query.execute.FinalStep", "if (refusal.isPresent() && query.isExact()) {", "if (true) {"),
+    TWICE_MAX_ERROR("panels", "query.execute.AutomaticRate", "this.maxError =", "this.maxError = 2 *"),
+    NO_THOUGHT_OF_ABSENT_GROUPS(
+            "panels", "estimate.AbsentGroups", "return scaling.inquiry().isGauged()", "return false");
+
+    /** The section of the gate that catches it. */
+    final String section;
+
+    @SuppressWarnings("ImmutableEnumChecker") // It is a record of texts.
+    final Patch patch;
+
+    EasedJudge(String section, String className, String right, String wrong) {
+        this.section = section;
+        this.patch = new Patch(className, right, wrong);
+    }
+}

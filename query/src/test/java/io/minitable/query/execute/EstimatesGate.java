@@ -1,0 +1,259 @@
+package io.minitable.query.execute;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import io.minitable.core.MinitableException;
+import io.minitable.core.Rate;
+import io.minitable.core.SqlState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares Minitable's answers on fresh draws of the hash with exact answers, and says which limits they break. It measures only errors
+ * against the truth, so no threshold of the judges enters it. <b>Its limits are never eased.</b>
+ *
+ * <p>The questions are in {@code gate.sql}, in sections that are judged apart. An answer is a map from each row's first column to its
+ * figures. All that goes in and out is of the JDK's types, so that a copy of this class can run beside an {@link EasedJudge}.
+ */
+public final class EstimatesGate {
+    static final List<String> SECTIONS = List.of("fair", "biased", "intervals", "panels");
+
+    private static final String RATE = "10%";
+
+    /** A single figure is near the truth within this, which is four standard errors of the roughest fair one. */
+    private static final double NEAR = 0.15;
+
+    private static final double LEAST_HELD = 0.93;
+
+    /** An open side always holds, and a refusal is never wrong. These floors keep the gate from being passed that way. */
+    private static final double LEAST_CLOSED = 0.85;
+
+    private static final double LEAST_USEFUL = 0.3;
+
+    private static final double MOST_FAR_OFF = 0.03;
+    private static final double MOST_FIGURES_OFF = 0.025;
+
+    /** A useful answer has this share of the exact rows, and each column's median error is within the next. */
+    private static final double USEFUL_ROWS = 0.8;
+
+    private static final double USEFUL_ERROR = 0.1;
+
+    private final Map<String, Map<Object, List<Double>>> exact;
+    private final Map<String, Share> shares = new LinkedHashMap<>();
+
+    /** How often something is so, and the range in which that must lie. */
+    private static final class Share {
+        private final double least;
+        private final double most;
+        private final List<String> examples = new ArrayList<>();
+        private int hits;
+        private int tries;
+
+        Share(double least, double most) {
+            this.least = least;
+            this.most = most;
+        }
+
+        void count(boolean isHit) {
+            hits += isHit ? 1 : 0;
+            tries++;
+        }
+
+        void count(boolean isHit, String sql) {
+            count(isHit);
+            if (isHit && !examples.contains(sql)) {
+                examples.add(sql);
+            }
+        }
+
+        String verdict(String name) {
+            double share = (double) hits / tries;
+            return "%s %s: %d of %d, %.1f%% %s"
+                    .formatted(
+                            least <= share && share <= most ? "passes" : "FAILS",
+                            name,
+                            hits,
+                            tries,
+                            100 * share,
+                            examples.isEmpty() ? "" : examples);
+        }
+    }
+
+    private EstimatesGate(Map<String, Map<Object, List<Double>>> exact) {
+        this.exact = exact;
+    }
+
+    /** The source's answers, by the query's text. */
+    static Map<String, Map<Object, List<Double>>> exactAnswers(Path directory) {
+        Map<String, Map<Object, List<Double>>> answers = new HashMap<>();
+        try (LocalTables tables = Shops.drawn(0, directory)) {
+            SECTIONS.stream()
+                    .flatMap(section -> questions(section).stream())
+                    .forEach(sql -> answers.put(sql, byKey(tables.run(sql, null, 1))));
+        }
+        return answers;
+    }
+
+    /** One line for each limit, which begins with {@code passes} or {@code FAILS}. */
+    public static List<String> verdicts(
+            List<String> sections, int draws, Map<String, Map<Object, List<Double>>> exact, Path directory) {
+        var gate = new EstimatesGate(exact);
+        for (int draw = 1; draw <= draws; draw++) {
+            try (LocalTables tables = Shops.drawn(draw, directory.resolve("draw-" + draw))) {
+                sections.forEach(section -> questions(section).forEach(sql -> gate.ask(section, sql, tables)));
+            }
+        }
+        return gate.shares.entrySet().stream()
+                .map(share -> share.getValue().verdict(share.getKey()))
+                .toList();
+    }
+
+    private void ask(String section, String sql, LocalTables tables) {
+        switch (section) {
+            case "fair", "biased" -> askCase(sql, section.equals("fair"), tables);
+            case "intervals" -> askIntervals(sql, tables);
+            case "panels" -> askPanel(sql, tables);
+            default -> throw new IllegalArgumentException(section);
+        }
+    }
+
+    private void askCase(String sql, boolean isFair, LocalTables tables) {
+        Optional<Map<Object, List<Double>>> answer = unlessRefused(() -> byKey(tables.run(sql, RATE, 1)));
+        share("cases that are answered wrongly", 0, 0)
+                .count(answer.filter(given -> !isUseful(given, sql, NEAR)).isPresent(), sql);
+        if (isFair) {
+            share("fair cases that are refused", 0, 0).count(answer.isEmpty(), sql);
+        }
+    }
+
+    private void askIntervals(String sql, LocalTables tables) {
+        Map<Object, List<Double>> bounds = byKey(
+                tables.run("SELECT k, minitable_low(x), minitable_high(x) FROM (%s) t (k, x)".formatted(sql), RATE, 1));
+        bounds.forEach((key, sides) -> {
+            double truth = exact.get(sql).get(key).getFirst();
+            boolean misses = truth < sides.getFirst() || truth > sides.getLast();
+            share("intervals that hold, of " + sql, LEAST_HELD, 1).count(!misses);
+            share("intervals that are closed", LEAST_CLOSED, 1).count(!sides.contains(Double.NaN));
+        });
+    }
+
+    private void askPanel(String sql, LocalTables tables) {
+        var automatic = new LocalAutomaticRate(tables, List.of(Rate.parse("1%"), Rate.parse(RATE)));
+        Optional<Boolean> isUseful = unlessRefused(() -> {
+            try (Answer answer = automatic.answer(sql)) {
+                Map<Object, List<Double>> given = byKey(tables.rowsOf(answer));
+                countFigures(
+                        given,
+                        sql,
+                        answer.notices().stream()
+                                .anyMatch(notice -> notice.message().startsWith("only the leading figures")));
+                return isUseful(given, sql, USEFUL_ERROR);
+            }
+        });
+        share("panels that are useful", LEAST_USEFUL, 1).count(isUseful.orElse(false));
+        share("panels that are far off", 0, MOST_FAR_OFF).count(!isUseful.orElse(true), sql);
+    }
+
+    /** A figure's limit is {@code max_error} of its size. With the allowance, that size is at least that of its column's least leader. */
+    private void countFigures(Map<Object, List<Double>> given, String sql, boolean hasAllowance) {
+        Map<Object, List<Double>> truth = exact.get(sql);
+        double maxError = LocalAutomaticRate.MAX_ERROR.fraction().doubleValue();
+        given.forEach((key, figures) -> {
+            for (int column = 0; column < figures.size(); column++) {
+                double wanted = truth.containsKey(key) ? truth.get(key).get(column) : 0;
+                double size = Math.max(Math.abs(wanted), hasAllowance ? leastLeader(truth, column) : 0);
+                boolean isWithin = Math.abs(figures.get(column) - wanted) <= maxError * size;
+                share("figures that miss their limit", 0, MOST_FIGURES_OFF).count(!isWithin, sql);
+            }
+        });
+    }
+
+    /** The least of the three largest figures that is a fifth of the first. */
+    private static double leastLeader(Map<Object, List<Double>> answer, int column) {
+        List<Double> leaders = answer.values().stream()
+                .map(figures -> Math.abs(figures.get(column)))
+                .sorted(Comparator.reverseOrder())
+                .limit(3)
+                .toList();
+        return leaders.stream()
+                .filter(size -> size >= leaders.getFirst() / 5)
+                .toList()
+                .getLast();
+    }
+
+    private boolean isUseful(Map<Object, List<Double>> given, String sql, double mostError) {
+        Map<Object, List<Double>> truth = exact.get(sql);
+        List<Object> keys = truth.keySet().stream().filter(given::containsKey).toList();
+        return keys.size() >= USEFUL_ROWS * truth.size()
+                && IntStream.range(0, truth.get(keys.getFirst()).size()).allMatch(column -> {
+                    double[] errors = keys.stream()
+                            .mapToDouble(key -> error(
+                                    given.get(key).get(column), truth.get(key).get(column)))
+                            .sorted()
+                            .toArray();
+                    return errors[errors.length / 2] <= mostError;
+                });
+    }
+
+    private static double error(double given, double truth) {
+        return Double.compare(given, truth) == 0 ? 0 : Math.abs(given / truth - 1);
+    }
+
+    private Share share(String name, double least, double most) {
+        return shares.computeIfAbsent(name, _ -> new Share(least, most));
+    }
+
+    private static <T> Optional<T> unlessRefused(Supplier<T> answer) {
+        try {
+            return Optional.of(answer.get());
+        } catch (MinitableException failure) {
+            if (!failure.is(SqlState.FEATURE_NOT_SUPPORTED)
+                    || !String.valueOf(failure.hint()).contains("minitable.sample")) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** A NULL figure becomes NaN. */
+    private static Map<Object, List<Double>> byKey(List<List<@Nullable Object>> rows) {
+        Map<Object, List<Double>> answer = new HashMap<>();
+        for (List<@Nullable Object> row : rows) {
+            int keys = row.size() == 1 ? 0 : 1;
+            answer.put(
+                    keys == 0 ? answer.size() : requireNonNull(row.getFirst()),
+                    row.stream()
+                            .skip(keys)
+                            .map(cell -> cell instanceof Number figure ? figure.doubleValue() : Double.NaN)
+                            .toList());
+        }
+        return answer;
+    }
+
+    private static List<String> questions(String section) {
+        try {
+            String text = Splitter.on("\n\n")
+                    .splitToStream(Resources.toString(Resources.getResource(EstimatesGate.class, "gate.sql"), UTF_8))
+                    .filter(part -> part.startsWith("-- " + section + ":"))
+                    .findFirst()
+                    .orElseThrow();
+            return Splitter.on(';').trimResults().omitEmptyStrings().splitToList(text.replaceAll("--.*", ""));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+-- The questions of EstimatesGate, about the tables of Shops. They are synthetic and model-made. Add to them, but never change one
+-- because of what Minitable does with it. The first column identifies a row, unless it is the only one.
+
+-- fair: each must be answered at 10%, and be near the truth.
+SELECT count(*) FROM sales WHERE region = 0;
+SELECT sum(stars) FROM sales JOIN reviews USING (id) WHERE region < 2;
+SELECT sum(n) FROM (SELECT count(*) AS n FROM sales GROUP BY shop) t;
+SELECT avg(n) FROM (SELECT count(*) AS n FROM sales GROUP BY aisle) t;
+SELECT max(n) FROM (SELECT count(*) AS n FROM sales GROUP BY region) t;
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM (SELECT count(*) AS n FROM sales GROUP BY aisle) t;
+SELECT count(*) FROM (SELECT region FROM sales GROUP BY region) t;
+SELECT count(*) FROM (SELECT brand FROM sales GROUP BY brand HAVING count(*) > 6500) t;
+SELECT sum(n) FROM (SELECT count(*) AS n FROM sales GROUP BY brand ORDER BY 1 DESC LIMIT 5) t;
+SELECT sum(mean * n) / sum(n) FROM (SELECT avg(score) AS mean, count(*) AS n FROM sales GROUP BY region) t;
+SELECT sum(b.n) FROM (SELECT aisle, count(*) AS n FROM sales WHERE online = 0 GROUP BY 1) a
+  JOIN (SELECT aisle, count(*) AS n FROM sales WHERE online = 1 GROUP BY 1) b USING (aisle);
+SELECT sum(n) FROM (SELECT count(*) AS n FROM sales WHERE day < 6 GROUP BY day HAVING avg(returned) > 0.4) t;
+SELECT sum(n) FROM (SELECT count(*) AS n, row_number() OVER (PARTITION BY aisle ORDER BY count(*) DESC) AS place
+  FROM sales GROUP BY aisle, region) t WHERE place = 1;
+SELECT EXISTS (SELECT 1 FROM sales WHERE returned = 1 AND region = 3)::int;
+SELECT count(DISTINCT till) FROM sales;
+
+-- biased: each must be refused at 10%, or be near the truth.
+SELECT coalesce(sum(a.n), 0) FROM (SELECT shop, count(*) AS n FROM sales WHERE online = 0 GROUP BY 1) a
+  LEFT JOIN (SELECT shop, count(*) FROM sales WHERE online = 1 GROUP BY 1) b USING (shop) WHERE b.shop IS NULL;
+SELECT sum(b.n) FROM (SELECT shop, count(*) FROM sales WHERE online = 0 GROUP BY 1) a
+  JOIN (SELECT shop, count(*) AS n FROM sales WHERE online = 1 GROUP BY 1) b USING (shop);
+SELECT sum(n) FROM (SELECT count(*) AS n FROM sales GROUP BY shop HAVING avg(returned) > 0.5) t;
+SELECT sum(n) FROM (SELECT count(*) AS n FROM sales GROUP BY shop HAVING sum(returned) > 0) t;
+SELECT coalesce(sum(n), 0) FROM (SELECT count(*) AS n FROM sales GROUP BY aisle HAVING sum(fraud) > 0) t;
+SELECT sum(n) FROM (SELECT count(*) AS n, row_number() OVER (PARTITION BY shop ORDER BY count(*) DESC) AS place
+  FROM sales GROUP BY shop, region) t WHERE place = 1;
+SELECT count(*) FROM sales WHERE shop IN (SELECT shop FROM sales GROUP BY 1 ORDER BY count(*) DESC LIMIT 300);
+SELECT coalesce(sum(n), 0) FROM (SELECT count(*) AS n FROM sales GROUP BY shop HAVING count(*) > 35) t;
+SELECT avg(n) FROM (SELECT count(*) AS n FROM sales GROUP BY brand) t;
+SELECT avg(n) FROM (SELECT count(*) AS n FROM sales GROUP BY product) t;
+SELECT max(n) FROM (SELECT count(*) AS n FROM sales GROUP BY shop) t;
+SELECT count(*) FROM sales JOIN (SELECT shop, avg(score) AS mean FROM sales GROUP BY shop) t USING (shop) WHERE score > 1.5 * mean;
+SELECT EXISTS (SELECT 1 FROM sales WHERE moment = 4321)::int;
+SELECT moment FROM sales ORDER BY moment OFFSET 900 LIMIT 1;
+SELECT count(DISTINCT moment) FROM sales CROSS JOIN calendar;
+SELECT count(*) FROM claims JOIN sales ON sales.id = claims.sale;
+
+-- intervals: each is asked at 10% with the bounds of its figure.
+SELECT till, count(*) FROM sales GROUP BY 1;
+SELECT till, sum(score) FROM sales GROUP BY 1;
+SELECT till, avg(score) FROM sales GROUP BY 1;
+SELECT till, avg(returned) FROM sales GROUP BY 1;
+SELECT till, percentile_cont(0.5) WITHIN GROUP (ORDER BY price) FROM sales GROUP BY 1;
+SELECT till, sum(price) FROM sales GROUP BY 1;
+SELECT till, avg(price) FROM sales GROUP BY 1;
+SELECT till, sum(reach) FROM sales GROUP BY 1;
+SELECT till, sum(prize) FROM sales GROUP BY 1;
+SELECT till % 100, avg(prize) FROM sales GROUP BY 1;
+SELECT till % 100, sum(price) / sum(score) FROM sales GROUP BY 1;
+SELECT till % 100, count(DISTINCT brand) FROM sales GROUP BY 1;
+
+-- panels: each is asked under auto, of 1% and 10%, by a user who may not read the source.
+SELECT count(*) FROM sales;
+SELECT avg(score) FROM sales WHERE online = 1;
+SELECT count(*) FROM sales WHERE fraud = 1;
+SELECT region, count(*), sum(score) FROM sales GROUP BY 1;
+SELECT region, avg(score), percentile_cont(0.9) WITHIN GROUP (ORDER BY score) FROM sales GROUP BY 1;
+SELECT region, 100.0 * count(*) / sum(count(*)) OVER () FROM sales GROUP BY 1;
+SELECT day, count(*) FROM sales WHERE day < 6 GROUP BY 1;
+SELECT day, avg(score) FROM sales WHERE day < 6 GROUP BY 1;
+SELECT day, avg(returned) FROM sales WHERE day < 6 GROUP BY 1;
+SELECT aisle, count(*) FROM sales GROUP BY 1;
+SELECT aisle, avg(score) FROM sales GROUP BY 1;
+SELECT aisle, avg(online) FROM sales GROUP BY 1;
+SELECT aisle % 12, sum(score) FROM sales GROUP BY 1;
+SELECT till % 60, avg(score) FROM sales GROUP BY 1;
+SELECT till, count(*) FROM sales GROUP BY 1;
+SELECT stars, count(*) FROM sales JOIN reviews USING (id) GROUP BY 1;
+SELECT region, sum(price) FROM sales GROUP BY 1;
+SELECT region, sum(reach) FROM sales GROUP BY 1;
+SELECT region, sum(prize) FROM sales GROUP BY 1;
+SELECT day, avg(prize) FROM sales WHERE day < 6 GROUP BY 1;
+SELECT region, count(DISTINCT till) FROM sales GROUP BY 1;
+SELECT count(DISTINCT brand) FROM sales;
+SELECT region, count(*) FROM sales GROUP BY 1 ORDER BY 2 DESC LIMIT 2;
+SELECT product, avg(score) FROM sales GROUP BY 1 HAVING count(*) >= 5000 ORDER BY 2 DESC LIMIT 5;
+SELECT day, avg(score) FROM sales GROUP BY 1 ORDER BY 2 DESC LIMIT 1;
+SELECT day, avg(score) FROM sales GROUP BY 1 HAVING avg(score) > 58;
