@@ -69,7 +69,7 @@ final class VirtualServers {
     boolean wantFullReports;
     private final VirtualProcess outside = world.start("controller", Settings.defaults());
     private final Map<String, String> settings;
-    private CatalogState catalog = CatalogState.getDefaultInstance();
+    private CatalogState catalog = CatalogState.newBuilder().setVersion(1).build();
     private long sequence;
 
     final class Server {
@@ -196,7 +196,7 @@ final class VirtualServers {
                                 .setKind("BIGINT")
                                 .setNotNull(true)))
                 .addBands(BandDescriptor.newBuilder().setId(1).setHashes(Messages.of(HashBand.ALL)));
-        catalog = CatalogState.newBuilder().setVersion(1).addTables(table).build();
+        catalog = CatalogState.newBuilder().setVersion(2).addTables(table).build();
         servers.forEach(server -> server.cluster.publish(catalog));
         until(() -> led(0).completeFrom(HashBand.ALL).isPresent());
     }
