@@ -49,6 +49,7 @@ specification that it was built to. None of them is in this repository.
 - [A client that is restored with its memory](restored-clients.md)
 - [A client's order, and its retries under overload](client-order-and-overload.md)
 - [Writes through SQL](sql-writes.md)
+- [Atomic commits in place of ordered ones](atomic-commits.md)
 - [Loaders that write inside `BEGIN`](buffered-blocks.md)
 - [The layout in RocksDB, and the cost of a write](storage-layout.md)
 - [Corrupt files and full disks](storage-faults.md)
